@@ -1,0 +1,1 @@
+//! Builds guest programs and runs them, natively and under Tessellate.
