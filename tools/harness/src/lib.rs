@@ -1,1 +1,27 @@
 //! Builds guest programs and runs them, natively and under Tessellate.
+//!
+//! ```no_run
+//! use tessellate_harness::{Build, Run, Status, repository};
+//!
+//! let program = Build::new(repository().join("tests/guests/mutex.c")).compile()?;
+//! let native = Run::native(&program).finish()?;
+//! let spread = Run::tessellate(["--nodes", "4", "--placement", "spread"], &program).finish()?;
+//! assert_eq!(spread.status, Status::Exited(0), "{spread}");
+//! assert_eq!(spread.stdout, native.stdout);
+//! assert!(spread.stats()?.remote_faults > 0);
+//! # anyhow::Ok(())
+//! ```
+//!
+//! The harness knows the runtime only by its command line, as a user does.
+
+mod build;
+mod outcome;
+mod paths;
+mod run;
+mod stats;
+
+pub use build::{Build, Linkage};
+pub use outcome::{Outcome, Status};
+pub use paths::{repository, tessellate_binary};
+pub use run::Run;
+pub use stats::{FaultLatency, NodeStats, Stats};

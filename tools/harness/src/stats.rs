@@ -1,0 +1,28 @@
+//! The documented part of `--stats`. It is declared here afresh, not borrowed from the runtime, so
+//! that renaming a field which pipelines rely on fails a test.
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Stats {
+    pub wall_s: f64,
+    pub remote_faults: u64,
+    pub fault_us: FaultLatency,
+    pub page_transfers: u64,
+    pub migrations: u64,
+    pub checkpoints_committed: u64,
+    pub recoveries: u64,
+    pub nodes: Vec<NodeStats>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct FaultLatency {
+    pub p50: f64,
+    pub p99: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct NodeStats {
+    pub guest_cpu_s: f64,
+    pub peak_guest_bytes: u64,
+}
