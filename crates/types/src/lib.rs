@@ -1,11 +1,17 @@
 //! The vocabulary that every other crate shares: addresses, pages, nodes, threads and time.
 
 mod address;
+mod cpu;
 mod ids;
+mod mapping;
 mod pages;
 mod time;
+mod usage;
 
 pub use address::{Addr, PAGE_SIZE, Span};
+pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
 pub use ids::{Epoch, FileId, JobId, NodeId, Tid};
+pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use time::JobTime;
+pub use usage::Usage;

@@ -1,0 +1,28 @@
+//! What a thread can ask of the origin, and what it hears back.
+
+mod file;
+mod process;
+
+pub use file::*;
+pub use process::*;
+use serde::{Deserialize, Serialize};
+use tessellate_types::Tid;
+
+/// Who asks. `process` differs from the job's only in a child that has not yet called `execve`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub process: Tid,
+    pub thread: Tid,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Call {
+    File(FileCall),
+    Process(ProcessCall),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    File(FileReply),
+    Process(ProcessReply),
+}

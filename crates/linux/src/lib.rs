@@ -1,0 +1,15 @@
+//! Linux as the guest sees it.
+//!
+//! This crate knows what a system call means, but not how it was trapped, where pages live or
+//! how messages travel: it does everything through [`Machine`]. A thread's own state is a
+//! [`Thread`], which can be serialized and carried to another node. State that belongs to the
+//! whole process is kept by the *origin*, on the launching machine, and reached by [`calls`].
+
+pub mod calls;
+mod errno;
+mod machine;
+mod thread;
+
+pub use errno::Errno;
+pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
+pub use thread::{Program, Thread};

@@ -1,0 +1,143 @@
+//! What the Linux personality needs from whatever runs it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Addr, CpuModel, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+
+use crate::calls::{Call, Caller, Reply};
+use crate::{Errno, Thread};
+
+/// The cluster, as the one machine that the guest is told about. Fixed for a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    pub cpus: u32,
+    pub memory_bytes: u64,
+    pub cpu_model: CpuModel,
+    /// `CLOCK_REALTIME` when the job clock read zero.
+    pub realtime_at_zero: Duration,
+}
+
+/// A wait was given up with no effect, because the thread is wanted: for a signal, a migration or
+/// a stop. Unless a signal handler runs, the guest must not be able to tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interrupted;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitEnd {
+    Woken,
+    TimedOut,
+    Interrupted,
+}
+
+/// Where a new mapping goes.
+#[derive(Clone, Copy, Debug)]
+pub enum Place {
+    Anywhere,
+    /// Exactly here; `EEXIST` if anything is in the way.
+    Vacant(Addr),
+    /// Exactly here, replacing what was there.
+    Over(Addr),
+}
+
+/// The job, as seen from one stopped guest thread.
+///
+/// Only the methods that say so can be interrupted; the rest finish without the guest's help.
+pub trait Machine {
+    fn cluster(&self) -> &Cluster;
+
+    /// A number below `cluster().cpus`, for `getcpu`.
+    fn current_cpu(&self) -> u32;
+
+    /// Tells the user something, on the launcher's standard error, once for each distinct text.
+    fn warn(&mut self, text: &str);
+
+    /// Stops the whole job as Tessellate's own failure.
+    fn halt(&mut self, reason: &str) -> !;
+
+    // Guest memory. Pages are fetched as needed. An access that the guest could not make gives
+    // `EFAULT`, and may have been done in part.
+
+    fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno>;
+    fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno>;
+    /// Atomic. Returns the value that it found.
+    fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno>;
+
+    // Mappings. Spans and lengths are whole pages. Outside the window there is never any room.
+
+    /// The new pages hold what `mapping.backing` says, fetched when they are first touched.
+    fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno>;
+    fn unmap(&mut self, span: Span);
+    /// `ENOMEM` if part of the span is not mapped.
+    fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno>;
+    /// Returns the pages to their backing's content, as `MADV_DONTNEED` does.
+    fn discard(&mut self, span: Span);
+    /// The mapped parts of `span`, in ascending order.
+    fn regions(&mut self, span: Span) -> Vec<Region>;
+    /// Copies between two mappings with the same backing, skipping pages that were never touched.
+    /// `from` must be readable and `to` writable.
+    fn copy_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno>;
+    /// From the start of the `brk` heap to the break. Only remembered: it maps nothing.
+    fn heap(&mut self) -> Span;
+    fn set_heap(&mut self, heap: Span);
+
+    // Futexes. Words are aligned. Private and shared futexes are the same thing.
+
+    /// `EAGAIN` if the word is not `expected`. Can be interrupted.
+    fn futex_wait(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno>;
+    /// Returns how many were woken.
+    fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32;
+    /// Wakes up to `wake` waiters of `from` and moves up to `requeue` more to `to`, atomically.
+    /// Returns the sum, or `EAGAIN` if `from` does not hold `expected`.
+    fn futex_requeue(
+        &mut self,
+        from: Addr,
+        expected: Option<u32>,
+        to: Addr,
+        wake: u32,
+        requeue: u32,
+    ) -> Result<u32, Errno>;
+
+    // Time.
+
+    fn now(&self) -> JobTime;
+    /// Can be interrupted. `None` sleeps until it is.
+    fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted>;
+    fn yield_now(&mut self);
+    /// This thread's, on all the nodes where it has run.
+    fn thread_cpu_time(&self) -> Duration;
+    /// The whole job's. Asks every node.
+    fn usage(&mut self) -> Usage;
+
+    // Threads.
+
+    fn vector_state(&self) -> VectorState;
+    /// `EINVAL`, with nothing changed, if the CPU would refuse to load it.
+    fn set_vector_state(&mut self, state: &VectorState) -> Result<(), Errno>;
+    /// Starts the process's `ordinal`-th new thread, counted from one, on some node.
+    fn spawn(&mut self, thread: Thread, vector_state: VectorState, ordinal: u64);
+    /// Whether the origin has poked this thread since the last call. A poke says that a signal
+    /// may be pending, and interrupts every wait until it is taken.
+    fn take_poke(&mut self) -> bool;
+
+    /// Stops every other thread, and from now on records this thread's stores to private memory
+    /// so that they can be undone. That lets it stand in for a forked child.
+    /// Can be interrupted.
+    fn begin_fork(&mut self) -> Result<(), Interrupted>;
+    /// Undoes the stores, but not changes to mappings, and lets the other threads go on.
+    fn end_fork(&mut self);
+
+    // The origin.
+
+    /// Waits for the reply, whatever happens meanwhile. For calls that cannot block for long.
+    fn call(&mut self, caller: Caller, call: Call) -> Reply;
+    /// If the thread is wanted meanwhile, asks the origin to cancel the call, and waits to hear
+    /// whether it took effect. So it happens exactly once, or not at all.
+    fn call_blocking(&mut self, caller: Caller, call: Call) -> Result<Reply, Interrupted>;
+}

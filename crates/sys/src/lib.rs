@@ -1,0 +1,1 @@
+//! The thin unsafe layer: traps, userfaultfd and CPU state.

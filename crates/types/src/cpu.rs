@@ -1,0 +1,77 @@
+use serde::{Deserialize, Serialize};
+
+use crate::Addr;
+
+/// A stopped thread's general registers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registers {
+    pub rax: u64,
+    pub rbx: u64,
+    pub rcx: u64,
+    pub rdx: u64,
+    pub rsi: u64,
+    pub rdi: u64,
+    pub rbp: u64,
+    pub rsp: u64,
+    pub r8: u64,
+    pub r9: u64,
+    pub r10: u64,
+    pub r11: u64,
+    pub r12: u64,
+    pub r13: u64,
+    pub r14: u64,
+    pub r15: u64,
+    pub rip: u64,
+    pub rflags: u64,
+    pub fs_base: u64,
+    pub gs_base: u64,
+}
+
+/// x87, SSE, AVX and AVX-512 registers, in a form that does not depend on the CPU's vendor.
+///
+/// It is an uncompacted XSAVE area with Intel's offsets, whichever CPU it came from, so it can be
+/// put in a guest's signal frame as it is. Components that are absent from its header are zero.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorState(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+impl VectorState {
+    pub const SIZE: usize = 2688;
+    /// The XSAVE components that it can hold.
+    pub const COMPONENTS: u64 = 0b1110_0111;
+
+    /// As at the start of a program or a signal handler.
+    pub fn initial() -> VectorState {
+        let mut area = vec![0; VectorState::SIZE];
+        area[0..2].copy_from_slice(&0x037f_u16.to_le_bytes()); // x87 control word
+        area[24..28].copy_from_slice(&0x1f80_u32.to_le_bytes()); // MXCSR
+        VectorState(area)
+    }
+}
+
+/// Something that a guest instruction did which Linux would answer with a signal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exception {
+    pub signal: i32,
+    /// `si_code`.
+    pub code: i32,
+    pub addr: Addr,
+    /// The CPU's vector number and error code, which a signal frame reports.
+    pub trap_number: u64,
+    pub error_code: u64,
+}
+
+/// The answer to one `CPUID` query: EAX, EBX, ECX and EDX.
+pub type CpuidAnswer = [u32; 4];
+
+/// What a CPU says about itself; or, for a job, what the guest is told on every node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuModel {
+    /// Leaf, subleaf and answer. A leaf that ignores its subleaf is listed once, with `None`.
+    pub leaves: Vec<(u32, Option<u32>, CpuidAnswer)>,
+    /// The XSAVE components that the kernel has enabled.
+    pub xcr0: u64,
+    /// Whether `CPUID` can be trapped, and so whether features can be hidden.
+    pub can_mask: bool,
+    /// Whether `XSAVE` lays registers out in the same way on every node.
+    pub uniform_xsave: bool,
+}

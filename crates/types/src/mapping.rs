@@ -1,0 +1,88 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Addr, FileId, Span};
+
+/// The part of every worker's address space that belongs to the guest.
+///
+/// It starts low enough for a non-PIE program and ends below where the kernel puts the worker.
+pub const WINDOW: Span = Span { start: Addr(0x1_0000), end: Addr(1 << 46) };
+
+/// What the guest may do with a mapping, in the bits of `PROT_*`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Prot(pub u8);
+
+impl Prot {
+    pub const NONE: Prot = Prot(0);
+    pub const READ: Prot = Prot(1);
+    pub const WRITE: Prot = Prot(2);
+    pub const EXEC: Prot = Prot(4);
+    pub const READ_WRITE: Prot = Prot(3);
+
+    pub fn covers(self, other: Prot) -> bool {
+        other.0 & !self.0 == 0
+    }
+
+    /// On x86 any right at all implies the right to read.
+    pub fn allows(self, access: Access) -> bool {
+        match access {
+            Access::Read => self != Prot::NONE,
+            Access::Write => self.covers(Prot::WRITE),
+        }
+    }
+}
+
+/// What the pages of a mapping hold until they are first written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Backing {
+    Zeroes,
+    /// `offset` is the position in the file of the mapping's first byte.
+    File {
+        file: FileId,
+        offset: u64,
+    },
+}
+
+/// Whether stores are meant to outlive this process's view of them (`MAP_SHARED`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sharing {
+    Private,
+    Shared,
+    /// Shared, from a descriptor that was not open for writing, so it can never be writable.
+    SharedReadOnly,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mapping {
+    pub prot: Prot,
+    pub backing: Backing,
+    pub sharing: Sharing,
+}
+
+impl Mapping {
+    pub fn anonymous(prot: Prot) -> Mapping {
+        Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
+    }
+
+    /// The same mapping, seen from `bytes` further on.
+    pub fn advanced(mut self, bytes: u64) -> Mapping {
+        if let Backing::File { offset, .. } = &mut self.backing {
+            *offset = offset.wrapping_add(bytes);
+        }
+        self
+    }
+}
+
+/// A page-aligned span with one mapping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Region {
+    pub span: Span,
+    pub mapping: Mapping,
+}
+
+impl Region {
+    /// The part of this region that lies in `span`.
+    pub fn clip(self, span: Span) -> Region {
+        let span = self.span.intersect(span);
+        Region { span, mapping: self.mapping.advanced(span.start - self.span.start) }
+    }
+}

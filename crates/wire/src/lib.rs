@@ -1,0 +1,105 @@
+//! The messages between the launcher and the workers.
+//!
+//! A job starts in three steps. Each worker introduces itself with [`ToLauncher::Hello`]. The
+//! launcher sends all of them the [`Plan`], and each answers `Ready` once it can serve its peers.
+//! Then node 0 is told to `Launch` the program.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::{Cluster, Interrupted, Program};
+use tessellate_types::{CpuModel, NodeId, Tid, Usage};
+
+/// Chosen by a worker, to match a reply with its call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    Plan(Plan),
+    Launch(Program),
+    Reply(CallId, Result<Reply, Interrupted>),
+    /// A signal may be pending for this thread. Ignored if it has left: it is poked again when it
+    /// arrives.
+    Poke(Tid),
+    /// Ignored if the thread has left.
+    Migrate(Tid, NodeId),
+    /// The program has ended: stop its threads and answer `Finished`.
+    Finish,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToLauncher {
+    Hello(NodeReport),
+    Ready,
+    Call(CallId, Caller, Call),
+    /// Asks for an early reply to a call that is blocked. Follows its call on the same lane.
+    Cancel(CallId),
+    /// The thread now runs on the sender. Reports from different nodes can cross, so the one with
+    /// the most `moves` counts.
+    Arrived {
+        thread: Tid,
+        moves: u64,
+    },
+    /// Sent every [`HEARTBEAT`].
+    Heartbeat(Usage),
+    Warning(String),
+    /// The job cannot go on. The worker exits.
+    Failed(String),
+    Finished(NodeStats),
+}
+
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// What a node has to offer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub worker_pid: u32,
+    /// The cores that the worker may run on.
+    pub cores: u32,
+    pub available_memory_bytes: u64,
+    pub cpu_model: CpuModel,
+}
+
+/// One node's part in a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub nodes: u16,
+    pub cluster: Cluster,
+    /// The guest's number for this node's first core.
+    pub first_cpu: u32,
+    pub memory_budget_bytes: u64,
+    pub placement: Placement,
+    pub consistency: Consistency,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    Auto,
+    Spread,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// Threads that share a node see x86-TSO.
+    Native,
+    /// A node's threads share one core, so no thread can see another's store buffer.
+    Sequential,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStats {
+    pub usage: Usage,
+    /// Faults that waited for another node.
+    pub remote_faults: u64,
+    /// How long they waited: microseconds, and how many waited about that long.
+    pub fault_us: Vec<(u64, u64)>,
+    /// Requests that this node's part of the directory served.
+    pub directory_requests: u64,
+    /// Pages whose content arrived from another node.
+    pub page_transfers: u64,
+    pub evicted_pages: u64,
+    /// Running threads that arrived from another node.
+    pub migrations: u64,
+}
