@@ -5,11 +5,24 @@
 //! [`Thread`], which can be serialized and carried to another node. State that belongs to the
 //! whole process is kept by the *origin*, on the launching machine, and reached by [`calls`].
 
+#![allow(dead_code, unused_imports)] // Until every family is in.
+
 pub mod calls;
+mod context;
 mod errno;
+mod files;
+mod guest;
+pub mod loader;
 mod machine;
+mod memory;
+mod process;
+mod restart;
+mod signal;
+mod table;
 mod thread;
+mod time;
 
 pub use errno::Errno;
 pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
-pub use thread::{Program, Thread};
+pub use table::compatibility_page;
+pub use thread::{Flow, Program, Thread};

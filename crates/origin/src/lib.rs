@@ -1,1 +1,135 @@
 //! The state that a guest process's threads share, kept on the launching machine.
+//!
+//! The launcher feeds it [`Call`]s and passes on its [`Events`]. It knows nothing of nodes.
+
+#![allow(dead_code)] // Until every family is in.
+
+mod cancel;
+mod files;
+mod pool;
+mod program;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+pub use program::{CannotRun, resolve_program};
+use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::{Cluster, Interrupted};
+use tessellate_types::{JobTime, NodeId, Tid, Usage};
+
+use crate::cancel::Cancel;
+use crate::files::Files;
+use crate::pool::Pool;
+
+/// What the origin needs from the launcher. These are called from any thread, at times with the
+/// origin's locks held, so they must not block for long or call back into the [`Origin`].
+pub trait Events: Send + Sync {
+    fn now(&self) -> JobTime;
+    /// A signal may be pending for this thread.
+    fn poke(&self, thread: Tid);
+    fn thread_exited(&self, thread: Tid);
+    fn warn(&self, text: &str);
+    /// The program has ended, with its exit code or 128 plus its fatal signal. Called once.
+    fn finished(&self, status: u8);
+}
+
+/// Names a call in flight: the node that made it, and that node's number for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CallKey(pub NodeId, pub u64);
+
+/// A handle; clones share one origin.
+#[derive(Clone)]
+pub struct Origin(Arc<Job>);
+
+pub(crate) struct Job {
+    pub pid: Tid,
+    pub cluster: Cluster,
+    pub events: Box<dyn Events>,
+    files: Files,
+    program: Mutex<PathBuf>,
+    usage: Mutex<Usage>,
+    in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
+    pool: Arc<Pool>,
+}
+
+impl Origin {
+    pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
+        let pid = Tid(std::process::id() as i32);
+        Origin(Arc::new(Job {
+            pid,
+            cluster,
+            events,
+            files: Files::new(pid),
+            program: Mutex::new(program.to_owned()),
+            usage: Mutex::default(),
+            in_flight: Mutex::default(),
+            pool: Arc::default(),
+        }))
+    }
+
+    /// The id of the guest's process and of its first thread. It is the launcher's own, so a real
+    /// child's `getppid` and `kill` find the guest.
+    pub fn pid(&self) -> Tid {
+        self.0.pid
+    }
+
+    /// Never blocks. `reply` is called exactly once, perhaps before this returns.
+    pub fn submit(
+        &self,
+        key: CallKey,
+        caller: Caller,
+        call: Call,
+        reply: impl FnOnce(Result<Reply, Interrupted>) + Send + 'static,
+    ) {
+        let Call::File(call) = call;
+        let (job, cancel) = (self.0.clone(), Arc::<Cancel>::default());
+        job.in_flight.lock().insert(key, cancel.clone());
+        self.0.pool.run(move || {
+            let result = job.files.serve(&job, caller, call, &cancel);
+            job.in_flight.lock().remove(&key);
+            reply(result.map(Reply::File));
+        });
+    }
+
+    /// Asks a blocked call to reply now. Does nothing if it has replied already.
+    pub fn cancel(&self, key: CallKey) {
+        if let Some(cancel) = self.0.in_flight.lock().get(&key) {
+            cancel.request();
+        }
+    }
+
+    /// Sends the guest's process a signal from outside.
+    pub fn signal(&self, _signal: i32) {}
+
+    /// Whether a thread that has just arrived on a node must be poked.
+    pub fn has_pending(&self, _thread: Tid) -> bool {
+        false
+    }
+
+    pub fn set_usage(&self, usage: Usage) {
+        *self.0.usage.lock() = usage;
+    }
+}
+
+/// What `/proc` shows.
+impl Job {
+    /// As of the nodes' last reports.
+    pub fn usage(&self) -> Usage {
+        *self.usage.lock()
+    }
+
+    pub fn program(&self) -> PathBuf {
+        self.program.lock().clone()
+    }
+
+    pub fn threads(&self) -> Vec<Tid> {
+        vec![self.pid]
+    }
+}
+
+fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
+    let builder = std::thread::Builder::new().name(name.to_owned());
+    builder.spawn(body).expect("the launcher can start a thread");
+}

@@ -1,0 +1,84 @@
+//! What a system call's handler is given, and how it ends.
+
+use std::time::Duration;
+
+use tessellate_types::{Addr, JobTime};
+
+use crate::calls::{Call, Caller, Reply};
+use crate::restart::{Progress, Restart};
+use crate::time::TimeFormat;
+use crate::{Errno, Interrupted, Machine, Thread, table};
+
+pub(crate) type SysResult<T = u64> = Result<T, Stop>;
+
+/// Why a handler has no value to return.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Stop {
+    Failed(Errno),
+    /// The handler will be run again, with the same arguments and its [`Progress`], unless a
+    /// signal handler ends the call first.
+    Interrupted(Restart),
+    /// The thread has ended.
+    Exit,
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Stop {
+        Stop::Failed(errno)
+    }
+}
+
+/// Most calls obey `SA_RESTART`, so that is what `?` means. See [`Restart::Never`] for the rest.
+impl From<Interrupted> for Stop {
+    fn from(_: Interrupted) -> Stop {
+        Stop::Interrupted(Restart::IfAsked)
+    }
+}
+
+/// A stopped thread and the machine that it runs on.
+pub(crate) struct Context<'a> {
+    pub thread: &'a mut Thread,
+    pub machine: &'a mut dyn Machine,
+    /// What this call had done when it was last interrupted. Empty on the first attempt.
+    pub progress: Progress,
+}
+
+impl Context<'_> {
+    /// The call's number. Linux ignores the upper half of the register.
+    pub fn number(&self) -> u64 {
+        u64::from(self.thread.registers.rax as u32)
+    }
+
+    pub fn arguments(&self) -> [u64; 6] {
+        let saved = &self.thread.registers;
+        [saved.rdi, saved.rsi, saved.rdx, saved.r10, saved.r8, saved.r9]
+    }
+
+    pub fn caller(&self) -> Caller {
+        self.thread.caller()
+    }
+
+    pub fn call(&mut self, call: Call) -> Reply {
+        self.machine.call(self.thread.caller(), call)
+    }
+
+    pub fn call_blocking(&mut self, call: Call) -> Result<Reply, Interrupted> {
+        self.machine.call_blocking(self.thread.caller(), call)
+    }
+
+    /// Tells the user that this call does not support `what`, and fails it.
+    pub fn refuse<T>(&mut self, what: &str, errno: Errno) -> SysResult<T> {
+        self.machine.warn(&format!("{}: {what} is not supported", table::name(self.number())));
+        Err(errno.into())
+    }
+
+    /// When a relative time-out ends. It is counted from the call's first attempt.
+    pub fn deadline_after(&mut self, timeout: Duration) -> JobTime {
+        *self.progress.deadline.get_or_insert_with(|| self.machine.now() + timeout)
+    }
+
+    /// If a signal handler ends this call, the time left until its deadline is stored at `to`.
+    pub fn report_time_left(&mut self, to: Addr, format: TimeFormat) {
+        self.progress.time_left_at = Some((to, format));
+    }
+}

@@ -1,0 +1,3 @@
+//! Descriptors and paths.
+
+crate::table::syscall_table! {}

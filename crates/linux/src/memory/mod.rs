@@ -1,0 +1,3 @@
+//! The `mmap` family.
+
+crate::table::syscall_table! {}

@@ -1,0 +1,3 @@
+//! Threads, futexes, identity and child processes.
+
+crate::table::syscall_table! {}

@@ -1,0 +1,70 @@
+//! Interrupted calls.
+//!
+//! A wait is interrupted for a migration far more often than for a signal. The thread is then
+//! wound back to its `syscall` instruction, which is therefore the next thing that it executes,
+//! wherever it is by then. Until it does, it counts as being inside the call: a signal handler
+//! that runs meanwhile ends the call just as if it had interrupted the wait itself.
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Addr, JobTime};
+
+use crate::Errno;
+use crate::context::Context;
+use crate::time::TimeFormat;
+
+const SYSCALL_INSTRUCTION_LEN: u64 = 2;
+
+/// Whether an interrupted call is made again after a signal handler has run, or gives `EINTR`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Restart {
+    /// For calls that cannot fail with `EINTR`, such as `fork`.
+    Always,
+    /// If the handler has `SA_RESTART`.
+    IfAsked,
+    /// For sleeps, `poll`, `select` and waits with a time-out.
+    Never,
+}
+
+/// What a call carries from one attempt to the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Bytes already transferred. If there are any, a signal handler makes the call return this.
+    pub done: u64,
+    pub deadline: Option<JobTime>,
+    pub time_left_at: Option<(Addr, TimeFormat)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    restart: Restart,
+    pub progress: Progress,
+}
+
+impl Context<'_> {
+    pub fn wind_back(&mut self, restart: Restart) {
+        self.thread.registers.rip -= SYSCALL_INSTRUCTION_LEN;
+        let progress = std::mem::take(&mut self.progress);
+        self.thread.unfinished = Some(Unfinished { restart, progress });
+    }
+
+    /// Settles the interrupted call, if there is one, because a signal handler is about to run.
+    pub fn end_unfinished_call(&mut self, handler_asks_restart: bool) {
+        let Some(Unfinished { restart, progress }) = self.thread.unfinished.take() else { return };
+        let result = match restart {
+            _ if progress.done > 0 => Ok(progress.done),
+            Restart::Always => return,
+            Restart::IfAsked if handler_asks_restart => return,
+            _ => self.store_time_left(&progress).and(Err(Errno::EINTR)),
+        };
+        self.thread.registers.rip += SYSCALL_INSTRUCTION_LEN;
+        self.thread.set_result(result);
+    }
+
+    fn store_time_left(&mut self, progress: &Progress) -> Result<(), Errno> {
+        let Some(((to, format), deadline)) = progress.time_left_at.zip(progress.deadline) else {
+            return Ok(());
+        };
+        let left = deadline.since(self.machine.now());
+        format.write(self.machine, to, left)
+    }
+}

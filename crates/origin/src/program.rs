@@ -1,0 +1,52 @@
+//! Finds the program that a job is to run.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{env, fmt, io};
+
+use rustix::fs::Access;
+
+/// Why a program cannot be run, in one line, with the exit status that a shell would give.
+#[derive(Debug)]
+pub struct CannotRun {
+    /// 127 if it was not found, else 126.
+    pub status: u8,
+    pub message: String,
+}
+
+impl fmt::Display for CannotRun {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for CannotRun {}
+
+/// Searches `PATH` as a shell does, and checks that what it finds can be loaded.
+pub fn resolve_program(name: &OsStr) -> Result<PathBuf, CannotRun> {
+    let fail = |status, reason: &dyn fmt::Display| CannotRun {
+        status,
+        message: format!("{}: {reason}", name.display()),
+    };
+    let path = search(name).ok_or_else(|| fail(127, &"not found"))?;
+    check_executable(&path).map_err(|error| fail(126, &error))?;
+    Ok(path)
+}
+
+/// The first match that is executable, or else the first that exists.
+fn search(name: &OsStr) -> Option<PathBuf> {
+    if name.as_bytes().contains(&b'/') {
+        return Some(PathBuf::from(name)).filter(|path| path.try_exists().unwrap_or(true));
+    }
+    let directories = env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
+    let candidates = env::split_paths(&directories).map(|directory| directory.join(name));
+    candidates.filter(|path| path.is_file()).min_by_key(|path| check_executable(path).is_err())
+}
+
+fn check_executable(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Err(io::ErrorKind::IsADirectory.into());
+    }
+    Ok(rustix::fs::access(path, Access::EXEC_OK)?)
+}
