@@ -10,7 +10,7 @@
 pub mod calls;
 mod context;
 mod errno;
-mod files;
+pub mod files;
 mod guest;
 pub mod loader;
 mod machine;

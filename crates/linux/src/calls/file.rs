@@ -1,9 +1,274 @@
 //! Calls on descriptors and paths.
+//!
+//! Flags, modes and commands keep Linux's numbers, and the origin's kernel judges them.
+
+use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_types::{FileId, Region, Span, Usage};
+
+use crate::Errno;
+
+/// The most file data in one message.
+pub const CHUNK: u64 = 1 << 20;
+
+/// A descriptor by the guest's number, which is not the launcher's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fd(pub i32);
+
+impl Fd {
+    pub const CWD: Fd = Fd(libc::AT_FDCWD);
+}
+
+/// The file that a call is about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Subject {
+    Open(Fd),
+    /// `follow` says what to do if the last part of the path is a symbolic link.
+    Named {
+        path: Path,
+        follow: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Path {
+    /// Where a relative path starts.
+    pub from: Fd,
+    pub text: ByteBuf,
+}
+
+impl Path {
+    pub fn new(from: Fd, text: impl Into<Vec<u8>>) -> Path {
+        Path { from, text: ByteBuf::from(text) }
+    }
+}
+
+/// Where a read or a write happens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Position {
+    /// At the descriptor's offset, which moves.
+    Current,
+    At(u64),
+    /// On a socket, with these `MSG_*` flags.
+    Socket(u32),
+}
+
+/// Each says which [`FileReply`] it gets on success, unless that is `Number(0)`.
+#[derive(Debug, Serialize, Deserialize)]
+#[rustfmt::skip]
+pub enum FileCall {
+    // Descriptors. Those that make one get its `Number`, and those that make two a `Pair`.
+    Open { path: Path, flags: u32, mode: u32 },
+    Pipe { flags: u32 },
+    SocketPair { kind: u32 },
+    EventCounter { initial: u32, flags: u32 },
+    MemoryFile { name: ByteBuf, flags: u32 },
+    Epoll { close_on_exec: bool },
+    /// To the lowest free number from `lowest` up.
+    Duplicate { fd: Fd, lowest: u32, close_on_exec: bool },
+    DuplicateOnto { fd: Fd, onto: Fd, close_on_exec: bool },
+    Close(Fd),
+    CloseRange { first: u32, last: u32, only_on_exec: bool },
+    /// An `fcntl` whose argument and result are both numbers.
+    Control { fd: Fd, command: i32, argument: u32 },
+    /// An `ioctl` whose argument points at plain bytes. Gets them back as `Bytes`.
+    Device { fd: Fd, request: u32, argument: ByteBuf },
+    /// An `fcntl` on a `struct flock`. Gets `Lock`.
+    LockRange { fd: Fd, command: i32, lock: RangeLock },
+    LockFile { fd: Fd, operation: i32 },
+    Shutdown { fd: Fd, how: i32 },
+
+    // Data. A transfer of more than a chunk is one step for the descriptor's offset.
+    /// Gets `Data`.
+    Read { fd: Fd, at: Position, len: u64 },
+    /// The next chunk of this thread's last `Read`. Gets `Data`.
+    ReadMore,
+    /// Gives back the end of this thread's last `Read`, which did not fit in the guest's memory.
+    Unread { fd: Fd, at: Position, bytes: ByteBuf },
+    /// `bytes` are the first of `total`. Gets `Written`.
+    Write { fd: Fd, at: Position, bytes: ByteBuf, total: u64 },
+    /// The next chunk of this thread's last `Write`; an empty one ends it early. Gets `Written`.
+    WriteMore(ByteBuf),
+    /// Gets the new offset's `Number`.
+    Seek { fd: Fd, offset: i64, whence: i32 },
+    /// `sendfile`, or else `copy_file_range`. Gets the `Number` of bytes.
+    Copy { from: (Fd, Option<u64>), to: (Fd, Option<u64>), len: u64, send: bool },
+    Sync { fd: Fd, data_only: bool },
+    Advise { fd: Fd, offset: u64, len: u64, advice: i32 },
+
+    // Waiting.
+    /// Takes the `POLL*` events wanted of each descriptor. Gets `Events`.
+    Poll { watched: Vec<(Fd, u16)>, timeout: Option<Duration> },
+    EpollControl { epoll: Fd, operation: i32, fd: Fd, event: EpollEvent },
+    /// Gets `EpollEvents`.
+    EpollWait { epoll: Fd, most: u32, timeout: Option<Duration> },
+
+    // Looking.
+    /// Gets `Status`.
+    Status(Subject),
+    /// Gets `FileSystem`.
+    FileSystem(Subject),
+    Access { subject: Subject, mode: u32, effective: bool },
+    /// Gets `Bytes`.
+    ReadLink(Subject),
+    /// Gets as many `Entries` as `getdents64` would fit in `room` bytes.
+    List { fd: Fd, room: u32 },
+    /// One extended attribute, or else the names of all. Gets `Bytes`.
+    Attribute { subject: Subject, name: Option<ByteBuf> },
+
+    Change(Change),
+
+    // The process.
+    ChangeDirectory(Subject),
+    /// Gets `Bytes`.
+    WorkingDirectory,
+    /// Gets the old mask's `Number`.
+    SetUmask(u32),
+
+    // Mappings.
+    /// Gets `Mappable`, or the error that `mmap` would give for this descriptor.
+    Map { fd: Fd, shared: bool, write: bool },
+    /// Gets `Bytes`, which are short at the end of the file.
+    ReadMapped { file: FileId, offset: u64, len: u64 },
+    /// Never extends the file.
+    WriteMapped { file: FileId, offset: u64, bytes: ByteBuf },
+    /// Gets the `Number` of bytes in the file.
+    MappedLen(FileId),
+    SyncMapped(FileId),
+
+    // Second attempts.
+    /// Answers [`FileReply::Overlaps`]: that part of the file is now up to date.
+    Settled(Overlap, Box<FileCall>),
+    /// Answers [`FileReply::NeedsSurvey`].
+    Surveyed(Survey, Box<FileCall>),
+}
+
+/// A change to a name, or to a file other than by writing to it.
+#[derive(Debug, Serialize, Deserialize)]
+#[rustfmt::skip]
+pub enum Change {
+    MakeDirectory { path: Path, mode: u32 },
+    MakeNode { path: Path, mode: u32, device: u64 },
+    Symlink { path: Path, target: ByteBuf },
+    Link { existing: Subject, path: Path },
+    Rename { from: Path, to: Path, flags: u32 },
+    Remove { path: Path, directory: bool },
+    Mode { subject: Subject, mode: u32 },
+    Owner { subject: Subject, user: Option<u32>, group: Option<u32> },
+    /// The nanoseconds may be `UTIME_NOW` or `UTIME_OMIT`.
+    Times { subject: Subject, accessed: Timestamp, modified: Timestamp },
+    Truncate { subject: Subject, len: u64 },
+    Allocate { fd: Fd, mode: u32, offset: u64, len: u64 },
+}
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum FileCall {}
+#[rustfmt::skip]
+pub enum FileReply {
+    Failed(Errno),
+    /// Linux might have done it, but we cannot. The user is told `what`.
+    Refused { what: String, errno: Errno },
+    Number(u64),
+    Pair(Fd, Fd),
+    Bytes(ByteBuf),
+    /// With `more`, the caller must go on with `ReadMore` or `Unread`.
+    Data { bytes: ByteBuf, more: bool },
+    /// `count` is since the `Write`. With `more`, the caller must go on with `WriteMore`.
+    Written { count: u64, more: bool },
+    Lock(RangeLock),
+    Events(Vec<u16>),
+    EpollEvents(Vec<EpollEvent>),
+    Status(Box<Status>),
+    /// The words of a `struct statfs`, without its padding.
+    FileSystem([u64; 11]),
+    Entries(Vec<Entry>),
+    Mappable { file: Option<FileId>, writable: bool },
+    /// Nothing was done, because a shared mapping may hold newer bytes. The call comes back.
+    Overlaps(Overlap, Box<FileCall>),
+    /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.
+    NeedsSurvey(Box<FileCall>),
+}
+
+/// The part that a call would touch of a file that has been mapped with `MAP_SHARED`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overlap {
+    pub file: FileId,
+    pub bytes: Range<u64>,
+    /// Whether the call changes them.
+    pub changes: bool,
+}
+
+/// What only the nodes know of the guest's process, for its files in `/proc`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub usage: Usage,
+    /// The calling thread's.
+    pub thread_cpu: Duration,
+    pub regions: Vec<Region>,
+    pub heap: Span,
+}
+
+/// What `statx` says, from which `stat` can be made too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// The `STATX_*` bits of the fields that are known.
+    pub known: u32,
+    pub block_size: u32,
+    pub links: u32,
+    pub user: u32,
+    pub group: u32,
+    pub mode: u32,
+    pub inode: u64,
+    pub size: u64,
+    pub blocks: u64,
+    pub accessed: Timestamp,
+    pub born: Timestamp,
+    pub changed: Timestamp,
+    pub modified: Timestamp,
+    /// Major and minor: of the device that this file is, and of the one that it is on.
+    pub special_device: (u32, u32),
+    pub device: (u32, u32),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanoseconds: i64,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum FileReply {}
+pub struct Entry {
+    pub inode: u64,
+    /// The directory's offset after this entry.
+    pub next: u64,
+    /// `DT_*`.
+    pub kind: u8,
+    pub name: ByteBuf,
+}
+
+impl Entry {
+    /// Where the name starts in a `struct linux_dirent64`.
+    const HEADER: usize = 19;
+
+    pub fn encoded_len(&self) -> usize {
+        (Entry::HEADER + self.name.len() + 1).next_multiple_of(8)
+    }
+}
+
+/// The fields of a `struct flock`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RangeLock {
+    pub kind: i16,
+    pub whence: i16,
+    pub start: i64,
+    pub len: i64,
+    pub pid: i32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct EpollEvent {
+    pub events: u32,
+    pub data: u64,
+}

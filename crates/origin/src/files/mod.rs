@@ -35,7 +35,8 @@ impl Files {
         call: FileCall,
         _cancel: &Cancel,
     ) -> Result<FileReply, Interrupted> {
-        match call {}
+        let _ = call;
+        Ok(FileReply::Failed(Errno::ENOSYS))
     }
 
     /// Gives `child` a copy of what `parent` has.

@@ -1,0 +1,54 @@
+//! Putting a call to the origin, and answering what it asks in return.
+
+use tessellate_types::WINDOW;
+
+use super::mapped;
+use crate::calls::{Call, Caller, FileCall, FileReply, Reply, Survey};
+use crate::{Errno, Machine};
+
+/// Takes the expected variant out of a reply. Any other is a broken invariant.
+macro_rules! answer {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply {
+            $pattern => $value,
+            other => panic!("the origin answered {other:?}, not {}", stringify!($pattern)),
+        }
+    };
+}
+pub(super) use answer;
+
+/// For a call that cannot block for long.
+pub fn ask(machine: &mut dyn Machine, caller: Caller, call: FileCall) -> Result<FileReply, Errno> {
+    let reply = machine.call(caller, Call::File(call));
+    conclude(machine, caller, reply)
+}
+
+pub fn ask_number(machine: &mut dyn Machine, caller: Caller, call: FileCall) -> Result<u64, Errno> {
+    Ok(answer!(ask(machine, caller, call)?, FileReply::Number(number) => number))
+}
+
+/// A call only comes back if it is on a regular file, so its second attempt cannot block.
+pub fn conclude(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    reply: Reply,
+) -> Result<FileReply, Errno> {
+    match answer!(reply, Reply::File(reply) => reply) {
+        FileReply::Failed(errno) => Err(errno),
+        FileReply::Refused { what, errno } => {
+            machine.warn(&format!("{what} is not supported"));
+            Err(errno)
+        }
+        FileReply::Overlaps(overlap, call) => mapped::settle(machine, caller, overlap, call),
+        FileReply::NeedsSurvey(call) => {
+            let survey = Survey {
+                usage: machine.usage(),
+                thread_cpu: machine.thread_cpu_time(),
+                regions: machine.regions(WINDOW),
+                heap: machine.heap(),
+            };
+            ask(machine, caller, FileCall::Surveyed(survey, call))
+        }
+        reply => Ok(reply),
+    }
+}

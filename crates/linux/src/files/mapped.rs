@@ -1,0 +1,157 @@
+//! The files behind mappings.
+//!
+//! A shared mapping is a copy of the file in guest memory. Two rules keep the difference hidden:
+//!
+//! - Whoever is about to unmap or discard one, take away its right to write, `msync` it, start a
+//!   child or exit calls [`write_back`] first. So only writable mappings hold unsaved stores.
+//! - The origin hands back any call that touches the bytes of such a file, and [`settle`] brings
+//!   the file up to date before that call and the mappings after it.
+//!
+//! Two live mappings of the same bytes do not see each other's stores, so `mmap` must refuse that.
+
+use std::ops::Range;
+
+use serde_bytes::ByteBuf;
+use tessellate_types::{Backing, FileId, Prot, Region, Sharing, Span, WINDOW};
+
+use super::ask::{answer, ask, ask_number, conclude};
+use crate::calls::{CHUNK, Call, Caller, Fd, FileCall, FileReply, Overlap, Reply};
+use crate::{Errno, Machine};
+
+#[derive(Clone, Copy, Debug)]
+pub struct MappedFile {
+    /// The same for every descriptor of one inode. `None` for `/dev/zero`.
+    pub file: Option<FileId>,
+    /// Whether the descriptor is open for writing.
+    pub writable: bool,
+}
+
+/// Checks `fd` as `mmap` does. `write` is whether `PROT_WRITE` is wanted.
+pub fn map(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    fd: Fd,
+    shared: bool,
+    write: bool,
+) -> Result<MappedFile, Errno> {
+    let reply = ask(machine, caller, FileCall::Map { fd, shared, write })?;
+    Ok(answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }))
+}
+
+/// The call that fetches a mapping's content. Any caller will do, and it cannot block for long.
+pub fn read_mapped(file: FileId, offset: u64, len: u64) -> Call {
+    Call::File(FileCall::ReadMapped { file, offset, len })
+}
+
+/// The answer to [`read_mapped`], which is short at the end of the file.
+pub fn mapped_bytes(reply: Reply) -> Result<Vec<u8>, Errno> {
+    match answer!(reply, Reply::File(reply) => reply) {
+        FileReply::Failed(errno) => Err(errno),
+        reply => Ok(answer!(reply, FileReply::Bytes(bytes) => bytes.into_vec())),
+    }
+}
+
+/// Saves the shared, writable file mappings in `span` to their files, which never grow.
+pub fn write_back(machine: &mut dyn Machine, caller: Caller, span: Span) -> Result<(), Errno> {
+    views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller))
+}
+
+/// Waits until the files of the shared mappings in `span` are on disk, as `MS_SYNC` does.
+pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Result<(), Errno> {
+    for view in views(machine, span) {
+        ask(machine, caller, FileCall::SyncMapped(view.file))?;
+    }
+    Ok(())
+}
+
+/// Carries out a call that the origin handed back.
+pub(super) fn settle(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    overlap: Overlap,
+    call: Box<FileCall>,
+) -> Result<FileReply, Errno> {
+    let of_file = views(machine, WINDOW).into_iter().filter(|view| view.file == overlap.file);
+    let touched: Vec<View> = of_file.filter_map(|view| view.clip(&overlap.bytes)).collect();
+    touched.iter().try_for_each(|view| view.save(machine, caller))?;
+    let changes = overlap.changes;
+    let reply = machine.call(caller, Call::File(FileCall::Settled(overlap, call)));
+    if changes && !matches!(reply, Reply::File(FileReply::Overlaps(..))) {
+        touched.iter().try_for_each(|view| view.refresh(machine, caller))?;
+    }
+    conclude(machine, caller, reply)
+}
+
+/// Guest memory that stands for some bytes of a file.
+#[derive(Clone, Copy)]
+struct View {
+    span: Span,
+    file: FileId,
+    offset: u64,
+    writable: bool,
+}
+
+fn views(machine: &mut dyn Machine, span: Span) -> Vec<View> {
+    let view = |Region { span, mapping }| match mapping.backing {
+        Backing::File { file, offset } if mapping.sharing != Sharing::Private => {
+            Some(View { span, file, offset, writable: mapping.prot.covers(Prot::WRITE) })
+        }
+        _ => None,
+    };
+    machine.regions(span).into_iter().filter_map(|region| view(region.clip(span))).collect()
+}
+
+impl View {
+    fn clip(self, bytes: &Range<u64>) -> Option<View> {
+        let start = bytes.start.max(self.offset);
+        let end = bytes.end.min(self.offset.saturating_add(self.span.len()));
+        let span = Span::at(self.span.start + (start - self.offset), end.checked_sub(start)?);
+        (!span.is_empty()).then_some(View { span, offset: start, ..self })
+    }
+
+    /// The part that lies before the end of the file.
+    fn backed(self, machine: &mut dyn Machine, caller: Caller) -> Result<Option<View>, Errno> {
+        Ok(self.clip(&(0..ask_number(machine, caller, FileCall::MappedLen(self.file))?)))
+    }
+
+    fn chunks(self) -> impl Iterator<Item = View> {
+        let starts = (self.offset..self.offset + self.span.len()).step_by(CHUNK as usize);
+        starts.filter_map(move |start| self.clip(&(start..start + CHUNK)))
+    }
+
+    fn save(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
+        if !self.writable {
+            return Ok(());
+        }
+        let backed = self.backed(machine, caller)?;
+        for View { span, file, offset, .. } in backed.into_iter().flat_map(View::chunks) {
+            let mut bytes = ByteBuf::from(vec![0; span.len() as usize]);
+            machine.read(span.start, &mut bytes)?;
+            ask(machine, caller, FileCall::WriteMapped { file, offset, bytes })?;
+        }
+        Ok(())
+    }
+
+    /// Writable pages are patched, not dropped: other threads may be storing beside these bytes.
+    fn refresh(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
+        if !self.writable {
+            machine.discard(self.span.page_aligned());
+            return Ok(());
+        }
+        let mut end_of_file = self.span.start;
+        for chunk in self.backed(machine, caller)?.into_iter().flat_map(View::chunks) {
+            let call = read_mapped(chunk.file, chunk.offset, chunk.span.len());
+            let bytes = mapped_bytes(machine.call(caller, call))?;
+            machine.write(chunk.span.start, &bytes)?;
+            end_of_file = chunk.span.end;
+        }
+        let rest_of_page = self.span.end.min(end_of_file.page_ceil()) - end_of_file;
+        // This fails if the file now ends before the page, and then there is nothing to clear.
+        let _ = machine.write(end_of_file, &vec![0; rest_of_page as usize]);
+        let beyond = Span { start: end_of_file.page_ceil(), end: self.span.end.page_ceil() };
+        if !beyond.is_empty() {
+            machine.discard(beyond);
+        }
+        Ok(())
+    }
+}
