@@ -1,0 +1,15 @@
+/* The command line. */
+#pragma once
+
+#include "base.h"
+
+struct options {
+    unsigned threads, depth;
+    unsigned correction_k, assembly_k;
+    unsigned min_count, min_contig;
+    const char *output; /* NULL for standard output */
+    char **inputs;      /* ends with NULL */
+};
+
+/* Exits with the usage text if the arguments make no sense. */
+struct options options_parse(int argc, char **argv);
