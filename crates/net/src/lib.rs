@@ -1,1 +1,32 @@
-//! Authenticated, encrypted connections between nodes.
+//! Authenticated, encrypted connections between the processes of a job.
+//!
+//! This crate carries bytes and knows nothing of what they mean. It has two layers:
+//!
+//! - A [`Session`] is one connection whose ends have proved that they hold the cluster's [`Key`].
+//!   One end dials; the other waits at a [`Gate`], a node's only listening port.
+//! - A [`Mesh`] is one process's connections to the rest of its job. It dials them on demand, or is
+//!   handed them by the node's daemon through a [`Hatch`].
+
+mod error;
+mod hatch;
+mod mesh;
+mod secure;
+
+pub use error::Error;
+pub use hatch::Hatch;
+pub use mesh::{
+    Handler, Introduction, IoThreads, Lane, Membership, Mesh, Seat, SlowLink, monotonic_now,
+};
+pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};
+
+/// Reads a message that was sent with [`Mesh::send`]. It may borrow from `bytes`.
+pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        _ => Err(Error::Malformed),
+    }
+}
+
+fn encode_onto(buffer: &mut Vec<u8>, message: &impl serde::Serialize) {
+    postcard::to_io(message, buffer).expect("every message type can be serialized");
+}

@@ -1,0 +1,42 @@
+use std::io::{self, ErrorKind};
+
+/// Why a connection could not be made or used. Each reads as the end of a line about the peer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("wrong key: it holds a different one")]
+    WrongKey,
+    #[error("version mismatch: it runs {theirs} and this is {ours}")]
+    Version { ours: String, theirs: String },
+    #[error("it is not a Tessellate node")]
+    Stranger,
+    #[error("{0}")]
+    Refused(String),
+    #[error("it did not answer in time")]
+    Silent,
+    #[error("the connection closed")]
+    Closed,
+    #[error("a frame was damaged or forged")]
+    Forged,
+    #[error("a message was malformed")]
+    Malformed,
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Silent,
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => {
+                Error::Closed
+            }
+            _ => Error::Io(error),
+        }
+    }
+}
+
+impl From<rustix::io::Errno> for Error {
+    fn from(errno: rustix::io::Errno) -> Error {
+        io::Error::from(errno).into()
+    }
+}

@@ -1,0 +1,40 @@
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use rustix::time::{ClockId, clock_gettime};
+use tessellate_types::JobTime;
+
+/// This machine's `CLOCK_MONOTONIC`. On the launching machine, the job clock starts from it.
+pub fn monotonic_now() -> JobTime {
+    let time = clock_gettime(ClockId::Monotonic);
+    JobTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+/// The job clock: this machine's monotonic clock, plus an offset that only grows.
+pub struct Clock {
+    offset_ns: AtomicI64,
+}
+
+impl Clock {
+    /// With no reading to start from, it is this machine's clock.
+    pub fn new(start: Option<JobTime>) -> Clock {
+        Clock { offset_ns: start.map_or(0, offset_to_reach).into() }
+    }
+
+    pub fn now(&self) -> JobTime {
+        let offset_ns = self.offset_ns.load(Ordering::Acquire);
+        JobTime(monotonic_now().0.saturating_add_signed(offset_ns))
+    }
+
+    /// From now on the clock reads no less than `seen`.
+    pub fn witness(&self, seen: JobTime) {
+        let needed_ns = offset_to_reach(seen);
+        // It seldom moves, and a load leaves the cache line shared.
+        if needed_ns > self.offset_ns.load(Ordering::Acquire) {
+            self.offset_ns.fetch_max(needed_ns, Ordering::AcqRel);
+        }
+    }
+}
+
+fn offset_to_reach(time: JobTime) -> i64 {
+    time.0.wrapping_sub(monotonic_now().0) as i64
+}

@@ -1,0 +1,152 @@
+//! A model of a slower network between nodes on one host.
+//!
+//! Frames cross the real socket at once, stamped with the time at which they would have left the
+//! sender's network card. The receiver holds each for the flight, and then for its turn through
+//! its own card. Holding at this end hides the real transit inside the delay, not on top of it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroU64;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use serde::{Deserialize, Serialize};
+use tessellate_types::{JobTime, NodeId};
+
+use super::{Lane, Route, monotonic_now};
+use crate::secure::frame::OVERHEAD_BYTES;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SlowLink {
+    /// Added to every round trip.
+    pub round_trip: Duration,
+    /// The most that a node sends, and the most that it receives.
+    pub bytes_per_second: Option<NonZeroU64>,
+}
+
+/// One process's network card.
+pub struct Shaper {
+    link: SlowLink,
+    outward: Mutex<Queue>,
+    inward: Mutex<Queue>,
+}
+
+/// When each lane has passed all that it was given. A real link interleaves connections by the
+/// packet, so an urgent frame does not wait for a bulk one, but takes its time from later ones.
+#[derive(Default)]
+struct Queue {
+    urgent_free: JobTime,
+    bulk_free: JobTime,
+}
+
+impl Queue {
+    /// When a frame that could begin at `ready` has passed.
+    fn pass(&mut self, lane: Lane, ready: JobTime, cost: Duration) -> JobTime {
+        self.bulk_free = self.bulk_free.max(ready) + cost;
+        if lane == Lane::Bulk {
+            return self.bulk_free;
+        }
+        self.urgent_free = self.urgent_free.max(ready) + cost;
+        self.urgent_free
+    }
+}
+
+impl Shaper {
+    pub fn new(link: SlowLink) -> Shaper {
+        Shaper { link, outward: Mutex::default(), inward: Mutex::default() }
+    }
+
+    /// When the last byte of a frame leaves.
+    pub fn depart(&self, lane: Lane, now: JobTime, bytes: usize) -> JobTime {
+        self.outward.lock().pass(lane, now, self.cost(bytes))
+    }
+
+    /// When a frame is in, whose last byte reaches the card at `arrival`. The two cards work at
+    /// the same time, so it is later only if other senders were in the way.
+    fn land(&self, lane: Lane, arrival: JobTime, bytes: usize) -> JobTime {
+        let cost = self.cost(bytes);
+        let first_byte = JobTime(arrival.0.saturating_sub(cost.as_nanos() as u64));
+        self.inward.lock().pass(lane, first_byte, cost)
+    }
+
+    fn cost(&self, bytes: usize) -> Duration {
+        let nanos = |rate| bytes as u64 * 1_000_000_000 / rate;
+        Duration::from_nanos(self.link.bytes_per_second.map_or(0, nanos))
+    }
+}
+
+pub enum Delivery {
+    Message(Vec<u8>),
+    Loss(String),
+}
+
+struct Held {
+    route: Route,
+    delivery: Delivery,
+    landed: bool,
+}
+
+/// What one I/O thread has received and may not yet deliver.
+pub struct DelayLine {
+    /// Readable when something is due. Unlike a time-out, a timerfd is given no slack.
+    pub timer: OwnedFd,
+    armed_for: Option<JobTime>,
+    /// By when it is due, then by when it came.
+    held: BTreeMap<(JobTime, u64), Held>,
+    count: u64,
+}
+
+impl DelayLine {
+    pub fn new() -> io::Result<DelayLine> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        Ok(DelayLine { timer, armed_for: None, held: BTreeMap::new(), count: 0 })
+    }
+
+    pub fn hold_message(&mut self, shaper: &Shaper, route: Route, left: JobTime, bytes: &[u8]) {
+        self.hold(left + shaper.link.round_trip / 2, route, Delivery::Message(bytes.to_vec()));
+    }
+
+    /// The news of a loss follows the messages that came before it.
+    pub fn hold_loss(&mut self, shaper: &Shaper, route: Route, why: String) {
+        let arrival = monotonic_now() + shaper.link.round_trip / 2;
+        let last = self.held.last_key_value().map_or(arrival, |(&(due, _), _)| due);
+        self.hold(arrival.max(last), route, Delivery::Loss(why));
+    }
+
+    fn hold(&mut self, arrival: JobTime, route: Route, delivery: Delivery) {
+        self.count += 1;
+        self.held.insert((arrival, self.count), Held { route, delivery, landed: false });
+    }
+
+    /// The next delivery that is due. When there is none, the timer is set for the next.
+    pub fn release(&mut self, shaper: &Shaper) -> Option<(NodeId, Delivery)> {
+        while let Some(first) = self.held.first_entry().filter(|it| it.key().0 <= monotonic_now()) {
+            let ((arrival, order), held) = first.remove_entry();
+            let bytes = match &held.delivery {
+                _ if held.landed => return Some((held.route.peer, held.delivery)),
+                Delivery::Message(bytes) => bytes.len() + OVERHEAD_BYTES,
+                Delivery::Loss(_) => 0,
+            };
+            let due = shaper.land(held.route.lane, arrival, bytes);
+            self.held.insert((due, order), Held { landed: true, ..held });
+        }
+        self.arm(self.held.first_key_value().map(|(&(due, _), _)| due));
+        None
+    }
+
+    /// Setting the timer also clears it.
+    fn arm(&mut self, due: Option<JobTime>) {
+        if std::mem::replace(&mut self.armed_for, due) != due {
+            let at = Duration::from_nanos(due.map_or(0, |due| due.0));
+            let it_value = at.try_into().expect("64 bits of nanoseconds fit");
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)
+                .expect("the timer is valid");
+        }
+    }
+}

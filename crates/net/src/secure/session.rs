@@ -1,0 +1,147 @@
+//! An authenticated connection, used with blocking calls.
+
+use std::io::{self, ErrorKind, Read};
+use std::net::{Shutdown, TcpStream, ToSocketAddrs};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::io::retry_on_intr;
+use rustix::net::{SendFlags, sockopt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::frame::{self, Cipher};
+use super::handshake::{Ciphers, GREETING_BYTES, Offer, begins_greeting};
+use crate::{Credentials, Error, Hatch, Purpose, decode};
+
+pub struct Session {
+    pub(crate) socket: TcpStream,
+    pub(crate) sealer: Cipher,
+    pub(crate) opener: Cipher,
+}
+
+impl Session {
+    pub(super) fn new(socket: TcpStream, Ciphers { sealer, opener }: Ciphers) -> Session {
+        Session { socket, sealer, opener }
+    }
+
+    /// Dials the gate at `HOST:PORT`, and returns the first message from whoever was asked for.
+    ///
+    /// A crowded gate hangs up on its oldest visitors, so a hang-up is retried while there is
+    /// patience left.
+    pub fn dial<T: DeserializeOwned>(
+        address: &str,
+        credentials: &Credentials,
+        purpose: Purpose,
+        patience: Duration,
+    ) -> Result<(Session, T), Error> {
+        let started = Instant::now();
+        loop {
+            match Session::dial_once(connect(address, patience)?, credentials, purpose) {
+                Err(Error::Closed) if started.elapsed() < patience => {
+                    thread::sleep((started.elapsed() / 2).min(Duration::from_millis(250)));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn dial_once<T: DeserializeOwned>(
+        mut socket: TcpStream,
+        credentials: &Credentials,
+        purpose: Purpose,
+    ) -> Result<(Session, T), Error> {
+        let (offer, greeting) = Offer::new(credentials, purpose);
+        send_all(&socket, &greeting)?;
+        let mut answer = [0; GREETING_BYTES];
+        // Another kind of server may say little and then wait.
+        let (start, rest) = answer.split_at_mut(4);
+        socket.read_exact(start)?;
+        if !begins_greeting(start) {
+            return Err(Error::Stranger);
+        }
+        socket.read_exact(rest)?;
+        let mut session = Session::new(socket, offer.conclude(&answer)?);
+        session.send(&())?;
+        let first = session.receive()?;
+        Ok((session, first))
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> Result<(), Error> {
+        let mut buffer = Vec::new();
+        self.sealer.seal(frame::append(&mut buffer, message));
+        send_all(&self.socket, &buffer)
+    }
+
+    /// Reads one frame and not a byte more, so the socket can change hands afterwards.
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        let mut buffer = vec![0; frame::LENGTH_BYTES];
+        self.socket.read_exact(&mut buffer)?;
+        buffer.resize(frame::size(&buffer)?.expect("the length was read"), 0);
+        self.socket.read_exact(&mut buffer[frame::LENGTH_BYTES..])?;
+        decode(self.opener.open(&mut buffer)?.1)
+    }
+
+    /// Bounds each later wait for bytes.
+    pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        self.socket.set_read_timeout(Some(patience.max(Duration::from_millis(1))))
+    }
+
+    /// Has the kernel break the connection after two minutes without a sign of the other machine.
+    pub fn keep_alive(&self) -> io::Result<()> {
+        sockopt::set_tcp_keepidle(&self.socket, Duration::from_secs(60))?;
+        sockopt::set_tcp_keepintvl(&self.socket, Duration::from_secs(10))?;
+        sockopt::set_tcp_keepcnt(&self.socket, 6)?;
+        Ok(sockopt::set_socket_keepalive(&self.socket, true)?)
+    }
+
+    /// Tells the other end that nothing more will come. It can still answer.
+    pub fn hang_up(&self) {
+        // This fails only if the connection is gone already.
+        let _ = self.socket.shutdown(Shutdown::Write);
+    }
+
+    /// Gives the connection to the process at the other end of `hatch`.
+    pub(crate) fn hand_over(self, hatch: &Hatch, label: &impl Serialize) -> Result<(), Error> {
+        let parcel = (label, self.sealer.suspend(), self.opener.suspend());
+        hatch.send(&parcel, Some(self.socket.as_fd()))
+    }
+
+    pub(crate) fn take_over<T: DeserializeOwned>(hatch: &Hatch) -> Result<(T, Session), Error> {
+        let ((label, sealer, opener), socket) = hatch.receive()?;
+        let socket = socket.ok_or_else(|| io::Error::other("no descriptor is free"))?.into();
+        let (sealer, opener) = (Cipher::resume(sealer), Cipher::resume(opener));
+        Ok((label, Session { socket, sealer, opener }))
+    }
+}
+
+impl AsFd for Session {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// Tries each address that the name has.
+fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
+    let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
+    for candidate in address.to_socket_addrs()? {
+        match TcpStream::connect_timeout(&candidate, patience) {
+            Ok(socket) => {
+                socket.set_nodelay(true)?;
+                socket.set_read_timeout(Some(patience))?;
+                return Ok(socket);
+            }
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure.into())
+}
+
+pub(super) fn send_all(socket: &TcpStream, mut bytes: &[u8]) -> Result<(), Error> {
+    while !bytes.is_empty() {
+        let sent = retry_on_intr(|| rustix::net::send(socket, bytes, SendFlags::NOSIGNAL))?;
+        bytes = &bytes[sent..];
+    }
+    Ok(())
+}
