@@ -1,0 +1,164 @@
+//! A node's copy of one extent, and the only code that changes its frames.
+
+use tessellate_types::{Access, PageSet};
+
+use super::message::{Goal, Need, Recall};
+use super::requester::Transfer;
+use super::{Host, NoRoom, Site};
+use crate::Ticket;
+use crate::futex::Queue;
+
+/// The state of each page of an extent on one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Holdings {
+    /// Shared or Modified.
+    pub held: PageSet,
+    /// Held, and this node answers for them.
+    pub owned: PageSet,
+    /// Modified: owned, and held nowhere else.
+    pub writable: PageSet,
+    /// Held, and not blank.
+    pub resident: PageSet,
+}
+
+impl Holdings {
+    /// The pages that need no transfer for this goal.
+    pub fn meeting(self, goal: Goal) -> PageSet {
+        match goal {
+            Goal::Read => self.held,
+            Goal::Write => self.writable,
+            Goal::Adopt => self.owned,
+            Goal::Discard => PageSet::EMPTY,
+        }
+    }
+
+    pub fn blank(self) -> PageSet {
+        self.held - self.resident
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Pin {
+    pub ticket: Ticket,
+    pub goal: Goal,
+    pub pages: PageSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Line<C> {
+    pub has: Holdings,
+    /// The futex waiters, from all nodes, on the pages that are owned here.
+    pub queue: Queue,
+    pub pins: Vec<Pin>,
+    /// In order of arrival.
+    pub waiting: Vec<(Ticket, Need)>,
+    /// Requested, and not yet complete. No two ask for the same page.
+    pub transfers: Vec<Transfer<C>>,
+    /// Held up by a pin.
+    pub recalls: Vec<Recall>,
+}
+
+impl<C> Default for Line<C> {
+    fn default() -> Self {
+        Line {
+            has: Holdings::default(),
+            queue: Queue::default(),
+            pins: Vec::new(),
+            waiting: Vec::new(),
+            transfers: Vec::new(),
+            recalls: Vec::new(),
+        }
+    }
+}
+
+impl<C> Line<C> {
+    pub fn fill<H: Host<Content = C>>(
+        &mut self,
+        site: &mut Site<H>,
+        need: PageSet,
+        want: PageSet,
+        content: &C,
+    ) -> Result<(), NoRoom> {
+        let (need, want) = (need & self.has.blank(), want & self.has.blank());
+        let pages = site.reserve(need, want)?;
+        self.install(site, pages, content);
+        Ok(())
+    }
+
+    pub fn drop_spares<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) -> PageSet {
+        let in_use = self.asked() | self.pins.iter().map(|pin| pin.pages).collect();
+        let spare = pages & (self.has.held - self.has.owned - in_use);
+        self.invalidate(site, spare);
+        spare
+    }
+
+    /// Puts content in held pages, using frames that the caller has reserved.
+    pub fn install<H: Host<Content = C>>(
+        &mut self,
+        site: &mut Site<H>,
+        pages: PageSet,
+        content: &C,
+    ) {
+        assert!(self.has.blank().covers(pages), "new content for a page that is not blank");
+        let writable = pages & self.has.writable;
+        for (pages, access) in [(writable, Access::Write), (pages - writable, Access::Read)] {
+            if !pages.is_empty() {
+                site.host.install(site.extent, pages, content, access);
+            }
+        }
+        self.has.resident |= pages;
+    }
+
+    pub fn allow_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+        let protected = (pages - self.has.writable) & self.has.resident;
+        if !protected.is_empty() {
+            site.host.unprotect(site.extent, protected);
+        }
+        self.has.writable |= pages;
+    }
+
+    pub fn stop_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+        let exposed = pages & self.has.writable & self.has.resident;
+        if !exposed.is_empty() {
+            site.host.protect(site.extent, exposed);
+        }
+        self.has.writable -= pages;
+    }
+
+    pub fn invalidate<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+        let resident = pages & self.has.resident;
+        if !resident.is_empty() {
+            site.host.remove(site.extent, resident);
+            site.host.unreserve(resident.count());
+        }
+        let Holdings { held, owned, writable, resident } = &mut self.has;
+        [held, owned, writable, resident].into_iter().for_each(|set| *set -= pages);
+    }
+
+    /// The pages that transfers under way have asked for.
+    pub fn asked(&self) -> PageSet {
+        self.transfers.iter().map(|transfer| transfer.asked).collect()
+    }
+
+    pub fn check(&self) {
+        let Holdings { held, owned, writable, resident } = self.has;
+        assert!(held.covers(owned | resident) && owned.covers(writable), "{:?}", self.has);
+        assert!(self.pins.iter().all(|pin| self.has.meeting(pin.goal).covers(pin.pages)));
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.waiting.is_empty() && self.transfers.is_empty() && self.recalls.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.is_settled() && self.has.held.is_empty()
+    }
+}
+
+impl<H: Host> Site<'_, H> {
+    /// Reserves frames for all of `need` and as much of `want` as fits, and returns those pages.
+    pub(super) fn reserve(&mut self, need: PageSet, want: PageSet) -> Result<PageSet, NoRoom> {
+        let frames = self.host.reserve(need.count(), (need | want).count())?;
+        Ok(need | (want - need).take(frames - need.count()))
+    }
+}

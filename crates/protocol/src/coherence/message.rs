@@ -1,0 +1,134 @@
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tessellate_types::{Access, Extent, NodeId, PageSet};
+
+use crate::Ticket;
+use crate::futex::{Answer, Queue, Visit};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Goal {
+    /// Get a copy.
+    Read,
+    /// Become the owner, with the only copy.
+    Write,
+    /// Become the owner, so that the old one is rid of its copy. Sharers keep theirs.
+    Adopt,
+    /// Destroy every copy, so that the pages are as if never touched.
+    Discard,
+}
+
+impl From<Access> for Goal {
+    fn from(access: Access) -> Goal {
+        match access {
+            Access::Read => Goal::Read,
+            Access::Write => Goal::Write,
+        }
+    }
+}
+
+/// What somebody on this node is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Need {
+    pub extent: Extent,
+    pub goal: Goal,
+    /// All of these, at the same moment.
+    pub pages: PageSet,
+    /// And these too, if a request must be sent anyway and they are easy to get.
+    pub want: PageSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Message<C> {
+    pub extent: Extent,
+    pub body: Body<C>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Body<C> {
+    /// Requester to home.
+    Request(Request),
+    /// Home to holder.
+    Recall(Recall),
+    /// Holder to requester; or home to requester, if no holder has to be asked.
+    Part(Part<C>),
+    /// Requester to home.
+    Done(Done),
+    /// To the home: pass this on to the page's owner.
+    Route(Visit),
+    /// To the owner. If the page has moved on, it is routed again.
+    Visit(Visit),
+    /// To the node where these futex operations started.
+    Answer(SmallVec<[Ticket; 2]>, Answer),
+}
+
+impl<C> Message<C> {
+    /// How many pages' content it carries.
+    pub fn content_pages(&self) -> u32 {
+        match &self.body {
+            Body::Part(Part { content: Some((pages, _)), .. }) => pages.count(),
+            _ => 0,
+        }
+    }
+}
+
+/// A node's transfers never need the same page, so `need` also serves as a transfer's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Request {
+    pub goal: Goal,
+    pub need: PageSet,
+    pub want: PageSet,
+    /// The copies that the requester had when it asked. It will not drop them unasked.
+    pub has: PageSet,
+}
+
+/// The home's decision. It rides on every recall and part, so it needs no message of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub requester: NodeId,
+    pub goal: Goal,
+    pub need: PageSet,
+    /// What the requester gets, less whatever holders keep back.
+    pub pages: PageSet,
+    /// Those of `pages` that have sharers who are not being recalled.
+    pub still_shared: PageSet,
+    /// How many parts the requester must wait for.
+    pub parts: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Recall {
+    pub grant: Grant,
+    /// For a read, share these. For any other goal, give them up.
+    pub pages: PageSet,
+    /// Those that the requester has no copy of.
+    pub send: PageSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Part<C> {
+    pub grant: Grant,
+    /// Pages that their owner kept back: the requester gains nothing.
+    pub refused: PageSet,
+    /// Pages that a sharer kept back: the requester may own them, but not write them.
+    pub still_shared: PageSet,
+    /// Pages that were to be sent and are not in here are blank.
+    pub content: Option<(PageSet, C)>,
+    /// The futex waiters on pages whose owner changes.
+    pub queue: Queue,
+}
+
+impl<C> Part<C> {
+    pub(super) fn empty(grant: Grant) -> Self {
+        let none = PageSet::EMPTY;
+        Part { grant, refused: none, still_shared: none, content: None, queue: Queue::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Done {
+    pub need: PageSet,
+    /// The pages for which the goal was met.
+    pub gained: PageSet,
+    /// Those of them that no other node has a copy of any more.
+    pub sole: PageSet,
+}

@@ -1,0 +1,109 @@
+//! Futex operations, run wherever the page's owner is.
+
+use std::collections::BTreeMap;
+
+use smallvec::{SmallVec, smallvec};
+use tessellate_types::{Addr, NodeId};
+
+use super::line::Line;
+use super::message::Body;
+use super::{Host, Site};
+use crate::Ticket;
+use crate::futex::{ANY_BITSET, Answer, Op, Requeue, Visit, Waiter};
+
+impl<C> Line<C> {
+    pub fn visit<H: Host>(&mut self, site: &mut Site<H>, visit: Visit) {
+        let Visit { node, ticket, word, op } = visit;
+        let resident = self.has.resident.contains(visit.slot());
+
+        // Any copy holds the latest store, so any copy can turn a waiter away.
+        if let Op::Wait { expected, .. } = op
+            && resident
+            && site.host.load(word) != expected
+        {
+            return site.answer(node, ticket, Answer::Mismatch);
+        }
+        if !self.has.owned.contains(visit.slot()) {
+            return site.send(site.home, Body::Route(visit));
+        }
+
+        match op {
+            Op::Wait { .. } if !resident => site.answer(node, ticket, Answer::Blank),
+            Op::Wait { bitset, .. } => {
+                self.enqueue(site, Waiter { node, ticket, word, bitset, hops: 0 });
+            }
+            Op::Wake { count, bitset } => {
+                let woken = self.wake(site, word, bitset, count);
+                site.answer(node, ticket, Answer::Woke(woken));
+            }
+            // If it is not here, news of a wake or a requeue is already on its way.
+            Op::Cancel => {
+                if self.queue.remove(node, ticket) {
+                    site.answer(node, ticket, Answer::Cancelled);
+                }
+            }
+        }
+    }
+
+    pub fn begin_requeue<H: Host>(
+        &mut self,
+        site: &mut Site<H>,
+        requeue: Requeue,
+    ) -> Option<(u32, Vec<Waiter>)> {
+        let Requeue { from, expected, wake, limit } = requeue;
+        assert!((self.has.owned & self.has.resident).contains(from.page().slot()));
+        if expected.is_some_and(|expected| site.host.load(from) != expected) {
+            return None;
+        }
+        let woken = self.wake(site, from, ANY_BITSET, wake);
+        Some((woken, self.queue.take(from, ANY_BITSET, limit)))
+    }
+
+    pub fn finish_requeue<H: Host>(&mut self, site: &mut Site<H>, to: Addr, waiters: Vec<Waiter>) {
+        assert!(self.has.owned.contains(to.page().slot()));
+        for waiter in waiters {
+            self.enqueue(site, Waiter { word: to, hops: waiter.hops + 1, ..waiter });
+        }
+    }
+
+    fn enqueue<H: Host>(&mut self, site: &mut Site<H>, waiter: Waiter) {
+        self.queue.push(waiter);
+        let Waiter { node, ticket, word, hops, .. } = waiter;
+        site.answer(node, ticket, Answer::Queued { word, hops });
+    }
+
+    fn wake<H: Host>(&mut self, site: &mut Site<H>, word: Addr, bitset: u32, count: u32) -> u32 {
+        let waiters = self.queue.take(word, bitset, count);
+        let woken = waiters.len() as u32;
+        site.wake(waiters);
+        woken
+    }
+}
+
+impl Visit {
+    /// Answers for a page that has no owner, and so no waiters.
+    pub(super) fn answer_untouched<H: Host>(self, site: &mut Site<H>) {
+        match self.op {
+            Op::Wait { .. } => site.answer(self.node, self.ticket, Answer::Blank),
+            Op::Wake { .. } => site.answer(self.node, self.ticket, Answer::Woke(0)),
+            Op::Cancel => {}
+        }
+    }
+}
+
+impl<H: Host> Site<'_, H> {
+    fn answer(&mut self, node: NodeId, ticket: Ticket, answer: Answer) {
+        self.send(node, Body::Answer(smallvec![ticket], answer));
+    }
+
+    /// Sends one message to each node, however many of its threads wake.
+    pub(super) fn wake(&mut self, waiters: Vec<Waiter>) {
+        let mut by_node = BTreeMap::<NodeId, SmallVec<_>>::new();
+        for waiter in waiters {
+            by_node.entry(waiter.node).or_default().push(waiter.ticket);
+        }
+        for (node, tickets) in by_node {
+            self.send(node, Body::Answer(tickets, Answer::Woken));
+        }
+    }
+}

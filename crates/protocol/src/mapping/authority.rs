@@ -1,0 +1,218 @@
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+use tessellate_types::{Addr, Extent, Mapping, NodeId, Prot, Region, Span, WINDOW};
+
+use super::regions::{Regions, range, span};
+use super::zones::{COMMONS_SPAN, zones};
+use super::{Asker, Reply, Request};
+
+/// Mappings in the commons start here, which leaves the `brk` heap 16 TiB to grow in.
+const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
+
+/// The true mappings of one node's zones.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    mine: RangeSet<Addr>,
+    regions: Regions,
+    vacant: RangeSet<Addr>,
+    /// Where each node may have rights cached.
+    watchers: BTreeMap<NodeId, RangeSet<Addr>>,
+    /// Where any node has had rights since it was mapped. Nothing else can have content, so
+    /// unmapping an unused reservation is free.
+    exposed: RangeSet<Addr>,
+    changes: Vec<Change>,
+    /// Requests that overlap a change, in order of arrival.
+    held_up: Vec<(Asker, Request)>,
+    heap: Span,
+}
+
+/// Rights are being taken away, and the asker has not yet said `Finish`.
+#[derive(Clone, Debug)]
+struct Change {
+    asker: Asker,
+    span: Span,
+    then: Then,
+}
+
+#[derive(Clone, Debug)]
+enum Then {
+    Nothing,
+    Vacate,
+    Map(Mapping),
+}
+
+/// A message that the authority wants sent. They must be sent in the order given.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Reply(Asker, Reply),
+    /// `node` must forget its rights to `span`, and then tell the asker.
+    Revoke {
+        node: NodeId,
+        span: Span,
+        asker: Asker,
+    },
+}
+
+impl Authority {
+    pub fn new(me: NodeId, nodes: u16) -> Authority {
+        let mine = zones(WINDOW, nodes).filter(|(_, authority)| *authority == me);
+        let mine: RangeSet<Addr> = mine.map(|(zone, _)| range(zone)).collect();
+        Authority {
+            vacant: mine.clone(),
+            mine,
+            regions: Regions::default(),
+            watchers: BTreeMap::new(),
+            exposed: RangeSet::new(),
+            changes: Vec::new(),
+            held_up: Vec::new(),
+            heap: Span::at(Addr::NULL, 0),
+        }
+    }
+
+    pub fn on_request(&mut self, asker: Asker, request: Request, effects: &mut Vec<Effect>) {
+        if self.changes.iter().any(|change| change.span.overlaps(subject(request))) {
+            return self.held_up.push((asker, request));
+        }
+        let reply = match request {
+            Request::Rights(addr) => Reply::Rights(self.lend(asker.node, addr)),
+            Request::Regions(span) => Reply::Regions(self.regions.within(span).collect()),
+            Request::MapAnywhere { len, mapping, commons } => match self.find_room(len, commons) {
+                Some(span) => self.map_vacant(Region { span, mapping }),
+                None => Reply::Refused,
+            },
+            Request::MapVacant(region) => self.map_vacant(region),
+            Request::Replace(span, mapping) => self.replace(asker, span, mapping, effects),
+            Request::Protect(span, prot) => self.protect(asker, span, prot, effects),
+            Request::Exposed(span) => Reply::Spans(parts(&self.exposed, span)),
+            Request::Heap => Reply::Spans(vec![self.heap]),
+            Request::SetHeap(heap) => {
+                self.heap = heap;
+                Reply::Done
+            }
+        };
+        effects.push(Effect::Reply(asker, reply));
+    }
+
+    pub fn on_finish(&mut self, asker: Asker, effects: &mut Vec<Effect>) {
+        let index = self.changes.iter().position(|change| change.asker == asker);
+        let Change { span, then, .. } = self.changes.remove(index.expect("no change was begun"));
+        match then {
+            Then::Nothing => {}
+            Then::Vacate => self.vacant.extend(parts(&self.mine, span).into_iter().map(range)),
+            Then::Map(mapping) => self.insert(Region { span, mapping }),
+        }
+        for (asker, request) in std::mem::take(&mut self.held_up) {
+            self.on_request(asker, request, effects);
+        }
+    }
+
+    fn lend(&mut self, node: NodeId, addr: Addr) -> Option<Region> {
+        let region = self.regions.at(addr)?;
+        if region.mapping.prot != Prot::NONE {
+            self.watchers.entry(node).or_default().insert(range(region.span));
+            self.exposed.insert(range(region.span));
+        }
+        Some(region)
+    }
+
+    /// First fit. A mapping of an extent or more starts on one, so that fewer homes share it.
+    fn find_room(&self, len: u64, commons: bool) -> Option<Span> {
+        let area = match commons {
+            true => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
+            false => Span { start: COMMONS_SPAN.end, ..WINDOW },
+        };
+        let align = if len >= Extent::SIZE { Extent::SIZE } else { 1 };
+        self.vacant.overlapping(range(area)).find_map(|gap| {
+            let gap = span(gap).intersect(area);
+            let room = Span::at(Addr(gap.start.0.next_multiple_of(align)), len);
+            gap.covers(room).then_some(room)
+        })
+    }
+
+    fn map_vacant(&mut self, region: Region) -> Reply {
+        if parts(&self.vacant, region.span) != parts(&self.mine, region.span) {
+            return Reply::Refused;
+        }
+        self.insert(region);
+        Reply::Mapped(region.span.start)
+    }
+
+    fn insert(&mut self, region: Region) {
+        self.vacant.remove(range(region.span));
+        for part in parts(&self.mine, region.span) {
+            self.regions.insert(region.clip(part));
+        }
+    }
+
+    fn replace(
+        &mut self,
+        asker: Asker,
+        span: Span,
+        mapping: Option<Mapping>,
+        effects: &mut Vec<Effect>,
+    ) -> Reply {
+        // Neither mapped nor vacant, until the old content is gone.
+        self.regions.remove(span);
+        self.vacant.remove(range(span));
+        let discard = parts(&self.exposed, span);
+        self.exposed.remove(range(span));
+
+        self.changes.push(Change { asker, span, then: mapping.map_or(Then::Vacate, Then::Map) });
+        Reply::Begun { revocations: self.revoke(asker, span, effects), discard }
+    }
+
+    fn protect(
+        &mut self,
+        asker: Asker,
+        span: Span,
+        prot: Prot,
+        effects: &mut Vec<Effect>,
+    ) -> Reply {
+        if self.vacant.overlaps(&range(span)) {
+            return Reply::Refused;
+        }
+        let old: Vec<Region> = self.regions.within(span).collect();
+        for region in &old {
+            self.regions.insert(Region { mapping: Mapping { prot, ..region.mapping }, ..*region });
+        }
+        if old.iter().all(|region| prot.covers(region.mapping.prot)) {
+            return Reply::Done;
+        }
+        self.changes.push(Change { asker, span, then: Then::Nothing });
+        Reply::Begun { revocations: self.revoke(asker, span, effects), discard: Vec::new() }
+    }
+
+    /// Returns how many nodes were told.
+    fn revoke(&mut self, asker: Asker, span: Span, effects: &mut Vec<Effect>) -> u32 {
+        let mut told = 0;
+        for (&node, watched) in &mut self.watchers {
+            if watched.overlaps(&range(span)) {
+                watched.remove(range(span));
+                effects.push(Effect::Revoke { node, span, asker });
+                told += 1;
+            }
+        }
+        told
+    }
+}
+
+/// The addresses that a request must not see half changed.
+fn subject(request: Request) -> Span {
+    match request {
+        Request::Rights(addr) => Span::at(addr, 1),
+        Request::MapVacant(Region { span, .. })
+        | Request::Regions(span)
+        | Request::Replace(span, _)
+        | Request::Protect(span, _)
+        | Request::Exposed(span) => span,
+        Request::MapAnywhere { .. } | Request::Heap | Request::SetHeap(_) => {
+            Span::at(Addr::NULL, 0)
+        }
+    }
+}
+
+/// The parts of `within` that are in `set`.
+fn parts(set: &RangeSet<Addr>, within: Span) -> Vec<Span> {
+    set.overlapping(range(within)).map(|part| span(part).intersect(within)).collect()
+}
