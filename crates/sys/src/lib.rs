@@ -1,1 +1,40 @@
-//! The thin unsafe layer: traps, userfaultfd and CPU state.
+//! The thin layer between the runtime and the host's kernel and CPU. All of the project's `unsafe`
+//! is here, and everything that it exports is safe to call. None of it needs root.
+//!
+//! - [`Window`] is the guest's memory on this node.
+//! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
+//! - [`cpu`] finds what the CPUs of a cluster have in common.
+//!
+//! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS` and `SIGURG` for the
+//! whole process, and no thread may block the first two.
+//!
+//! It is no sandbox: a guest that sets out to find the worker's own memory can write to it.
+
+#![allow(unsafe_code)]
+
+pub mod cpu;
+mod fault;
+mod self_test;
+mod signals;
+pub mod thread;
+mod vcpu;
+mod window;
+
+pub use fault::{Cause, PageFault, PartialCopy};
+pub use self_test::self_test;
+pub use vcpu::{InvalidVectorState, Kicker, Trap, Vcpu};
+pub use window::{OutOfMappings, Window, leave_room_for_window};
+
+/// Turns the C convention, -1 and `errno`, into a `Result`.
+fn checked<T: From<i8> + PartialEq>(result: T) -> std::io::Result<T> {
+    if result == T::from(-1) { Err(std::io::Error::last_os_error()) } else { Ok(result) }
+}
+
+/// Codes for `arch_prctl`.
+mod arch {
+    pub const SET_GS: i32 = 0x1001;
+    pub const SET_FS: i32 = 0x1002;
+    pub const GET_FS: i32 = 0x1003;
+    pub const GET_CPUID: i32 = 0x1011;
+    pub const SET_CPUID: i32 = 0x1012;
+}

@@ -1,0 +1,95 @@
+//! The process's signal handlers, and what they do when the runtime itself is interrupted.
+//!
+//! Every signal enters at [`switch::on_signal`], which keeps those that came from a guest.
+
+use std::io::{Cursor, Write};
+use std::sync::Once;
+
+use libc::{c_int, siginfo_t, ucontext_t};
+
+use crate::vcpu::switch;
+use crate::window::access;
+use crate::{checked, cpu, fault};
+
+/// Not a real-time signal, so that kicks merge and no queue can overflow.
+pub const KICK: c_int = libc::SIGURG;
+
+/// What an instruction can raise. To raise one while it is blocked kills the process.
+const TRAPS: [c_int; 6] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGSYS];
+
+/// Blocked while a `Vcpu`'s thread is in the runtime.
+pub fn runtime_mask() -> u64 {
+    TRAPS.into_iter().fold(u64::MAX, |mask, signal| mask & !bit(signal))
+}
+
+/// Blocked while guest code runs: nobody else's handler could cope with the guest's stack and TLS.
+pub fn guest_mask() -> u64 {
+    runtime_mask() & !bit(KICK)
+}
+
+fn bit(signal: c_int) -> u64 {
+    1 << (signal - 1)
+}
+
+/// Sets the calling thread's mask, and returns the old one.
+pub fn replace_mask(mask: u64) -> u64 {
+    let mut old = 0_u64;
+    // SAFETY: both pointers are to live words of the size that we name.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            &mask,
+            &mut old,
+            size_of::<u64>(),
+        )
+    };
+    checked(result).expect("any signal mask is valid");
+    old
+}
+
+pub fn install_handlers() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK]).for_each(install));
+}
+
+fn install(signal: c_int) {
+    // SAFETY: all zeroes is a valid `sigaction`, and the handler has the `SA_SIGINFO` signature.
+    let result = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = switch::on_signal as *const () as usize;
+        // To the kernel the runtime is inside a handler, where it must still be able to fault.
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | libc::SA_RESTART;
+        libc::sigaddset(&mut action.sa_mask, KICK);
+        libc::sigaction(signal, &action, std::ptr::null_mut())
+    };
+    checked(result).expect("these signals can be caught");
+}
+
+/// An ordinary signal handler: it may not allocate, lock or change `errno`.
+pub extern "C" fn on_host_signal(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    let context = &mut context.uc_mcontext;
+    if signal == KICK || access::recover(info, context) || cpu::answer_host(info, context) {
+        return;
+    }
+    crash(info, context.gregs[libc::REG_RIP as usize] as u64)
+}
+
+/// Says what happened, and dies of the signal.
+pub fn crash(info: &siginfo_t, rip: u64) -> ! {
+    let mut line = Cursor::new([0; 160]);
+    let (signal, code, addr) = (info.si_signo, info.si_code, fault::address_in(info));
+    // The buffer holds the longest line, and there is nobody to tell if it did not.
+    let _ = writeln!(
+        line,
+        "tessellate: the runtime crashed: signal {signal}, code {code}, address {addr:?}, rip {rip:#x}"
+    );
+    // SAFETY: the buffer is as long as we say, and all four calls are async-signal-safe.
+    unsafe {
+        libc::write(libc::STDERR_FILENO, line.get_ref().as_ptr().cast(), line.position() as usize);
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+        libc::abort()
+    }
+}

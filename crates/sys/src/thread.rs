@@ -1,0 +1,56 @@
+//! Hints to the host's scheduler about the calling thread. Threads that it starts inherit them.
+
+use std::io;
+use std::time::Duration;
+
+use crate::checked;
+
+/// For a thread that others wait on: when it wakes it goes ahead of guests that are computing
+/// (from Linux 6.12), and its timers are exact. It gets no larger share of the CPU. Best effort.
+pub fn mark_latency_critical() {
+    const SHORTEST_SLICE: Duration = Duration::from_micros(100);
+    set_policy(libc::SCHED_OTHER, SHORTEST_SLICE);
+    // SAFETY: the call takes only numbers.
+    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, 1_u64) };
+}
+
+/// For bulk work: when it wakes it preempts nobody. Best effort.
+pub fn mark_batch() {
+    set_policy(libc::SCHED_BATCH, Duration::ZERO);
+}
+
+/// Undoes either mark's effect on scheduling, for a thread that inherited one. Best effort.
+pub fn mark_ordinary() {
+    set_policy(libc::SCHED_OTHER, Duration::ZERO);
+}
+
+/// A `slice` of zero asks for the default.
+fn set_policy(policy: i32, slice: Duration) {
+    // SAFETY: all zeroes is a valid `sched_attr`, and the pointer is to one of the size given.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        attributes.size = size_of::<libc::sched_attr>() as u32;
+        attributes.sched_policy = policy as u32;
+        // Asking for less than the present niceness would be refused.
+        attributes.sched_nice = libc::getpriority(libc::PRIO_PROCESS, 0);
+        attributes.sched_runtime = slice.as_nanos() as u64;
+        libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0);
+    }
+}
+
+/// Confines the thread to these cores.
+pub fn pin(cores: &[usize]) -> io::Result<()> {
+    let mut mask = vec![0_u64; cores.iter().max().map_or(0, |last| last / 64 + 1)];
+    cores.iter().for_each(|core| mask[core / 64] |= 1 << (core % 64));
+    // SAFETY: the mask is as long as we say.
+    checked(unsafe { libc::sched_setaffinity(0, size_of_val(&*mask), mask.as_ptr().cast()) })
+        .map(drop)
+}
+
+/// The cores that the thread may run on, in ascending order.
+pub fn allowed_cores() -> io::Result<Vec<usize>> {
+    let mut mask = [0_u64; 128];
+    // SAFETY: the mask is as long as we say.
+    checked(unsafe { libc::sched_getaffinity(0, size_of_val(&mask), mask.as_mut_ptr().cast()) })?;
+    Ok((0..mask.len() * 64).filter(|core| mask[core / 64] >> (core % 64) & 1 == 1).collect())
+}

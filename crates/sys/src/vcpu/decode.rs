@@ -1,0 +1,51 @@
+//! Recognises the few instructions that a `Vcpu` must treat specially.
+
+use tessellate_types::{Addr, WINDOW};
+
+use crate::PageFault;
+use crate::window::access;
+
+const LONGEST_INSTRUCTION: u64 = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Instruction {
+    Cpuid {
+        len: u64,
+    },
+    PushFlags {
+        len: u64,
+        width: usize,
+    },
+    /// `POPF` or `IRET`.
+    LoadFlags,
+    Other,
+}
+
+/// Reads no byte that the CPU would not need too, so a fault here is one that the guest would take.
+pub fn at(rip: Addr) -> Result<Instruction, PageFault> {
+    let (mut narrow, mut wide) = (false, false);
+    for len in 1..=LONGEST_INSTRUCTION {
+        let byte = fetch(rip + (len - 1))?;
+        match byte {
+            0x66 => narrow = true,
+            0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64 | 0x65 | 0x67 | 0xf2 | 0xf3 => {}
+            0x0f if fetch(rip + len)? == 0xa2 => return Ok(Instruction::Cpuid { len: len + 1 }),
+            0x9c => {
+                let width = if narrow && !wide { 2 } else { 8 };
+                return Ok(Instruction::PushFlags { len, width });
+            }
+            0x9d | 0xcf => return Ok(Instruction::LoadFlags),
+            _ => break,
+        }
+        // REX.W counts only as the last prefix.
+        wide = matches!(byte, 0x48..=0x4f);
+    }
+    Ok(Instruction::Other)
+}
+
+fn fetch(addr: Addr) -> Result<u8, PageFault> {
+    let mut byte = [0];
+    access::read(WINDOW, addr, &mut byte)
+        .map_err(|copy| PageFault { fetch: true, ..copy.fault })?;
+    Ok(byte[0])
+}

@@ -1,0 +1,235 @@
+//! Runs guest code natively on a host thread, as a call that returns when the guest traps.
+
+mod decode;
+mod frame;
+mod kicker;
+pub(crate) mod switch;
+mod xsave;
+
+use std::sync::LazyLock;
+
+use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW};
+
+use crate::cpu::{self, host};
+use crate::{PageFault, Window, fault, signals};
+use decode::Instruction;
+use frame::Frame;
+pub use kicker::Kicker;
+pub use xsave::InvalidVectorState;
+use xsave::Layout;
+
+const TRAP_FLAG: u64 = 1 << 8;
+const DEBUG_VECTOR: u64 = 1;
+const GENERAL_PROTECTION_VECTOR: u64 = 13;
+
+static LAYOUT: LazyLock<Layout> =
+    LazyLock::new(|| Layout::new(host::xcr0(), |component| host::cpuid(0xd, component)));
+
+/// Why the guest stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trap {
+    /// `rax` holds the number, and `rip` points after the two-byte instruction.
+    Syscall,
+    /// `rip` points at the instruction, which can be run again.
+    Fault(PageFault),
+    /// This includes `SIGSYS` for a 32-bit system call and `SIGILL` for leaving 64-bit mode.
+    Exception(Exception),
+    Kicked,
+    /// Only from [`Vcpu::step`].
+    Stepped,
+}
+
+/// The calling thread's means of running guest code. It holds the guest's vector registers.
+///
+/// While it exists the thread has all ordinary signals blocked. Threads that it starts inherit that.
+pub struct Vcpu {
+    frame: Frame,
+    kicker: Kicker,
+    /// What `CPUID` is answered from, if it is trapped.
+    model: Option<CpuModel>,
+}
+
+impl Vcpu {
+    /// Starts with [`VectorState::initial`]. Panics if the thread has a `Vcpu` already, or the
+    /// kernel lacks something that [`self_test`](crate::self_test) would have reported.
+    pub fn new(model: &CpuModel) -> Vcpu {
+        Vcpu::try_new(model, host::has_fsgsbase()).unwrap_or_else(|reason| panic!("{reason}"))
+    }
+
+    pub(crate) fn try_new(model: &CpuModel, use_fsgsbase: bool) -> Result<Vcpu, String> {
+        let frame = Frame::new(use_fsgsbase)?;
+        let kicker = Kicker::for_this_thread();
+        let mut vcpu = Vcpu { frame, kicker, model: model.can_mask.then(|| model.clone()) };
+        vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
+        if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {
+            Ok(vcpu)
+        } else {
+            Err("this node cannot trap CPUID, so it cannot hide its CPU's features".into())
+        }
+    }
+
+    pub fn kicker(&self) -> Kicker {
+        self.kicker.clone()
+    }
+
+    /// Runs the guest from `registers` until it traps, and leaves them as they then were.
+    pub fn run(&mut self, registers: &mut Registers) -> Trap {
+        loop {
+            if let Some(trap) = self.resume(registers) {
+                return trap;
+            }
+        }
+    }
+
+    /// Runs one instruction, or one round of a repeated one, unless that traps or a kick is waiting.
+    pub fn step(&mut self, window: &Window, registers: &mut Registers) -> Trap {
+        if registers.rflags & TRAP_FLAG != 0 {
+            // The guest is stepping itself, and is owed the exception.
+            return self.resume(registers).unwrap_or(Trap::Stepped);
+        }
+        let instruction = match decode::at(Addr(registers.rip)) {
+            Ok(Instruction::PushFlags { len, width }) => {
+                return push_flags(window, registers, len, width);
+            }
+            Ok(instruction) => instruction,
+            Err(fault) => return Trap::Fault(fault),
+        };
+
+        registers.rflags |= TRAP_FLAG;
+        let trap = match self.resume(registers) {
+            Some(Trap::Exception(exception))
+                if (exception.trap_number, exception.code) == (DEBUG_VECTOR, libc::TRAP_TRACE) =>
+            {
+                Trap::Stepped
+            }
+            trap => trap.unwrap_or(Trap::Stepped),
+        };
+        if (trap, instruction) != (Trap::Stepped, Instruction::LoadFlags) {
+            registers.rflags &= !TRAP_FLAG;
+        }
+        if trap == Trap::Syscall {
+            registers.r11 &= !TRAP_FLAG;
+        }
+        trap
+    }
+
+    pub fn vector_state(&self) -> VectorState {
+        LAYOUT.export(self.frame.xsave_area())
+    }
+
+    /// On an error nothing has changed.
+    pub fn set_vector_state(&mut self, state: &VectorState) -> Result<(), InvalidVectorState> {
+        // SAFETY: `import` keeps a valid area valid.
+        LAYOUT.import(state, unsafe { self.frame.xsave_area_mut() })
+    }
+
+    /// Runs until the next signal. `None` means that it was for a `CPUID`, now answered.
+    fn resume(&mut self, registers: &mut Registers) -> Option<Trap> {
+        if !self.frame.accepts(registers) {
+            let trap_number = GENERAL_PROTECTION_VECTOR;
+            return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
+        }
+        self.frame.run(registers);
+        match self.classify(registers) {
+            Trap::Exception(exception) if exception.trap_number == GENERAL_PROTECTION_VECTOR => {
+                self.answer_cpuid(registers, exception)
+            }
+            trap => Some(trap),
+        }
+    }
+
+    fn classify(&self, registers: &mut Registers) -> Trap {
+        let (info, context) = (self.frame.info(), self.frame.context());
+        let (signal, code) = (info.si_signo, info.si_code);
+        let is_bad_memory =
+            signal == libc::SIGBUS && matches!(code, libc::BUS_MCEERR_AR | libc::BUS_MCEERR_AO);
+        if signal != signals::KICK && (code <= libc::SI_USER || is_bad_memory) {
+            // It was sent by someone, or the machine is failing: the guest is not to blame.
+            signals::crash(info, registers.rip);
+        }
+        if !self.frame.was_in_long_mode() {
+            return Trap::Exception(refusal(libc::SIGILL));
+        }
+        match signal {
+            signals::KICK => Trap::Kicked,
+            libc::SIGSYS => syscall(info, registers),
+            _ => PageFault::from_signal(info, context).map(Trap::Fault).unwrap_or_else(|| {
+                Trap::Exception(Exception {
+                    signal,
+                    code,
+                    addr: fault::address_in(info),
+                    trap_number: context.gregs[libc::REG_TRAPNO as usize] as u64,
+                    error_code: context.gregs[libc::REG_ERR as usize] as u64,
+                })
+            }),
+        }
+    }
+
+    fn answer_cpuid(&self, registers: &mut Registers, exception: Exception) -> Option<Trap> {
+        let rip = Addr(registers.rip);
+        let Some(model) = self.model.as_ref().filter(|_| WINDOW.contains(rip)) else {
+            return Some(Trap::Exception(exception));
+        };
+        match decode::at(rip) {
+            Ok(Instruction::Cpuid { len }) => {
+                let answer = cpu::answer(model, registers.rax as u32, registers.rcx as u32);
+                [registers.rax, registers.rbx, registers.rcx, registers.rdx] =
+                    answer.map(u64::from);
+                registers.rip += len;
+                None
+            }
+            Ok(_) => Some(Trap::Exception(exception)),
+            // The code has been taken away since it ran.
+            Err(fault) => Some(Trap::Fault(fault)),
+        }
+    }
+}
+
+impl Drop for Vcpu {
+    fn drop(&mut self) {
+        self.kicker.retire();
+        host::set_cpuid_trapped(false);
+    }
+}
+
+fn syscall(info: &libc::siginfo_t, registers: &mut Registers) -> Trap {
+    #[repr(C)]
+    struct Details {
+        common: [i32; 4],
+        after_instruction: u64,
+        number: i32,
+        architecture: u32,
+    }
+    const X86_64: u32 = 0xc000_003e;
+
+    // SAFETY: this is the layout of a `siginfo_t` for SIGSYS, and any bits are valid for it.
+    let details = unsafe { std::ptr::from_ref(info).cast::<Details>().read() };
+    // The kernel mistakes numbers like -512 for its own "restart me" results, and edits the frame.
+    registers.rip = details.after_instruction;
+    if registers.rax as i32 != details.number {
+        registers.rax = details.number as u64;
+    }
+    match details.architecture {
+        X86_64 => Trap::Syscall,
+        _ => Trap::Exception(refusal(libc::SIGSYS)),
+    }
+}
+
+/// An exception of our own making.
+fn refusal(signal: i32) -> Exception {
+    Exception { signal, code: libc::SI_KERNEL, addr: Addr::NULL, trap_number: 0, error_code: 0 }
+}
+
+/// Done by hand, because the CPU would push our trap flag where the guest could see it.
+fn push_flags(window: &Window, registers: &mut Registers, len: u64, width: usize) -> Trap {
+    const RESUME_FLAG: u64 = 1 << 16;
+    let top = Addr(registers.rsp) - width as u64;
+    if let Err(copy) =
+        window.try_write(top, &(registers.rflags & !RESUME_FLAG).to_le_bytes()[..width])
+    {
+        return Trap::Fault(copy.fault);
+    }
+    registers.rsp = top.0;
+    registers.rip += len;
+    Trap::Stepped
+}

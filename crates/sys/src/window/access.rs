@@ -1,0 +1,117 @@
+//! Accesses to guest memory that may fault, in the manner of the kernel's `copy_from_user`.
+//!
+//! The routines lie between two labels. When one faults, the signal handler stores the fault
+//! through `r8` and resumes at the second label, which returns `rcx`.
+
+use std::arch::global_asm;
+
+use tessellate_types::{Access, Addr, Span};
+
+use crate::{PageFault, PartialCopy};
+
+global_asm!(
+    ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_access_end",
+    "tessellate_copy:",
+    "    mov rcx, rdx",
+    "    rep movsb",
+    "    jmp tessellate_access_end",
+    "tessellate_load:",
+    "    mov ecx, [rdi]",
+    "    jmp tessellate_access_end",
+    "tessellate_exchange:",
+    "    mov eax, esi",
+    "    lock cmpxchg [rdi], edx",
+    "    mov ecx, eax",
+    "tessellate_access_end:",
+    "    mov rax, rcx",
+    "    ret",
+);
+
+type Outcome = Option<PageFault>;
+
+// Only Rust looks inside an `Outcome`; the assembly just carries its address.
+#[allow(improper_ctypes)]
+unsafe extern "C" {
+    /// Returns how many bytes were left.
+    fn tessellate_copy(to: u64, from: u64, len: usize, _: u64, fault: &mut Outcome) -> usize;
+    fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
+    fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
+    fn tessellate_access_end();
+}
+
+/// Called by the signal handler. If the fault was in one of the routines, makes it return.
+pub fn recover(info: &libc::siginfo_t, context: &mut libc::mcontext_t) -> bool {
+    let routines = tessellate_copy as *const () as i64..tessellate_access_end as *const () as i64;
+    let fault = PageFault::from_signal(info, context);
+    if fault.is_none() || !routines.contains(&context.gregs[libc::REG_RIP as usize]) {
+        return false;
+    }
+    // SAFETY: every routine is passed a `&mut Outcome` in r8, and none changes that register.
+    unsafe { *(context.gregs[libc::REG_R8 as usize] as *mut Outcome) = fault };
+    context.gregs[libc::REG_RIP as usize] = routines.end;
+    true
+}
+
+/// Reading is harmless wherever it is done, so this trusts `window` no further than to clip.
+pub fn read(window: Span, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
+    copy_within(window, from, into.len(), Access::Read, |len, fault| {
+        // SAFETY: `len` is no more than the buffer's, and a fault on the source is recovered.
+        unsafe { tessellate_copy(into.as_mut_ptr() as u64, from.0, len, 0, fault) }
+    })
+}
+
+pub fn load(window: Span, word: Addr) -> Result<u32, PageFault> {
+    // SAFETY: it only reads, and a fault is recovered.
+    on_word(window, word, Access::Read, |fault| unsafe { tessellate_load(word.0, 0, 0, 0, fault) })
+}
+
+/// # Safety
+/// No Rust object may live in `window`.
+pub unsafe fn write(window: Span, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
+    copy_within(window, to, bytes.len(), Access::Write, |len, fault| {
+        // SAFETY: `len` is within both the buffer and the window, and a fault is recovered.
+        unsafe { tessellate_copy(to.0, bytes.as_ptr() as u64, len, 0, fault) }
+    })
+}
+
+/// # Safety
+/// No Rust object may live in `window`.
+pub unsafe fn exchange(window: Span, word: Addr, old: u32, new: u32) -> Result<u32, PageFault> {
+    on_word(window, word, Access::Write, |fault| {
+        // SAFETY: the word is in the window, and a fault is recovered.
+        unsafe { tessellate_exchange(word.0, old, new, 0, fault) }
+    })
+}
+
+/// Lets `copy` do as much of `len` bytes at `start` as lies in the window.
+fn copy_within(
+    window: Span,
+    start: Addr,
+    len: usize,
+    access: Access,
+    copy: impl FnOnce(usize, &mut Outcome) -> usize,
+) -> Result<(), PartialCopy> {
+    let room = if window.contains(start) { (window.end - start) as usize } else { 0 };
+    let mut fault = None;
+    let done = len.min(room) - copy(len.min(room), &mut fault);
+    if done == len {
+        return Ok(());
+    }
+    let fault = fault.unwrap_or(PageFault::denied(start + done as u64, access));
+    Err(PartialCopy { done, fault })
+}
+
+fn on_word(
+    window: Span,
+    word: Addr,
+    access: Access,
+    operate: impl FnOnce(&mut Outcome) -> u32,
+) -> Result<u32, PageFault> {
+    if !window.covers(Span::at(word, 4)) {
+        let first_outside = if window.contains(word) { window.end } else { word };
+        return Err(PageFault::denied(first_outside, access));
+    }
+    let mut fault = None;
+    let value = operate(&mut fault);
+    fault.map_or(Ok(value), Err)
+}

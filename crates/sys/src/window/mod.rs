@@ -1,0 +1,177 @@
+//! The guest's memory on this node.
+//!
+//! A page has two independent states. Its *protection* is the node's cache of what the guest has
+//! mapped, and gives [`Cause::Denied`]. Its *presence* (absent, write-protected or writable) is the
+//! coherence protocol's, and gives [`Cause::Absent`]. Changing one never changes the other.
+
+pub(crate) mod access;
+mod reservation;
+mod userfault;
+
+use std::fmt;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use tessellate_types::{Addr, Extent, Prot, Span, WINDOW};
+
+use crate::{Cause, PageFault, PartialCopy, signals};
+use reservation::Reservation;
+pub use reservation::leave_room_for_window;
+use userfault::Userfault;
+
+/// All of [`WINDOW`], at first inaccessible and absent. A process can have only one.
+///
+/// Spans are whole pages inside it. A method that returns no error panics if the kernel refuses.
+pub struct Window {
+    // Dropped first: once the userfaultfd has closed, absent pages would read as zeroes.
+    reservation: Reservation,
+    userfault: Userfault,
+    /// Reads pages whatever their protection.
+    own_memory: File,
+    zeroes: Box<[u8]>,
+}
+
+/// The host allows this process no more separately protected ranges.
+/// Setting a wide span to [`Prot::NONE`] gives them back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfMappings;
+
+impl fmt::Display for OutOfMappings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the host is out of mappings (see vm.max_map_count and vm.overcommit_memory)")
+    }
+}
+
+impl std::error::Error for OutOfMappings {}
+
+impl Window {
+    pub fn reserve() -> Result<Window, String> {
+        Window::over(Reservation::new(Some(WINDOW.start), WINDOW.len()).map_err(|error| {
+            let hint = match error.raw_os_error() {
+                Some(libc::EEXIST) => "something is there already; is `ulimit -s` unlimited?",
+                Some(libc::ENOMEM) => "is `ulimit -v` set?",
+                Some(libc::EPERM | libc::EACCES) => "is vm.mmap_min_addr above 65536?",
+                _ => "is the kernel older than Linux 5.11?",
+            };
+            format!("cannot reserve addresses {WINDOW:?} for the program: {error}: {hint}")
+        })?)
+    }
+
+    /// A small window somewhere else, to try the kernel on. Returns its start too.
+    pub(crate) fn scratch(len: u64) -> Result<(Window, Addr), String> {
+        let reservation =
+            Reservation::new(None, len).map_err(|error| format!("cannot map memory: {error}"))?;
+        let start = reservation.span().start;
+        Ok((Window::over(reservation)?, start))
+    }
+
+    fn over(reservation: Reservation) -> Result<Window, String> {
+        signals::install_handlers();
+        // SAFETY: a reservation holds no Rust object, and this one lasts as long as the result.
+        let userfault = unsafe { Userfault::register(reservation.span()) }?;
+        let own_memory = File::open("/proc/self/mem")
+            .map_err(|error| format!("cannot open /proc/self/mem: {error}"))?;
+        let zeroes = vec![0; Extent::SIZE as usize].into();
+        let window = Window { reservation, userfault, own_memory, zeroes };
+
+        // Ranges that got their first page separately can never be merged again. Touching the
+        // window while it is still one range gives all its future parts a common ancestor.
+        let first_page = window.span().start.page().span();
+        window.install_zeroes(first_page, false);
+        window.drop_pages(first_page);
+        Ok(window)
+    }
+
+    fn span(&self) -> Span {
+        self.reservation.span()
+    }
+
+    /// After an error, part of the span may have changed.
+    pub fn set_prot(&self, span: Span, prot: Prot) -> Result<(), OutOfMappings> {
+        // With protection keys, the kernel would make `EXEC` alone unreadable on some nodes only.
+        let bits = if prot == Prot::NONE { prot.0 } else { prot.0 | Prot::READ.0 };
+        match self.reservation.protect(span, bits.into()) {
+            Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Err(OutOfMappings),
+            result => must("protect", span, result),
+        }
+        Ok(())
+    }
+
+    /// Fills absent pages. Each appears whole, and write-protected from the first if asked.
+    pub fn install(&self, at: Addr, bytes: &[u8], writable: bool) {
+        must("install", Span::at(at, bytes.len() as u64), self.userfault.copy(at, bytes, writable));
+    }
+
+    /// The pages take real memory: the kernel's shared zero page cannot arrive write-protected.
+    pub fn install_zeroes(&self, span: Span, writable: bool) {
+        for start in (span.start.0..span.end.0).step_by(self.zeroes.len()).map(Addr) {
+            let len = self.zeroes.len().min((span.end - start) as usize);
+            self.install(start, &self.zeroes[..len], writable);
+        }
+    }
+
+    /// When this returns, every store to the span is complete or will fault. Skips absent pages.
+    pub fn write_protect(&self, span: Span) {
+        must("write-protect", span, self.userfault.set_protected(span, true));
+    }
+
+    pub fn unprotect(&self, span: Span) {
+        must("unprotect", span, self.userfault.set_protected(span, false));
+    }
+
+    /// When this returns, every access to the span faults.
+    pub fn drop_pages(&self, span: Span) {
+        self.drop_many(&[span]);
+    }
+
+    /// As `drop_pages`, but on a recent kernel the other cores are interrupted only once.
+    pub fn drop_many(&self, spans: &[Span]) {
+        must("drop", spans, self.reservation.drop_pages(spans));
+    }
+
+    /// Reads pages that are present, whatever their protection.
+    pub fn copy_out(&self, from: Addr, into: &mut [u8]) {
+        let span = Span::at(from, into.len() as u64);
+        assert!(self.span().covers(span), "{span:?} is outside the window");
+        if let Err(PartialCopy { done, fault }) = self.try_read(from, into) {
+            assert_eq!(fault.cause, Cause::Denied, "{:?} should be present", fault.addr);
+            must("copy out", span, self.read_forcibly(from + done as u64, &mut into[done..]));
+        }
+    }
+
+    pub(crate) fn read_forcibly(&self, from: Addr, into: &mut [u8]) -> io::Result<()> {
+        self.own_memory.read_exact_at(into, from.0)
+    }
+
+    // The rest act as a guest instruction would, at any address, and return the fault if it faults.
+
+    pub fn try_read(&self, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
+        access::read(self.span(), from, into)
+    }
+
+    pub fn try_write(&self, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
+        // SAFETY: no Rust object lives in the reservation.
+        unsafe { access::write(self.span(), to, bytes) }
+    }
+
+    /// Atomic if the word is aligned.
+    pub fn try_load_u32(&self, word: Addr) -> Result<u32, PageFault> {
+        access::load(self.span(), word)
+    }
+
+    /// Returns the value that it found. It needs the page writable even if that is not `expected`.
+    pub fn try_compare_exchange_u32(
+        &self,
+        word: Addr,
+        expected: u32,
+        new: u32,
+    ) -> Result<u32, PageFault> {
+        // SAFETY: no Rust object lives in the reservation.
+        unsafe { access::exchange(self.span(), word, expected, new) }
+    }
+}
+
+fn must(action: &str, pages: impl fmt::Debug, result: io::Result<()>) {
+    result.unwrap_or_else(|error| panic!("cannot {action} {pages:?}: {error}"));
+}
