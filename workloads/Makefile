@@ -1,12 +1,15 @@
-# Builds the read simulator, the stand-in assembler and its checker into $(OUT).
+# Builds the read simulator, the stand-in assembler and the checking tools into $(OUT).
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads standin
+all: $(OUT)/simreads $(OUT)/digest.py standin
 
 $(OUT)/simreads: simreads.c
 	mkdir -p $(OUT)
 	$(CC) $(CFLAGS) -Wall -Wextra -o $@ $< $(LDFLAGS)
+
+$(OUT)/digest.py: digest.py
+	install -D $< $@
 
 standin:
 	$(MAKE) -C standin OUT=$(abspath $(OUT))
