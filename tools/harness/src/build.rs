@@ -62,6 +62,7 @@ impl FromStr for Linkage {
 #[derive(Clone, Debug, Hash)]
 pub struct Build {
     source: PathBuf,
+    more_sources: Vec<PathBuf>,
     linkage: Linkage,
     shared_library: bool,
     flags: Vec<String>,
@@ -70,7 +71,19 @@ pub struct Build {
 impl Build {
     pub fn new(source: impl Into<PathBuf>) -> Self {
         let linkage = Linkage::default();
-        Self { source: source.into(), linkage, shared_library: false, flags: Vec::new() }
+        Self {
+            source: source.into(),
+            more_sources: Vec::new(),
+            linkage,
+            shared_library: false,
+            flags: Vec::new(),
+        }
+    }
+
+    /// Adds the program's other source files.
+    pub fn with(mut self, sources: impl IntoIterator<Item: Into<PathBuf>>) -> Self {
+        self.more_sources.extend(sources.into_iter().map(Into::into));
+        self
     }
 
     pub fn linkage(mut self, linkage: Linkage) -> Self {
@@ -115,6 +128,7 @@ impl Build {
         let result = Command::new(compiler)
             .args(["-O2", "-g", "-Wall", "-Wextra", "-pthread", "-o"])
             .args([output, &self.source])
+            .args(&self.more_sources)
             .args(kind)
             .args(&self.flags)
             .output()
@@ -142,7 +156,7 @@ impl Build {
         Ok(format!("{:016x}", hasher.finish()))
     }
 
-    /// The source and the headers in its directory.
+    /// The sources, and the headers beside the first.
     fn inputs(&self) -> Result<Vec<PathBuf>> {
         let directory = self.source.with_file_name(".");
         let listing =
@@ -151,6 +165,7 @@ impl Build {
         inputs.retain(|path| has_extension(path, "h"));
         inputs.sort();
         inputs.push(self.source.clone());
+        inputs.extend_from_slice(&self.more_sources);
         Ok(inputs)
     }
 }
