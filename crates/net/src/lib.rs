@@ -30,3 +30,9 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error
 fn encode_onto(buffer: &mut Vec<u8>, message: &impl serde::Serialize) {
     postcard::to_io(message, buffer).expect("every message type can be serialized");
 }
+
+/// How many bytes a message takes, found without copying them.
+pub fn encoded_size(message: &impl serde::Serialize) -> usize {
+    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    size.expect("every message type can be serialized")
+}

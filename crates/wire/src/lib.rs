@@ -25,7 +25,8 @@ pub enum ToWorker {
     Poke(Tid),
     /// Ignored if the thread has left.
     Migrate(Tid, NodeId),
-    /// The program has ended: stop its threads and answer `Finished`.
+    /// The program has ended: stop its threads, answer `Finished`, and wait to be killed. A worker
+    /// that left at once would look lost to those that have not yet heard.
     Finish,
 }
 

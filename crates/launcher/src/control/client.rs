@@ -1,0 +1,57 @@
+use std::fs;
+use std::io::{BufReader, ErrorKind};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::DeserializeOwned;
+use tessellate_types::{NodeId, Tid};
+
+use super::{Directory, RECORD, Request, SOCKET, State, Status};
+
+/// Longer than the launcher waits for a thread to move.
+const PATIENCE: Duration = Duration::from_secs(40);
+
+/// Asks the launcher; or, if it has gone, reads what it left.
+pub fn status(job_dir: &Path) -> Result<Status> {
+    if let Some(status) = ask(job_dir, &Request::Status)? {
+        return Ok(status);
+    }
+    let record = fs::read(job_dir.join(RECORD)).with_context(|| no_job(job_dir))?;
+    let mut status: Status = serde_json::from_slice(&record).context("the record is damaged")?;
+    if status.exit_status.is_none() {
+        status.state = State::Halted;
+        status.error = Some("the launcher is gone".into());
+    }
+    Ok(status)
+}
+
+/// Returns once the thread runs on `node`.
+pub fn migrate(job_dir: &Path, thread: Tid, node: NodeId) -> Result<()> {
+    let answer: Option<Result<(), String>> = ask(job_dir, &Request::Migrate(thread, node))?;
+    answer.with_context(|| no_job(job_dir))?.map_err(|why| anyhow!(why))
+}
+
+/// `None` if there is no launcher, or it ends before it answers.
+fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<T>> {
+    use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, UnexpectedEof};
+    let exchange = || -> std::io::Result<T> {
+        let directory = Directory::open(job_dir)?;
+        let socket = UnixStream::connect(directory.join(SOCKET))?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        serde_json::to_writer(&socket, request)?;
+        socket.shutdown(Shutdown::Write)?;
+        Ok(serde_json::from_reader(BufReader::new(socket))?)
+    };
+    let gone = [NotFound, ConnectionRefused, ConnectionReset, BrokenPipe, UnexpectedEof];
+    match exchange() {
+        Err(error) if gone.contains(&error.kind()) => Ok(None),
+        answer => answer.map(Some).context("the launcher does not answer"),
+    }
+}
+
+fn no_job(job_dir: &Path) -> String {
+    format!("no job is running in {}", job_dir.display())
+}

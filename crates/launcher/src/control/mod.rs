@@ -1,0 +1,45 @@
+//! The job directory, through which other commands reach a job.
+//!
+//! It holds `control.sock` while the launcher runs, and `status.json` for afterwards. A connection
+//! to the socket carries one request and one answer, in JSON.
+
+mod client;
+mod server;
+mod status;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{NodeId, Tid};
+
+pub use client::{migrate, status};
+pub use server::JobDir;
+pub use status::{NodeStatus, State, Status};
+
+const SOCKET: &str = "control.sock";
+const RECORD: &str = "status.json";
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answered with a [`Status`].
+    Status,
+    /// Answered with a `Result<(), String>` once the thread has arrived, or cannot.
+    Migrate(Tid, NodeId),
+}
+
+/// A directory named through its descriptor, because a socket's path must fit in 108 bytes and
+/// workflow engines make deep directories.
+struct Directory(File);
+
+impl Directory {
+    fn open(path: &Path) -> io::Result<Directory> {
+        File::open(path).map(Directory)
+    }
+
+    fn join(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+    }
+}

@@ -1,0 +1,65 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Epoch, Tid};
+
+/// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    pub epoch: Epoch,
+    pub checkpoints_committed: u64,
+    pub launcher_pid: u32,
+    pub exit_status: Option<u8>,
+    /// Why the job halted.
+    pub error: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Starting,
+    Running,
+    /// The program ended, whatever its status.
+    Finished,
+    /// Tessellate could not go on, or the launcher was killed.
+    Halted,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub address: String,
+    /// The daemon's, then the worker's, on that node's machine.
+    pub pids: Vec<u32>,
+    pub threads: Vec<Tid>,
+    pub guest_cpu_s: f64,
+    pub guest_bytes: u64,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}, {}", format!("{:?}", self.state).to_lowercase(), self.epoch)?;
+        if let Some(status) = self.exit_status {
+            write!(f, ", exit status {status}")?;
+        }
+        if let Some(error) = &self.error {
+            write!(f, ": {error}")?;
+        }
+        write!(
+            f,
+            "\nnode  {:<21} {:>8} {:>10} {:>11}  threads",
+            "address", "worker", "CPU", "memory"
+        )?;
+        for (index, node) in self.nodes.iter().enumerate() {
+            let NodeStatus { address, pids, threads, guest_cpu_s, guest_bytes } = node;
+            let (worker, mebibytes) = (pids.last().unwrap_or(&0), guest_bytes >> 20);
+            write!(
+                f,
+                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {mebibytes:>7} MiB "
+            )?;
+            threads.iter().try_for_each(|thread| write!(f, " {}", thread.0))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! Turns what the nodes offer into one machine, and each node's part in it.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, anyhow};
+use tessellate_linux::Cluster;
+use tessellate_types::{JobTime, PAGE_SIZE};
+use tessellate_wire::{NodeReport, Plan};
+
+use crate::Options;
+
+/// By default the guest may fill this much of a machine's free memory. The rest is for the
+/// runtime, page tables and the page cache.
+const DEFAULT_MEMORY_PERCENT: u64 = 85;
+
+pub fn make(
+    options: &Options,
+    addresses: &[String],
+    reports: &[NodeReport],
+    now: JobTime,
+) -> Result<Vec<Plan>> {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
+    let budgets: Vec<u64> = (addresses.iter().zip(reports))
+        .map(|(address, report)| {
+            let fair = || fair_share(report.available_memory_bytes, address, addresses);
+            options.memory_per_node.unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
+        })
+        .collect();
+    let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();
+    let cluster = Cluster {
+        cpus: reports.iter().map(|report| report.cores).sum(),
+        memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
+        cpu_model: tessellate_sys::cpu::common(&models).map_err(|why| anyhow!(why))?,
+        realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
+    };
+
+    let mut next_cpu = 0;
+    let plan = |(report, memory_budget_bytes): (&NodeReport, u64)| {
+        let first_cpu = next_cpu;
+        next_cpu += report.cores;
+        Plan {
+            nodes: reports.len() as u16,
+            cluster: cluster.clone(),
+            first_cpu,
+            memory_budget_bytes,
+            placement: options.placement,
+            consistency: options.consistency,
+        }
+    };
+    Ok(reports.iter().zip(budgets).map(plan).collect())
+}
+
+/// Nodes with the same host name all report the same free memory.
+fn fair_share(available_bytes: u64, address: &str, everyone: &[String]) -> u64 {
+    fn host(address: &str) -> Option<&str> {
+        address.rsplit_once(':').map(|(host, _port)| host)
+    }
+    let neighbours = everyone.iter().filter(|other| host(other) == host(address)).count();
+    available_bytes / 100 * DEFAULT_MEMORY_PERCENT / neighbours as u64
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn nodes_on_one_host_share_its_memory() {
+        let everyone = ["a:1", "a:2", "b:1"].map(String::from);
+        assert_eq!(super::fair_share(2000, "a:2", &everyone), 850);
+        assert_eq!(super::fair_share(2000, "b:1", &everyone), 1700);
+    }
+}

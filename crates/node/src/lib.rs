@@ -1,0 +1,21 @@
+//! The node daemon, and both ends of the conversations that it has.
+//!
+//! ```text
+//! launcher --TCP--> daemon --hatch--> worker
+//! ```
+//!
+//! A daemon owns its machine's one port. A launcher asks it for a worker over a control
+//! connection, and the worker lives exactly as long as that connection and that daemon do. Calls
+//! for a worker are authenticated by the daemon and then handed over whole, so the daemon is on no
+//! message's path. It knows nothing of pages or threads.
+
+mod child;
+mod daemon;
+mod local;
+mod tenancy;
+mod worker;
+
+pub use daemon::serve;
+pub use local::{LocalDaemon, serve_local};
+pub use tenancy::Tenancy;
+pub use worker::join_mesh;

@@ -1,0 +1,116 @@
+//! The command line. Pipelines script against it: add freely, but rename nothing.
+
+use std::ffi::OsString;
+use std::num::{NonZeroU16, NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Parser, ValueEnum};
+
+use crate::{VERSION, values};
+
+/// Runs an unmodified Linux program with its threads spread over many machines.
+#[derive(Parser)]
+#[command(name = "tessellate", version = VERSION)]
+pub enum Command {
+    /// Run a program on a cluster
+    #[command(after_help = "\
+Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
+
+The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
+126 means that the program cannot be executed, and 127 that it was not found.")]
+    Run(RunArguments),
+    /// Serve as a node, for whoever holds the key
+    Node {
+        #[arg(long, value_name = "ADDR:PORT", value_parser = values::address)]
+        listen: String,
+        /// The cluster's key, from `tessellate keygen`
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// This node's private directory
+        #[arg(long, value_name = "DIR")]
+        store: Option<PathBuf>,
+    },
+    /// Show a job's state, its nodes and where its threads are
+    Status {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Move a running thread to another node, and wait until it is there
+    Migrate {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+        /// The thread's id, as `tessellate status` shows it
+        tid: i32,
+        /// The node's number, from 0
+        node: u16,
+    },
+    /// Write a new key, to be copied to every node
+    Keygen { file: PathBuf },
+    #[command(hide = true)]
+    LocalNode,
+    #[command(hide = true)]
+    Worker,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// Start N nodes on this host, each standing in for a machine
+    #[arg(long, short, value_name = "N", default_value = "1", conflicts_with = "hosts")]
+    pub nodes: NonZeroU16,
+    /// Pin each of them to C cores of its own, shared in turn if too few [default: an even share]
+    #[arg(long, value_name = "C", conflicts_with = "hosts")]
+    pub cores_per_node: Option<NonZeroUsize>,
+    /// Add this to every round trip between them
+    #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "hosts")]
+    pub link_delay: Option<Duration>,
+    /// Cap the bytes a second that each sends, and that each receives (200M is 200,000,000)
+    #[arg(long, value_name = "RATE", value_parser = values::rate, conflicts_with = "hosts")]
+    pub link_rate: Option<NonZeroU64>,
+    /// Use running nodes
+    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "key")]
+    #[arg(value_parser = values::address)]
+    pub hosts: Vec<String>,
+    /// The key that those nodes hold
+    #[arg(long, value_name = "FILE", requires = "hosts")]
+    pub key: Option<PathBuf>,
+    /// The most guest memory that a node may hold [default: its share of 85% of what is free]
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    pub memory_per_node: Option<u64>,
+    #[arg(long, value_enum, default_value = "auto")]
+    pub placement: Placement,
+    /// For testing: move a random thread to a random node this often
+    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    pub migrate_every: Option<Duration>,
+    #[arg(long, value_enum, default_value = "native")]
+    pub consistency: Consistency,
+    /// Keep the job's record and control socket here
+    #[arg(long, value_name = "DIR")]
+    pub job_dir: Option<PathBuf>,
+    /// Write statistics as JSON at exit
+    #[arg(long, value_name = "FILE")]
+    pub stats: Option<PathBuf>,
+    /// The program and its arguments
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    pub command: Vec<OsString>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Placement {
+    /// Let Tessellate choose where threads run
+    Auto,
+    /// Deal threads round the nodes and leave them there
+    Spread,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Consistency {
+    /// Threads that share a node see x86-TSO, as they do natively
+    Native,
+    /// Confine each node to one core, so that all threads see one order
+    Sequential,
+}

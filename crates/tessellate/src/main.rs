@@ -1,0 +1,85 @@
+//! The one executable: the command line, and nothing that the other crates could do.
+
+mod cli;
+mod key_file;
+mod run;
+mod values;
+
+use std::fs::DirBuilder;
+use std::io::{self, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tessellate_launcher::{OWN_FAILURE, tell_user};
+use tessellate_net::{Credentials, Key};
+use tessellate_origin::CannotRun;
+use tessellate_types::{NodeId, Tid};
+
+use crate::cli::Command;
+
+const VERSION: &str = env!("TESSELLATE_VERSION");
+
+fn main() -> ExitCode {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        Err(usage) => {
+            let _ = usage.print();
+            return ExitCode::from(if usage.use_stderr() { OWN_FAILURE } else { 0 });
+        }
+    };
+    raise_descriptor_limit();
+    ExitCode::from(execute(command).unwrap_or_else(|error| {
+        tell_user(format_args!("{error:#}"));
+        error.downcast_ref::<CannotRun>().map_or(OWN_FAILURE, |refusal| refusal.status)
+    }))
+}
+
+/// Returns the exit status.
+fn execute(command: Command) -> Result<u8> {
+    match command {
+        Command::Run(arguments) => return run::run(arguments),
+        Command::Node { listen, key, store } => serve(&listen, &key, store.as_deref())?,
+        Command::Status { job_dir, json } => show_status(&job_dir, json)?,
+        Command::Migrate { job_dir, tid, node } => {
+            tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
+        }
+        Command::Keygen { file } => key_file::create(&file)?,
+        Command::LocalNode => match tessellate_node::serve_local()? {},
+        Command::Worker => tessellate_worker::run(tessellate_node::join_mesh()?),
+    }
+    Ok(0)
+}
+
+fn serve(address: &str, key: &Path, store: Option<&Path>) -> Result<()> {
+    let credentials = credentials(key_file::read(key)?);
+    if let Some(store) = store {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(store);
+        made.with_context(|| format!("cannot use {}", store.display()))?;
+    }
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    tell_user(format_args!("listening on {}", listener.local_addr()?));
+    match tessellate_node::serve(listener, credentials)? {}
+}
+
+fn show_status(job_dir: &Path, json: bool) -> Result<()> {
+    let status = tessellate_launcher::status(job_dir)?;
+    let text = if json { serde_json::to_string_pretty(&status)? } else { status.to_string() };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+fn credentials(key: Key) -> Credentials {
+    Credentials { key, version: VERSION.into() }
+}
+
+/// A process may have two connections to each of a thousand nodes, and the usual limit is 1,024.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, a job that needs more says so when it runs out.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,71 @@
+//! Reads the values of options.
+
+use std::net::Ipv6Addr;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+const DEFAULT_PORT: u16 = 7740;
+
+/// In powers of 1,024, as memory is counted.
+pub fn size(text: &str) -> Result<u64> {
+    let bytes = parse_size::Config::new().with_binary().parse_size(text);
+    bytes.ok().filter(|&bytes| bytes > 0).context("expected a size like 512M or 8G")
+}
+
+/// In powers of 1,000, as networks are.
+pub fn rate(text: &str) -> Result<NonZeroU64> {
+    let bytes = parse_size::parse_size(text).ok();
+    bytes.and_then(NonZeroU64::new).context("expected bytes a second, like 200M")
+}
+
+pub fn time(text: &str) -> Result<Duration> {
+    humantime::parse_duration(text).context("expected a time like 20ms, 5s or 10m")
+}
+
+pub fn interval(text: &str) -> Result<Duration> {
+    Some(time(text)?).filter(|time| !time.is_zero()).context("it cannot be zero")
+}
+
+/// `HOST[:PORT]`, with the port filled in.
+pub fn address(text: &str) -> Result<String> {
+    if let Ok(bare) = text.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+        return Ok(format!("[{bare}]:{DEFAULT_PORT}"));
+    }
+    let (host, port) = match text.rsplit_once(':') {
+        Some((host, port)) => (host, port.parse().context("expected a port number")?),
+        None => (text, DEFAULT_PORT),
+    };
+    ensure!(!host.is_empty(), "expected a host");
+    Ok(format!("{host}:{port}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_are_binary_and_rates_decimal() {
+        assert_eq!(size("512M").unwrap(), 512 << 20);
+        assert_eq!(size("1.5G").unwrap(), 3 << 29);
+        assert_eq!(rate("200M").unwrap().get(), 200_000_000);
+        assert!(size("0").is_err() && size("lots").is_err());
+    }
+
+    #[test]
+    fn times_have_units() {
+        assert_eq!(time("10m").unwrap(), Duration::from_secs(600));
+        assert_eq!(time("250us").unwrap(), Duration::from_micros(250));
+        assert!(time("20").is_err() && interval("0s").is_err());
+    }
+
+    #[test]
+    fn the_port_is_optional() {
+        assert_eq!(address("node1").unwrap(), "node1:7740");
+        assert_eq!(address("node1:80").unwrap(), "node1:80");
+        assert_eq!(address("::1").unwrap(), "[::1]:7740");
+        assert_eq!(address("[::1]:80").unwrap(), "[::1]:80");
+        assert!(address("node1:http").is_err() && address("").is_err());
+    }
+}
