@@ -17,6 +17,7 @@ pub struct Options {
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
     pub consistency: Consistency,
+    pub read_ahead: bool,
     pub migrate_every: Option<Duration>,
     pub job_dir: Option<PathBuf>,
     pub stats: Option<PathBuf>,

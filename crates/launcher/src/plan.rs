@@ -45,6 +45,7 @@ pub fn make(
             memory_budget_bytes,
             placement: options.placement,
             consistency: options.consistency,
+            read_ahead: options.read_ahead,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

@@ -88,6 +88,9 @@ pub struct RunArguments {
     pub migrate_every: Option<Duration>,
     #[arg(long, value_enum, default_value = "native")]
     pub consistency: Consistency,
+    /// Fetch only the page that was touched, to measure what read-ahead gains
+    #[arg(long)]
+    pub no_read_ahead: bool,
     /// Keep the job's record and control socket here
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,

@@ -36,6 +36,7 @@ fn options(arguments: RunArguments) -> Result<Options> {
             cli::Placement::Auto => Placement::Auto,
             cli::Placement::Spread => Placement::Spread,
         },
+        read_ahead: !arguments.no_read_ahead,
         consistency: match arguments.consistency {
             cli::Consistency::Native => Consistency::Native,
             cli::Consistency::Sequential => Consistency::Sequential,

@@ -73,6 +73,8 @@ pub struct Plan {
     pub memory_budget_bytes: u64,
     pub placement: Placement,
     pub consistency: Consistency,
+    /// Whether a fault may ask for more pages than it needs.
+    pub read_ahead: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,15 +1,88 @@
-//! One node's share of a job: guest threads and the pages that they use.
+//! One node's share of a job: it runs guest threads, and drives the protocols against the kernel.
+//!
+//! - [`node`] is what all of a worker's threads share, and [`inbox`] feeds it from the network.
+//! - [`memory`] holds the pages, and [`threads`] the list of guest threads.
+//! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
+//!
+//! Only guest threads and the evictor ever wait for another node, each at its own [`mailbox`].
+//! Whatever handles a message finishes without waiting.
+//!
+//! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
+mod guest;
+mod inbox;
+mod mailbox;
+mod memory;
+mod node;
+mod peer;
+mod stats;
+mod threads;
+
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{fs, panic, process, thread};
 
-use tessellate_net::{Lane, Mesh};
+use tessellate_net::{IoThreads, Lane, Mesh};
+use tessellate_sys::{self as sys, Window};
 use tessellate_types::NodeId;
-use tessellate_wire::ToLauncher;
+use tessellate_wire::{HEARTBEAT, NodeReport, ToLauncher};
 
-/// Serves one job. For now it only tells the launcher that it cannot.
+use crate::inbox::Inbox;
+
+const OWN_FAILURE: i32 = 125;
+
+/// Takes part in a job until the launcher hangs up.
 pub fn run(mesh: Mesh) -> ! {
-    let refusal = ToLauncher::Failed("this build cannot run programs yet".into());
-    mesh.send(NodeId::LAUNCHER, Lane::Urgent, &refusal);
+    report_panics(mesh.clone());
+    let inbox = start(&mesh).unwrap_or_else(|reason| fail(&mesh, reason));
+    loop {
+        let usage = inbox.node.get().map(|node| node.usage()).unwrap_or_default();
+        mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Heartbeat(usage));
+        thread::sleep(HEARTBEAT);
+    }
+}
+
+fn start(mesh: &Mesh) -> Result<Arc<Inbox>, String> {
+    sys::self_test()?;
+    let window = Box::leak(Box::new(Window::reserve()?));
+    let cores = sys::thread::allowed_cores().map_err(|error| format!("no cores: {error}"))?;
+    let report = NodeReport {
+        worker_pid: process::id(),
+        cores: cores.len() as u32,
+        available_memory_bytes: available_memory().ok_or("cannot read /proc/meminfo")?,
+        cpu_model: sys::cpu::detect(),
+    };
+
+    let io_threads = IoThreads {
+        urgent: cores.len().div_ceil(4).min(mesh.nodes().into()),
+        on_start: Arc::new(|_| sys::thread::mark_latency_critical()),
+    };
+    let inbox = Arc::new(Inbox { mesh: mesh.clone(), window, cores, node: OnceLock::new() });
+    mesh.start(inbox.clone(), io_threads).map_err(|error| format!("cannot listen: {error}"))?;
+    mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Hello(report));
+    Ok(inbox)
+}
+
+fn available_memory() -> Option<u64> {
+    let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
+    let line = meminfo.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+}
+
+/// A broken invariant stops the job, and the user hears why even if this node is far away.
+fn report_panics(mesh: Mesh) {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        print(info);
+        let (mesh, reason) = (mesh.clone(), format!("internal error: {info}").replace('\n', " "));
+        // On another thread, since this one may hold the very lock that sending needs.
+        let _ = thread::Builder::new().spawn(move || fail(&mesh, reason));
+        thread::sleep(Duration::from_secs(2));
+    }));
+}
+
+fn fail(mesh: &Mesh, reason: String) -> ! {
+    mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Failed(reason));
     mesh.flush(Duration::from_secs(1));
-    std::process::exit(1)
+    process::exit(OWN_FAILURE)
 }

@@ -1,0 +1,94 @@
+//! The calling thread's part in a futex operation: see [`tessellate_protocol::futex`].
+
+use tessellate_linux::{Errno, Interrupted, WaitEnd};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
+use tessellate_types::{Access, Addr, JobTime};
+
+use super::pins::Pins;
+use super::stall::needs;
+use super::{Guest, Patience};
+use crate::mailbox::{Mail, unpack};
+
+impl Guest {
+    pub fn wait_on(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno> {
+        self.region_allowing(word, Access::Read, false).or(Err(Errno::EFAULT))?;
+        let mut pins = None;
+        loop {
+            let ticket = self.mailbox.ticket();
+            self.send_futex(ticket, word, Op::Wait { expected, bitset });
+            drop(pins);
+            match self.sleep_in_queue(ticket, deadline) {
+                (End::Woken, _) => return Ok(WaitEnd::Woken),
+                (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
+                (End::Mismatch, _) => return Err(Errno::EAGAIN),
+                (End::Blank, _) => pins = Some(self.own(&[word])?),
+            }
+        }
+    }
+
+    /// Returns how the wait ended, and why the thread tried to leave, if it did.
+    fn sleep_in_queue(&self, ticket: Ticket, deadline: Option<JobTime>) -> (End, Option<WaitEnd>) {
+        let (mut sleeper, mut why_leaving) = (Sleeper::default(), None);
+        loop {
+            let news = match why_leaving {
+                None => self.receive(Patience::UntilWanted, deadline),
+                Some(_) => Ok(Some(self.mailbox.wait())),
+            };
+            let step = match news {
+                Ok(Some(mail)) => sleeper.on_answer(unpack!(mail, Mail::Futex(answer) => answer)),
+                Ok(None) => {
+                    why_leaving = Some(WaitEnd::TimedOut);
+                    sleeper.leave()
+                }
+                Err(Interrupted) => {
+                    why_leaving = Some(WaitEnd::Interrupted);
+                    sleeper.leave()
+                }
+            };
+            match step {
+                Step::Sleep => {}
+                Step::Cancel(word) => self.send_futex(ticket, word, Op::Cancel),
+                Step::End(end) => return (end, why_leaving),
+            }
+        }
+    }
+
+    pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
+        self.send_futex(self.mailbox.ticket(), word, Op::Wake { count, bitset });
+        unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
+    }
+
+    /// Two queues can change in one step only on one node, so this does bring both pages here.
+    pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
+        let _pins = self.own(&[requeue.from, to])?;
+        let (source, target) = (requeue.from.page().extent(), to.page().extent());
+        let (mut first, mut second) = self.node.two_shards(source, target);
+
+        let begun = first.step(source, |shard, host| shard.begin_requeue(host, requeue));
+        let (woken, waiters) = begun.ok_or(Errno::EAGAIN)?;
+        let moved = waiters.len() as u32;
+        let second = second.as_mut().unwrap_or(&mut first);
+        second.step(target, |shard, host| shard.finish_requeue(host, to, waiters));
+        Ok(woken + moved)
+    }
+
+    fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
+        for &word in words {
+            self.region_allowing(word, Access::Read, false).or(Err(Errno::EFAULT))?;
+        }
+        let pages: Vec<_> = words.iter().map(|word| (word.page(), Access::Write)).collect();
+        self.pin_filled(&needs(&pages), Patience::UntilDone).or(Err(Errno::EFAULT))
+    }
+
+    fn send_futex(&self, ticket: Ticket, word: Addr, op: Op) {
+        let extent = word.page().extent();
+        self.node.shard(extent).step(extent, |shard, host| shard.futex(host, ticket, word, op));
+    }
+}

@@ -1,0 +1,190 @@
+//! One guest thread, on the host thread that runs it while it is on this node.
+//!
+//! The thread can be stopped or moved only at the top of [`Guest::run`], where it is nothing but
+//! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
+
+mod copy;
+mod fault;
+mod fork;
+mod futex;
+mod machine;
+mod mappings;
+mod pins;
+mod stall;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fault::Miss;
+use fork::UndoLog;
+use stall::Stall;
+use tessellate_linux::calls::Caller;
+use tessellate_linux::{Flow, Interrupted, Program, Thread};
+use tessellate_policy::ReadAhead;
+use tessellate_sys::{self as sys, Trap, Vcpu};
+use tessellate_types::{JobTime, NodeId, Tid};
+use tessellate_wire::{Consistency, ToLauncher};
+
+use crate::mailbox::{Mail, Mailbox};
+use crate::node::Node;
+use crate::peer::Peer;
+use crate::threads::{Attention, Traveller};
+
+struct Guest {
+    node: &'static Node,
+    /// Names the thread to the origin when the worker calls on its own account.
+    caller: Caller,
+    vcpu: Vcpu,
+    mailbox: Mailbox<'static>,
+    attention: Arc<Attention>,
+    cpu_time_elsewhere: Duration,
+    moves: u64,
+    read_ahead: ReadAhead,
+    stall: Stall,
+    /// Present while this thread stands in for a forked child.
+    undo: Option<UndoLog>,
+}
+
+/// Whether a wait ends early when the thread is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Patience {
+    UntilWanted,
+    UntilDone,
+}
+
+/// Loads the program, and runs its first thread.
+pub fn launch(node: &'static Node, program: Program) {
+    node.spawn("guest", move || {
+        let mut guest = Guest::new(node, Caller { process: program.pid, thread: program.pid });
+        let thread = Thread::launch(&program, &mut guest);
+        guest.run(thread);
+    });
+}
+
+/// Runs a thread that is new, or has come from another node.
+pub fn receive(node: &'static Node, traveller: Traveller) {
+    node.spawn("guest", move || {
+        let Traveller { thread, vector_state, cpu_time, moves } = traveller;
+        let mut guest = Guest::new(node, thread.caller());
+        (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
+        if guest.vcpu.set_vector_state(&vector_state).is_err() {
+            node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
+        }
+        node.stats.migrations.add(u32::from(moves > 0));
+        guest.run(thread);
+    });
+}
+
+impl Guest {
+    fn new(node: &'static Node, caller: Caller) -> Guest {
+        sys::thread::mark_ordinary();
+        if node.plan.consistency == Consistency::Sequential
+            && let Err(error) = sys::thread::pin(&node.cores[..1])
+        {
+            node.fail(format!("cannot confine threads to one core: {error}"));
+        }
+        let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
+        Guest {
+            node,
+            caller,
+            attention: node.roster.join(caller.thread, vcpu.kicker()),
+            vcpu,
+            mailbox: node.post.open(),
+            cpu_time_elsewhere: Duration::ZERO,
+            moves: 0,
+            read_ahead: ReadAhead::default(),
+            stall: Stall::default(),
+            undo: None,
+        }
+    }
+
+    fn tid(&self) -> Tid {
+        self.caller.thread
+    }
+
+    fn run(mut self, mut thread: Thread) {
+        let node = self.node;
+        node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
+        loop {
+            if self.attention.must_stop() {
+                node.roster.park(node, &self.attention);
+            }
+            // A forked child's undo log cannot move, so it ignores the request.
+            if let Some(to) = self.attention.take_destination()
+                && self.undo.is_none()
+            {
+                return self.depart(thread, to);
+            }
+            let flow = match self.attention.is_poked() {
+                true => thread.on_poke(&mut self),
+                false => self.run_until_trap(&mut thread),
+            };
+            if flow == Flow::Exit {
+                node.roster.leave(node, self.tid());
+                return;
+            }
+        }
+    }
+
+    fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
+        let trap = match self.stall.is_stuck() {
+            true => self.force_one_instruction(&mut thread.registers),
+            false => self.vcpu.run(&mut thread.registers),
+        };
+        match trap {
+            Trap::Syscall => thread.on_syscall(self),
+            Trap::Exception(exception) => thread.on_exception(self, exception),
+            Trap::Kicked | Trap::Stepped => Flow::Resume,
+            Trap::Fault(fault) => match self.on_fault(fault) {
+                Ok(()) => {
+                    self.stall.on_fault(&thread.registers, fault);
+                    Flow::Resume
+                }
+                // The instruction had no effect, and faults again wherever it next runs.
+                Err(Miss::Interrupted) => Flow::Resume,
+                Err(Miss::Refused(refusal)) => thread.on_exception(self, refusal.exception(fault)),
+            },
+        }
+    }
+
+    fn depart(self, thread: Thread, to: NodeId) {
+        let traveller = Traveller {
+            thread,
+            vector_state: self.vcpu.vector_state(),
+            cpu_time: self.cpu_time_elsewhere + self.node.roster.leave(self.node, self.tid()),
+            moves: self.moves + 1,
+        };
+        self.node.tell(to, Peer::Thread(Box::new(traveller)));
+    }
+
+    /// The next mail, or `None` at the deadline.
+    fn receive(
+        &self,
+        patience: Patience,
+        deadline: Option<JobTime>,
+    ) -> Result<Option<Mail>, Interrupted> {
+        loop {
+            if let Some(mail) = self.mailbox.take() {
+                return Ok(Some(mail));
+            }
+            let left = deadline.map(|deadline| deadline.since(self.node.now()));
+            if left == Some(Duration::ZERO) {
+                return Ok(None);
+            }
+            if patience == Patience::UntilWanted && self.attention.is_wanted() {
+                return Err(Interrupted);
+            }
+            self.mailbox.doze(left);
+        }
+    }
+
+    fn wait(&self, patience: Patience) -> Result<Mail, Interrupted> {
+        self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
+    }
+
+    fn sleep(&self, patience: Patience, deadline: Option<JobTime>) -> Result<(), Interrupted> {
+        // Nobody knows this ticket, so no mail can come.
+        self.mailbox.ticket();
+        self.receive(patience, deadline).map(drop)
+    }
+}

@@ -1,0 +1,166 @@
+//! Getting pages to this node and keeping them here.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_linux::{Interrupted, Machine};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Need, NoRoom, Outcome};
+use tessellate_types::{Access, Backing, Extent, Page, PageSet};
+
+use super::fault::{Miss, Refusal};
+use super::{Guest, Patience};
+use crate::mailbox::{Mail, unpack};
+use crate::memory::Content;
+use crate::node::Node;
+
+/// How long a thread gives the evictor before it tries again.
+const ROOM_RETRY: Duration = Duration::from_micros(250);
+
+/// Pages that stay on this node until this is dropped.
+///
+/// Other nodes may be waiting for them, so whoever has this must not wait for a change of mapping,
+/// for room, or for a page in the same or a lower extent.
+pub struct Pins {
+    node: &'static Node,
+    tickets: SmallVec<[(Extent, Ticket); 2]>,
+}
+
+impl Pins {
+    /// Lets go a little later, and without the caller's help.
+    pub fn hold(mut self, time: Duration) {
+        let until = self.node.now() + time;
+        for (extent, ticket) in self.tickets.drain(..) {
+            self.node.shard(extent).hold(extent, ticket, until);
+        }
+    }
+}
+
+impl Drop for Pins {
+    fn drop(&mut self) {
+        for &(extent, ticket) in &self.tickets {
+            self.node.shard(extent).step(extent, |shard, host| shard.release(host, extent, ticket));
+        }
+    }
+}
+
+/// Why one attempt to pin pages failed.
+enum Setback {
+    NoRoom,
+    /// A page's mapping was revoked meanwhile.
+    Remapped,
+    Final(Miss),
+}
+
+impl Guest {
+    /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
+    pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
+        self.pin(needs, patience, Guest::fill_all)
+    }
+
+    /// The same, but pages that were never touched stay blank.
+    pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
+        self.pin(&[need], Patience::UntilDone, |_, _| Ok(()))
+    }
+
+    fn pin(
+        &mut self,
+        needs: &[Need],
+        patience: Patience,
+        prepare: fn(&mut Guest, Need) -> Result<(), Setback>,
+    ) -> Result<Pins, Miss> {
+        assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
+        loop {
+            let mut pins = Pins { node: self.node, tickets: SmallVec::new() };
+            let attempt = needs.iter().try_for_each(|&need| {
+                self.acquire(need, &mut pins, patience)?;
+                prepare(self, need)
+            });
+            let Err(setback) = attempt else { return Ok(pins) };
+            drop(pins);
+            match setback {
+                Setback::NoRoom => self.sleep(patience, Some(self.node.now() + ROOM_RETRY))?,
+                Setback::Remapped => {
+                    for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {
+                        self.region_allowing(page.addr(), Access::Read, false)?;
+                    }
+                }
+                Setback::Final(miss) => return Err(miss),
+            }
+        }
+    }
+
+    fn acquire(&self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
+        let (node, ticket, began) = (self.node, self.mailbox.ticket(), self.node.now());
+        pins.tickets.push((need.extent, ticket));
+
+        let mut shard = node.shard(need.extent);
+        shard.note_fault(need.extent, need.pages);
+        shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
+        let at_once = self.mailbox.take();
+        drop(shard);
+
+        let mail = match at_once {
+            Some(mail) => mail,
+            None => {
+                let mail =
+                    self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
+                node.stats.remote_fault(node.now().since(began));
+                mail
+            }
+        };
+        match unpack!(mail, Mail::Pages(outcome) => outcome) {
+            Outcome::NoRoom => Err(Setback::NoRoom),
+            outcome => unpack!(outcome, Outcome::Pinned => Ok(())),
+        }
+    }
+
+    fn fill_all(&mut self, need: Need) -> Result<(), Setback> {
+        for page in pages(need.extent, need.pages) {
+            let blank = self.node.shard(need.extent).holdings(need.extent).blank();
+            if blank.contains(page.slot()) {
+                self.fill(page, need.want, blank)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a pinned, blank page what its mapping says, and some of its neighbours too.
+    fn fill(&mut self, page: Page, want: PageSet, blank: PageSet) -> Result<(), Setback> {
+        let (node, extent) = (self.node, page.extent());
+        let region = node.view.region(page.addr()).ok_or(Setback::Remapped)?;
+
+        let (region, want, content) = match region.mapping.backing {
+            Backing::Zeroes => {
+                let region = region.clip(extent.span());
+                (region, want & extent.pages_in(region.span), Content::default())
+            }
+            // The origin is far away, so take the whole blank run.
+            Backing::File { .. } => {
+                let run = blank.runs().find(|run| run.contains(&page.slot())).expect("it is blank");
+                let region = region.clip(extent.span_of(run));
+                let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
+                let reply = self.call(self.caller, read_mapped(file, offset, region.span.len()));
+                let bytes = mapped_bytes(reply).unwrap_or_default();
+                let content = Content::starting_at(region.span.start.page().slot(), bytes);
+                if !content.stored().contains(page.slot()) {
+                    return Err(Setback::Final(Refusal::BeyondFile.into()));
+                }
+                (region, content.stored(), content)
+            }
+        };
+
+        // Or one mapping's content could turn up in the next one at these addresses.
+        let filled = node.view.while_mapped(region, || {
+            let need = page.as_set();
+            node.shard(extent)
+                .step(extent, |shard, host| shard.fill(host, extent, need, want, &content))
+        });
+        filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
+    }
+}
+
+fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {
+    set.slots().map(move |slot| extent.page(slot))
+}

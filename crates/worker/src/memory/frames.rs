@@ -1,0 +1,75 @@
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread::Thread;
+
+use tessellate_policy::Watermarks;
+use tessellate_protocol::coherence::NoRoom;
+
+/// The node's memory budget. A page is installed only in a frame that was reserved first.
+pub struct Frames {
+    pub marks: Watermarks,
+    /// Resident, or promised to a transfer under way.
+    reserved: AtomicU64,
+    resident: AtomicU64,
+    peak_resident: AtomicU64,
+    /// A reservation has failed since the evictor last looked.
+    stuck: AtomicBool,
+    pub(super) evictor: OnceLock<Thread>,
+}
+
+impl Frames {
+    pub fn new(budget: u64) -> Frames {
+        Frames {
+            marks: Watermarks { budget },
+            reserved: AtomicU64::new(0),
+            resident: AtomicU64::new(0),
+            peak_resident: AtomicU64::new(0),
+            stuck: AtomicBool::new(false),
+            evictor: OnceLock::new(),
+        }
+    }
+
+    pub fn reserve(&self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        let mut granted = 0;
+        let before = self.reserved.fetch_update(Relaxed, Relaxed, |reserved| {
+            // The last frames are kept for pages that are needed, not just wanted.
+            let spare = self.marks.hospitality(true).saturating_sub(reserved);
+            granted = spare.clamp(least.into(), most.into());
+            Some(reserved + granted).filter(|total| *total <= self.marks.budget)
+        });
+        if before.is_err() {
+            self.stuck.store(true, Relaxed);
+        }
+        if before.map_or(true, |reserved| reserved + granted > self.marks.high()) {
+            self.evictor.get().inspect(|evictor| evictor.unpark());
+        }
+        before.map(|_| granted as u32).map_err(|_| NoRoom)
+    }
+
+    pub fn unreserve(&self, frames: u32) {
+        let before = self.reserved.fetch_sub(frames.into(), Relaxed);
+        assert!(before >= frames.into(), "gave back frames that were never reserved");
+    }
+
+    pub fn occupy(&self, frames: u32) {
+        let resident = self.resident.fetch_add(frames.into(), Relaxed) + u64::from(frames);
+        self.peak_resident.fetch_max(resident, Relaxed);
+    }
+
+    pub fn vacate(&self, frames: u32) {
+        self.resident.fetch_sub(frames.into(), Relaxed);
+    }
+
+    pub fn reserved(&self) -> u64 {
+        self.reserved.load(Relaxed)
+    }
+
+    pub fn resident_and_peak(&self) -> (u64, u64) {
+        (self.resident.load(Relaxed), self.peak_resident.load(Relaxed))
+    }
+
+    pub(super) fn take_stuck(&self) -> bool {
+        self.stuck.swap(false, Relaxed)
+    }
+}

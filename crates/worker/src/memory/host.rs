@@ -1,0 +1,93 @@
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tessellate_policy::Heat;
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Body, Host, Message, NoRoom, Outcome};
+use tessellate_protocol::futex::Answer;
+use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
+
+use super::Content;
+use crate::mailbox::Mail;
+use crate::node::Node;
+use crate::peer::Peer;
+
+/// Carries out what the protocol asks for during one step.
+pub struct Driver<'a> {
+    pub(super) node: &'static Node,
+    pub(super) heat: &'a FxHashMap<Extent, Heat>,
+    /// Delivered when the step is over.
+    pub(super) to_self: VecDeque<Message<Content>>,
+}
+
+fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
+    pages.runs().map(move |run| extent.span_of(run))
+}
+
+impl Host for Driver<'_> {
+    type Content = Content;
+
+    fn send(&mut self, to: NodeId, message: Message<Content>) {
+        if matches!(message.body, Body::Request(_)) {
+            self.node.stats.directory_requests.add(1);
+        }
+        if to == self.node.id {
+            return self.to_self.push_back(message);
+        }
+        self.node.stats.page_transfers.add(message.content_pages());
+        self.node.tell(to, Peer::Coherence(message));
+    }
+
+    fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.node.post.deliver(ticket, Mail::Pages(outcome));
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.node.post.deliver(ticket, Mail::Futex(answer));
+    }
+
+    fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        self.node.memory.frames.reserve(least, most)
+    }
+
+    fn unreserve(&mut self, frames: u32) {
+        self.node.memory.frames.unreserve(frames);
+    }
+
+    fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
+        self.node.memory.frames.occupy(pages.count());
+        content.install(self.node.window, extent, pages, access);
+    }
+
+    fn protect(&mut self, extent: Extent, pages: PageSet) {
+        spans(extent, pages).for_each(|span| self.node.window.write_protect(span));
+    }
+
+    fn unprotect(&mut self, extent: Extent, pages: PageSet) {
+        spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
+    }
+
+    fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
+        Content::copy(self.node.window, extent, pages)
+    }
+
+    fn remove(&mut self, extent: Extent, pages: PageSet) {
+        self.node.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
+        self.node.memory.frames.vacate(pages.count());
+    }
+
+    fn load(&mut self, word: Addr) -> u32 {
+        // One load, since other threads may be storing to the word. If the host's protection is
+        // in the way they cannot be, and a copy is as good.
+        self.node.window.try_load_u32(word).unwrap_or_else(|_| {
+            let mut bytes = [0; 4];
+            self.node.window.copy_out(word, &mut bytes);
+            u32::from_ne_bytes(bytes)
+        })
+    }
+
+    fn withhold(&mut self, extent: Extent, _wanted: PageSet) -> PageSet {
+        self.heat.get(&extent).map_or(PageSet::EMPTY, |heat| heat.in_use(self.node.now()))
+    }
+}

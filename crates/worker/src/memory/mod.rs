@@ -1,0 +1,123 @@
+//! The node's pages: the coherence protocol, driven against the window and the network.
+
+mod content;
+mod evictor;
+mod frames;
+mod holds;
+mod host;
+mod view;
+
+use std::collections::VecDeque;
+
+pub use content::Content;
+pub use evictor::{adopt, evict};
+use frames::Frames;
+pub use holds::end_holds;
+use holds::{Alarms, Hold};
+use host::Driver;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
+use tessellate_policy::Heat;
+use tessellate_protocol::coherence::{Holdings, Shard};
+use tessellate_types::{Extent, NodeId, PageSet, Span};
+pub use view::View;
+
+use crate::node::Node;
+
+/// Page-table calls are made under a shard's lock, so there are many more shards than cores.
+const SHARDS: usize = 128;
+
+pub struct Memory {
+    shards: Vec<Mutex<ShardState>>,
+    pub frames: Frames,
+    alarms: Alarms,
+}
+
+struct ShardState {
+    protocol: Shard<Content>,
+    /// Pins that no thread needs any more, kept a little longer by policy.
+    holds: Vec<Hold>,
+    heat: FxHashMap<Extent, Heat>,
+}
+
+impl Memory {
+    pub fn new(me: NodeId, nodes: u16, budget_frames: u64) -> Memory {
+        let shard = |_| {
+            let protocol = Shard::new(me, nodes);
+            Mutex::new(ShardState { protocol, holds: Vec::new(), heat: FxHashMap::default() })
+        };
+        Memory {
+            shards: (0..SHARDS).map(shard).collect(),
+            frames: Frames::new(budget_frames),
+            alarms: Alarms::default(),
+        }
+    }
+
+    /// The extents of `span` that have their home here and have been touched.
+    pub fn touched(&self, span: Span) -> Vec<Extent> {
+        let (first, last) = (span.start.page().extent(), (span.end - 1).page().extent());
+        let mut touched = Vec::new();
+        for shard in &self.shards {
+            touched.extend(shard.lock().protocol.touched(first, last));
+        }
+        touched
+    }
+}
+
+/// The home takes the hash's high bits, so one home's extents still use every shard.
+fn shard_index(extent: Extent) -> usize {
+    (extent.hash() >> 24) as usize % SHARDS
+}
+
+/// One shard, locked.
+pub struct Locked {
+    node: &'static Node,
+    state: MutexGuard<'static, ShardState>,
+}
+
+impl Node {
+    pub fn shard(&'static self, extent: Extent) -> Locked {
+        Locked { node: self, state: self.memory.shards[shard_index(extent)].lock() }
+    }
+
+    /// The shards of two extents. The second is `None` if it is the same as the first.
+    pub fn two_shards(&'static self, a: Extent, b: Extent) -> (Locked, Option<Locked>) {
+        if shard_index(a) > shard_index(b) {
+            let second = self.shard(b);
+            return (self.shard(a), Some(second));
+        }
+        (self.shard(a), (shard_index(a) != shard_index(b)).then(|| self.shard(b)))
+    }
+}
+
+impl Locked {
+    /// Runs a step of the protocol for `extent`, and all that follows from it on this node.
+    pub fn step<T>(
+        &mut self,
+        extent: Extent,
+        step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T,
+    ) -> T {
+        self.release_expired_holds();
+        let result = self.drive(step);
+        self.watch_holds(extent);
+        result
+    }
+
+    fn drive<T>(&mut self, step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T) -> T {
+        let ShardState { protocol, heat, .. } = &mut *self.state;
+        let mut driver = Driver { node: self.node, heat, to_self: VecDeque::new() };
+        let result = step(protocol, &mut driver);
+        while let Some(message) = driver.to_self.pop_front() {
+            protocol.receive(&mut driver, self.node.id, message);
+        }
+        result
+    }
+
+    pub fn holdings(&self, extent: Extent) -> Holdings {
+        self.state.protocol.holdings(extent)
+    }
+
+    pub fn note_fault(&mut self, extent: Extent, pages: PageSet) {
+        self.state.heat.entry(extent).or_default().on_fault(pages, self.node.now());
+    }
+}

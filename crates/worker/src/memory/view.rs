@@ -1,0 +1,83 @@
+use parking_lot::RwLock;
+use tessellate_protocol::mapping::Regions;
+use tessellate_sys::Window;
+use tessellate_types::{Addr, Page, Prot, Region, Sharing, Span, WINDOW};
+
+/// The rights that this node has cached, and the host protections that enforce them.
+///
+/// Everything else in the window is inaccessible, so the first touch of a region traps.
+pub struct View {
+    window: &'static Window,
+    state: RwLock<State>,
+}
+
+#[derive(Default)]
+struct State {
+    regions: Regions,
+    /// Private memory is kept read-only, so that the first store to each page traps.
+    watching_stores: bool,
+}
+
+impl View {
+    pub fn new(window: &'static Window) -> View {
+        View { window, state: RwLock::default() }
+    }
+
+    pub fn region(&self, addr: Addr) -> Option<Region> {
+        self.state.read().regions.at(addr)
+    }
+
+    /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.
+    pub fn while_mapped<T>(&self, region: Region, work: impl FnOnce() -> T) -> Option<T> {
+        let state = self.state.read();
+        let current = state.regions.at(region.span.start)?;
+        (current.clip(region.span) == region).then(work)
+    }
+
+    pub fn grant(&self, region: Region) {
+        let mut prot = region.mapping.prot;
+        if prot == Prot::NONE {
+            return;
+        }
+        let mut state = self.state.write();
+        if state.watching_stores && region.mapping.sharing == Sharing::Private {
+            prot = Prot(prot.0 & !Prot::WRITE.0 | Prot::READ.0);
+        }
+        if self.set_prot(&mut state, region.span, prot) {
+            state.regions.insert(region);
+        }
+    }
+
+    pub fn revoke(&self, span: Span) {
+        let (mut state, span) = (self.state.write(), span.intersect(WINDOW));
+        state.regions.remove(span);
+        self.set_prot(&mut state, span, Prot::NONE);
+    }
+
+    pub fn watch_stores(&self, watching: bool) {
+        let mut state = self.state.write();
+        state.watching_stores = watching;
+        self.forget_all(&mut state);
+    }
+
+    /// Stops watching one page.
+    pub fn allow_stores(&self, page: Page) {
+        let mut state = self.state.write();
+        if let Some(region) = state.regions.at(page.addr()) {
+            self.set_prot(&mut state, page.span(), region.mapping.prot);
+        }
+    }
+
+    /// If the host has run out of mappings, starts again from nothing and returns false.
+    fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
+        let Err(error) = self.window.set_prot(span, prot) else { return true };
+        assert!(state.regions.within(WINDOW).next().is_some() || prot == Prot::NONE, "{error}");
+        self.forget_all(state);
+        false
+    }
+
+    fn forget_all(&self, state: &mut State) {
+        state.regions = Regions::default();
+        self.window.set_prot(WINDOW, Prot::NONE).expect("one range needs no new mapping");
+    }
+}

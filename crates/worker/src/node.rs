@@ -1,0 +1,124 @@
+//! What all of a worker's threads share.
+
+use std::thread;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tessellate_net::{Lane, Mesh};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::mapping::{Asker, Authority};
+use tessellate_sys::Window;
+use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
+use tessellate_wire::{Plan, ToLauncher};
+
+use crate::mailbox::PostOffice;
+use crate::memory::{self, Memory, View};
+use crate::peer::{Peer, Response};
+use crate::stats::Stats;
+use crate::threads::Roster;
+
+/// A message with more pages than this would hold up the faults behind it.
+const MOST_URGENT_PAGES: u32 = 4;
+
+/// It lasts as long as the process.
+pub struct Node {
+    pub id: NodeId,
+    pub plan: Plan,
+    /// The host's numbers for the cores that this node may use.
+    pub cores: Vec<usize>,
+    pub window: &'static Window,
+    pub authority: Mutex<Authority>,
+    pub view: View,
+    pub memory: Memory,
+    pub roster: Roster,
+    pub post: PostOffice,
+    pub stats: Stats,
+    mesh: Mesh,
+    warned: Mutex<FxHashSet<String>>,
+}
+
+impl Node {
+    pub fn start(
+        mesh: Mesh,
+        window: &'static Window,
+        cores: Vec<usize>,
+        plan: Plan,
+    ) -> &'static Node {
+        let id = mesh.id();
+        let node: &Node = Box::leak(Box::new(Node {
+            id,
+            cores,
+            window,
+            authority: Mutex::new(Authority::new(id, plan.nodes)),
+            view: View::new(window),
+            memory: Memory::new(id, plan.nodes, plan.memory_budget_bytes / PAGE_SIZE),
+            roster: Roster::default(),
+            post: PostOffice::default(),
+            stats: Stats::default(),
+            plan,
+            mesh,
+            warned: Mutex::default(),
+        }));
+        node.spawn("holds", || memory::end_holds(node));
+        node.spawn("evictor", || memory::evict(node));
+        node
+    }
+
+    pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
+        if let Err(error) = thread::Builder::new().name(name.into()).spawn(work) {
+            self.fail(format!("cannot start a thread: {error}"));
+        }
+    }
+
+    pub fn now(&self) -> JobTime {
+        self.mesh.now()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        NodeId::all(self.plan.nodes)
+    }
+
+    pub fn asker(&self, ticket: Ticket) -> Asker {
+        Asker { node: self.id, ticket }
+    }
+
+    /// A message to this node is handled before this returns.
+    pub fn tell(&'static self, to: NodeId, message: Peer) {
+        if to == self.id {
+            return self.on_peer(to, message);
+        }
+        let lane = match &message {
+            Peer::Coherence(part) if part.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
+            _ => Lane::Urgent,
+        };
+        self.mesh.send(to, lane, &message);
+    }
+
+    pub fn respond(&'static self, asker: Asker, response: Response) {
+        self.tell(asker.node, Peer::Response(asker.ticket, response));
+    }
+
+    pub fn tell_launcher(&self, message: &ToLauncher) {
+        self.mesh.send(NodeId::LAUNCHER, Lane::Urgent, message);
+    }
+
+    pub fn warn(&self, text: &str) {
+        if self.warned.lock().insert(text.into()) {
+            self.tell_launcher(&ToLauncher::Warning(text.into()));
+        }
+    }
+
+    /// Stops the job.
+    pub fn fail(&self, reason: String) -> ! {
+        crate::fail(&self.mesh, reason)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (resident, peak) = self.memory.frames.resident_and_peak();
+        Usage {
+            cpu: self.roster.cpu_time(),
+            resident_bytes: resident * PAGE_SIZE,
+            peak_resident_bytes: peak * PAGE_SIZE,
+        }
+    }
+}

@@ -1,0 +1,53 @@
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use tessellate_types::Usage;
+use tessellate_wire::NodeStats;
+
+/// See [`NodeStats`] for what each of these counts.
+#[derive(Default)]
+pub struct Stats {
+    pub directory_requests: Counter,
+    pub page_transfers: Counter,
+    pub evicted_pages: Counter,
+    pub migrations: Counter,
+    fault_us: Mutex<Option<Histogram<u64>>>,
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: u32) {
+        self.0.fetch_add(count.into(), Ordering::Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Stats {
+    pub fn remote_fault(&self, waited: Duration) {
+        let new = || Histogram::new(2).expect("two significant figures are allowed");
+        let recorded =
+            self.fault_us.lock().get_or_insert_with(new).record(waited.as_micros() as u64);
+        recorded.expect("the histogram grows to fit");
+    }
+
+    pub fn report(&self, usage: Usage) -> NodeStats {
+        let histogram = self.fault_us.lock();
+        let buckets = histogram.iter().flat_map(Histogram::iter_recorded);
+        NodeStats {
+            usage,
+            remote_faults: histogram.as_ref().map_or(0, Histogram::len),
+            fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
+            directory_requests: self.directory_requests.get(),
+            page_transfers: self.page_transfers.get(),
+            evicted_pages: self.evicted_pages.get(),
+            migrations: self.migrations.get(),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The guest threads that are on this node, and how others get their attention.
+
+mod freeze;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::Duration;
+
+use freeze::Freeze;
+use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tessellate_linux::Thread;
+use tessellate_sys::Kicker;
+use tessellate_types::{NodeId, Tid, VectorState};
+
+use crate::node::Node;
+
+/// The whole of a stopped thread: new, or on its way to another node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Traveller {
+    pub thread: Thread,
+    pub vector_state: VectorState,
+    pub cpu_time: Duration,
+    /// How many times it has migrated.
+    pub moves: u64,
+}
+
+#[derive(Default)]
+pub struct Roster {
+    state: Mutex<State>,
+    thawed: Condvar,
+    /// Only on the node that takes turns for forks.
+    fork_turn_taken: Mutex<bool>,
+}
+
+#[derive(Default)]
+struct State {
+    threads: FxHashMap<Tid, Arc<Attention>>,
+    /// Used by threads that have left.
+    departed_cpu_time: Duration,
+    freeze: Option<Freeze>,
+    /// How many of `threads` are waiting for a thaw.
+    parked: usize,
+}
+
+/// What others want of one thread. It looks whenever it is about to run guest code or to sleep.
+pub struct Attention {
+    kicker: Kicker,
+    sleeper: thread::Thread,
+    poked: AtomicBool,
+    must_stop: AtomicBool,
+    must_move: AtomicBool,
+    destination: Mutex<Option<NodeId>>,
+}
+
+impl Attention {
+    pub fn is_wanted(&self) -> bool {
+        self.is_poked() || self.must_stop() || self.must_move.load(SeqCst)
+    }
+
+    pub fn is_poked(&self) -> bool {
+        self.poked.load(SeqCst)
+    }
+
+    pub fn take_poke(&self) -> bool {
+        self.poked.swap(false, SeqCst)
+    }
+
+    pub fn must_stop(&self) -> bool {
+        self.must_stop.load(SeqCst)
+    }
+
+    pub fn take_destination(&self) -> Option<NodeId> {
+        let must_move = self.must_move.load(SeqCst) && self.must_move.swap(false, SeqCst);
+        must_move.then(|| self.destination.lock().take()).flatten()
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        self.kicker.cpu_time()
+    }
+
+    /// Raises a flag, and makes sure that the thread sees it, whether it is running or asleep.
+    fn raise(&self, flag: &AtomicBool) {
+        flag.store(true, SeqCst);
+        self.kicker.kick();
+        self.sleeper.unpark();
+    }
+}
+
+impl Roster {
+    /// Enrols the calling thread.
+    pub fn join(&self, tid: Tid, kicker: Kicker) -> Arc<Attention> {
+        let mut state = self.state.lock();
+        let attention = Arc::new(Attention {
+            kicker,
+            sleeper: thread::current(),
+            poked: AtomicBool::new(false),
+            must_stop: AtomicBool::new(state.freeze.is_some()),
+            must_move: AtomicBool::new(false),
+            destination: Mutex::new(None),
+        });
+        assert!(state.threads.insert(tid, attention.clone()).is_none(), "{tid} is here twice");
+        attention
+    }
+
+    /// Returns the CPU time that the thread used here.
+    pub fn leave(&self, node: &'static Node, tid: Tid) -> Duration {
+        let mut state = self.state.lock();
+        let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
+        state.departed_cpu_time += cpu_time;
+        state.confirm_freeze(node);
+        cpu_time
+    }
+
+    pub fn poke(&self, tid: Tid) {
+        if let Some(thread) = self.state.lock().threads.get(&tid) {
+            thread.raise(&thread.poked);
+        }
+    }
+
+    pub fn send_away(&self, tid: Tid, to: NodeId) {
+        if let Some(thread) = self.state.lock().threads.get(&tid) {
+            *thread.destination.lock() = Some(to);
+            thread.raise(&thread.must_move);
+        }
+    }
+
+    /// All that guest threads have used on this node, with the runtime's work on their behalf.
+    pub fn cpu_time(&self) -> Duration {
+        let state = self.state.lock();
+        state.departed_cpu_time + state.threads.values().map(|thread| thread.cpu_time()).sum()
+    }
+}
