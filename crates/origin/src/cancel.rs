@@ -2,8 +2,10 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_sys::Alarm;
 
 /// Tells a blocked call that its thread wants it back.
 #[derive(Default)]
@@ -11,12 +13,28 @@ pub(crate) struct Cancel {
     requested: AtomicBool,
     /// Made on demand, since most calls never wait.
     event: OnceLock<OwnedFd>,
+    alarm: Mutex<Option<Alarm>>,
 }
 
 impl Cancel {
     pub fn request(&self) {
         self.requested.store(true, SeqCst);
         self.ring_if_requested();
+        self.alarm.lock().iter().for_each(Alarm::ring);
+    }
+
+    /// Runs `wait`, whose blocking system calls fail with `EINTR` once the call is cancelled.
+    pub fn interrupting<T>(&self, wait: impl FnOnce() -> T) -> Result<T, Errno> {
+        let alarm = Alarm::for_this_thread()?;
+        let mut armed = self.alarm.lock();
+        if self.check().is_err() {
+            alarm.ring();
+        }
+        *armed = Some(alarm);
+        drop(armed);
+        let result = wait();
+        *self.alarm.lock() = None;
+        Ok(result)
     }
 
     pub fn check(&self) -> Result<(), Interrupted> {

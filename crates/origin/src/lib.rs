@@ -84,6 +84,10 @@ impl Origin {
         reply: impl FnOnce(Result<Reply, Interrupted>) + Send + 'static,
     ) {
         let Call::File(call) = call;
+        if self.0.files.is_quick(caller, &call) {
+            let result = self.0.files.serve(&self.0, caller, call, &Cancel::default());
+            return reply(result.map(Reply::File));
+        }
         let (job, cancel) = (self.0.clone(), Arc::<Cancel>::default());
         job.in_flight.lock().insert(key, cancel.clone());
         self.0.pool.run(move || {

@@ -12,7 +12,9 @@
 
 #![allow(unsafe_code)]
 
+mod alarm;
 pub mod cpu;
+pub mod descriptor;
 mod fault;
 mod self_test;
 mod signals;
@@ -20,6 +22,7 @@ pub mod thread;
 mod vcpu;
 mod window;
 
+pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
 pub use vcpu::{InvalidVectorState, Kicker, Trap, Vcpu};

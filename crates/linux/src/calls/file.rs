@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::{FileId, Region, Span, Usage};
+use tessellate_types::{Addr, FileId, Region, Span, Usage};
 
 use crate::Errno;
 
@@ -71,7 +71,7 @@ pub enum FileCall {
     Duplicate { fd: Fd, lowest: u32, close_on_exec: bool },
     DuplicateOnto { fd: Fd, onto: Fd, close_on_exec: bool },
     Close(Fd),
-    CloseRange { first: u32, last: u32, only_on_exec: bool },
+    CloseRange { first: u32, last: u32, only_on_exec: bool, unshare: bool },
     /// An `fcntl` whose argument and result are both numbers.
     Control { fd: Fd, command: i32, argument: u32 },
     /// An `ioctl` whose argument points at plain bytes. Gets them back as `Bytes`.
@@ -127,6 +127,8 @@ pub enum FileCall {
     WorkingDirectory,
     /// Gets the old mask's `Number`.
     SetUmask(u32),
+    /// Says what `/proc/self` should show from now on.
+    Loaded(Image),
 
     // Mappings.
     /// Gets `Mappable`, or the error that `mmap` would give for this descriptor.
@@ -198,6 +200,14 @@ pub struct Overlap {
     pub bytes: Range<u64>,
     /// Whether the call changes them.
     pub changes: bool,
+}
+
+/// How the guest's program was started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub args: Vec<Vec<u8>>,
+    pub env: Vec<Vec<u8>>,
+    pub stack_pointer: Addr,
 }
 
 /// What only the nodes know of the guest's process, for its files in `/proc`.

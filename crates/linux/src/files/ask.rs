@@ -3,7 +3,9 @@
 use tessellate_types::WINDOW;
 
 use super::mapped;
-use crate::calls::{Call, Caller, FileCall, FileReply, Reply, Survey};
+use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Reply, Survey};
+use crate::context::{Context, SysResult};
+use crate::table::Argument;
 use crate::{Errno, Machine};
 
 /// Takes the expected variant out of a reply. Any other is a broken invariant.
@@ -50,5 +52,35 @@ pub fn conclude(
             ask(machine, caller, FileCall::Surveyed(survey, call))
         }
         reply => Ok(reply),
+    }
+}
+
+impl Context<'_> {
+    pub(super) fn ask(&mut self, call: FileCall) -> SysResult<FileReply> {
+        Ok(ask(self.machine, self.thread.caller(), call)?)
+    }
+
+    pub(super) fn ask_blocking(&mut self, call: FileCall) -> SysResult<FileReply> {
+        let reply = self.call_blocking(Call::File(call))?;
+        Ok(conclude(self.machine, self.thread.caller(), reply)?)
+    }
+
+    /// For a system call that returns whatever number the origin does.
+    pub(super) fn forward(&mut self, call: FileCall) -> SysResult {
+        Ok(ask_number(self.machine, self.thread.caller(), call)?)
+    }
+
+    pub(super) fn forward_blocking(&mut self, call: FileCall) -> SysResult {
+        Ok(answer!(self.ask_blocking(call)?, FileReply::Number(number) => number))
+    }
+
+    pub(super) fn ask_bytes(&mut self, call: FileCall) -> SysResult<Vec<u8>> {
+        Ok(answer!(self.ask(call)?, FileReply::Bytes(bytes) => bytes.into_vec()))
+    }
+}
+
+impl Argument for Fd {
+    fn from_register(value: u64) -> Fd {
+        Fd(value as i32)
     }
 }

@@ -4,12 +4,131 @@
 //! out on the launching machine, and the results are copied back.
 
 mod ask;
+mod buffers;
+mod change;
+mod control;
+mod data;
+mod descriptors;
+mod look;
 mod mapped;
 mod own_use;
-
-use crate::table::Syscall;
-
-pub(crate) const SYSCALLS: &[Syscall] = &[];
+mod paths;
+mod wait;
 
 pub use mapped::{MappedFile, map, mapped_bytes, read_mapped, sync_mapped, write_back};
-pub use own_use::{access, close, open, pread, status};
+pub use own_use::{access, announce, close, open, pread, status};
+
+crate::table::syscall_table! {
+    partial open => descriptors::open, "See `openat`.";
+    full creat => descriptors::creat;
+    partial openat => descriptors::openat, "`O_DIRECT` is accepted, but the page cache is used. `/proc` and `/sys` describe the cluster as one machine; files there that we do not make up for the program's own process are refused.";
+    declined openat2 => ENOSYS, "Programs fall back to `openat`.";
+    full close => descriptors::close;
+    partial close_range => descriptors::close_range, "`CLOSE_RANGE_UNSHARE` works only in a child.";
+    full dup => descriptors::dup;
+    full dup2 => descriptors::dup2;
+    full dup3 => descriptors::dup3;
+    full pipe => descriptors::pipe;
+    full pipe2 => descriptors::pipe2;
+    full eventfd => descriptors::eventfd;
+    full eventfd2 => descriptors::eventfd2;
+    full memfd_create => descriptors::memfd_create;
+    partial socket => descriptors::socket, "Always fails. It is named, unless it is the C library looking for `nscd`.";
+    partial socketpair => descriptors::socketpair, "Only `AF_UNIX`. Descriptors cannot be sent.";
+    full shutdown => descriptors::shutdown;
+
+    partial fcntl => control::fcntl, "Flags, duplicates, locks, pipe sizes and seals. No leases, notification or `O_ASYNC`.";
+    partial ioctl => control::ioctl, "A terminal's settings, size and process group, `FIONREAD`, `FIONBIO` and `FIOCLEX`.";
+    full flock => control::flock;
+
+    full read => data::read;
+    full pread64 => data::pread;
+    full readv => data::readv;
+    full preadv => data::preadv;
+    partial preadv2 => data::preadv2, "No flags.";
+    partial recvfrom => data::recvfrom, "No `MSG_WAITALL` or `MSG_TRUNC`, and the sender has no address.";
+    full write => data::write;
+    full pwrite64 => data::pwrite;
+    full writev => data::writev;
+    full pwritev => data::pwritev;
+    partial pwritev2 => data::pwritev2, "No flags.";
+    partial sendto => data::sendto, "No address.";
+    full lseek => data::lseek;
+    partial sendfile => data::sendfile, "Not on a file that has been mapped shared.";
+    partial copy_file_range => data::copy_file_range, "Not on a file that has been mapped shared.";
+    declined splice => EINVAL, "Programs fall back to `read` and `write`, as they must for many kinds of file.";
+    full fsync => data::fsync;
+    full fdatasync => data::fdatasync;
+    partial sync_file_range => data::fdatasync, "Syncs the whole file's data.";
+    full fadvise64 => data::fadvise;
+    full readahead => data::readahead;
+
+    full poll => wait::poll;
+    full ppoll => wait::ppoll;
+    full select => wait::select;
+    full pselect6 => wait::pselect;
+    full epoll_create => wait::epoll_create;
+    full epoll_create1 => wait::epoll_create1;
+    partial epoll_ctl => wait::epoll_ctl, "A descriptor and its duplicate cannot both be in one set.";
+    full epoll_wait => wait::epoll_wait;
+    full epoll_pwait => wait::epoll_pwait;
+    full epoll_pwait2 => wait::epoll_pwait2;
+
+    full stat => look::stat;
+    full lstat => look::lstat;
+    full fstat => look::fstat;
+    full newfstatat => look::fstatat;
+    partial statx => look::statx, "The basic fields and the time of birth.";
+    full statfs => look::statfs;
+    full fstatfs => look::fstatfs;
+    full access => look::access;
+    full faccessat => look::faccessat;
+    full faccessat2 => look::faccessat2;
+    full readlink => look::readlink;
+    full readlinkat => look::readlinkat;
+    full getdents64 => look::getdents;
+    full getxattr => look::getxattr;
+    full lgetxattr => look::lgetxattr;
+    full fgetxattr => look::fgetxattr;
+    full listxattr => look::listxattr;
+    full llistxattr => look::llistxattr;
+    full flistxattr => look::flistxattr;
+    refused setxattr => EOPNOTSUPP, "As on a file system without extended attributes.";
+    refused lsetxattr => EOPNOTSUPP, "See `setxattr`.";
+    refused fsetxattr => EOPNOTSUPP, "See `setxattr`.";
+
+    full mkdir => change::mkdir;
+    full mkdirat => change::mkdirat;
+    full mknod => change::mknod;
+    full mknodat => change::mknodat;
+    full symlink => change::symlink;
+    full symlinkat => change::symlinkat;
+    full link => change::link;
+    full linkat => change::linkat;
+    full rename => change::rename;
+    full renameat => change::renameat;
+    full renameat2 => change::renameat2;
+    full unlink => change::unlink;
+    full unlinkat => change::unlinkat;
+    full rmdir => change::rmdir;
+    full chmod => change::chmod;
+    full fchmod => change::fchmod;
+    full fchmodat => change::fchmodat;
+    declined fchmodat2 => ENOSYS, "C libraries fall back to `fchmodat`.";
+    full chown => change::chown;
+    full lchown => change::lchown;
+    full fchown => change::fchown;
+    full fchownat => change::fchownat;
+    full utime => change::utime;
+    full utimes => change::utimes;
+    full futimesat => change::futimesat;
+    full utimensat => change::utimensat;
+    full truncate => change::truncate;
+    full ftruncate => change::ftruncate;
+    full fallocate => change::fallocate;
+
+    partial chdir => paths::chdir, "Not into the parts of `/proc` and `/sys` that we make up.";
+    partial fchdir => paths::fchdir, "See `chdir`.";
+    full getcwd => paths::getcwd;
+    full umask => paths::umask;
+}

@@ -1,7 +1,9 @@
 //! Files that the runtime reads on the guest's behalf, such as the program itself.
 
 use super::ask::{answer, ask, ask_number};
-use crate::calls::{CHUNK, Caller, Fd, FileCall, FileReply, Path, Position, Status, Subject};
+use crate::calls::{
+    CHUNK, Caller, Fd, FileCall, FileReply, Image, Path, Position, Status, Subject,
+};
 use crate::{Errno, Machine};
 
 /// For reading, from the caller's working directory. A FIFO does not make it wait.
@@ -47,6 +49,11 @@ pub fn pread(
         all.extend_from_slice(&bytes);
     }
     Ok(all)
+}
+
+/// Tells the origin what the loader has just set up, for `/proc/self`.
+pub fn announce(machine: &mut dyn Machine, caller: Caller, image: Image) -> Result<(), Errno> {
+    ask(machine, caller, FileCall::Loaded(image)).map(drop)
 }
 
 pub fn close(machine: &mut dyn Machine, caller: Caller, fd: Fd) -> Result<(), Errno> {

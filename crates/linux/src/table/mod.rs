@@ -9,7 +9,7 @@ mod refused;
 
 use std::sync::LazyLock;
 
-pub(crate) use handler::Handler;
+pub(crate) use handler::{Argument, Handler};
 pub use page::compatibility_page;
 pub(crate) use syscalls::x86_64::Sysno;
 

@@ -1,54 +1,168 @@
 //! Descriptors and paths.
+//!
+//! Each guest descriptor leads to a real one of the launcher's, so offsets, flags, locks and
+//! permissions are the kernel's own, and are shared with real children just as on Linux.
+//! No lock of ours is held across a call that can wait for another.
 
-use std::os::fd::OwnedFd;
+mod changes;
+mod control;
+mod description;
+mod look;
+mod made_up;
+mod mapped;
+mod open;
+mod read;
+mod request;
+mod resolve;
+mod table;
+mod wait;
+mod write;
 
-use tessellate_linux::calls::{Caller, FileCall, FileReply};
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+pub(crate) use description::Description;
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit, umask};
+use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Image};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
 
+use self::mapped::MappedFiles;
+use self::request::{Request, Stop};
+use self::table::Table;
 use crate::Job;
 use crate::cancel::Cancel;
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
-pub(crate) struct Files {}
+pub(crate) struct Files {
+    tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
+    mapped: MappedFiles,
+    /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
+    reads: Mutex<HashMap<Tid, read::Claim>>,
+    writes: Mutex<HashMap<Tid, write::LongWrite>>,
+    image: Mutex<Image>,
+    launcher_umask: u32,
+}
 
 /// What a real child starts with.
+///
+/// These are not duplicates, because closing one would release the guest's `fcntl` locks.
 pub(crate) struct Inheritance {
-    /// The guest's descriptors that are not close-on-exec: its number, and a duplicate.
-    pub descriptors: Vec<(i32, OwnedFd)>,
-    pub cwd: OwnedFd,
+    /// The guest's descriptors that are not close-on-exec, by its numbers.
+    pub descriptors: Vec<(i32, Arc<Description>)>,
+    pub cwd: Arc<Description>,
     pub umask: u32,
 }
 
 impl Files {
-    /// Gives `process` the launcher's standard streams, working directory and umask.
-    pub fn new(_process: Tid) -> Files {
-        Files {}
+    /// Gives `process` the descriptors, working directory and umask that the launcher was given.
+    pub fn new(process: Tid) -> Files {
+        let table = first_table().expect("the launcher can look at its own descriptors");
+        Files {
+            launcher_umask: table.umask,
+            tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
+            mapped: MappedFiles::default(),
+            reads: Mutex::default(),
+            writes: Mutex::default(),
+            image: Mutex::default(),
+        }
     }
 
-    /// Runs on a pool thread, so it may block, if it watches `cancel` meanwhile.
+    /// Whether the call needs neither a disk nor another process, and so no thread of its own.
+    pub fn is_quick(&self, caller: Caller, call: &FileCall) -> bool {
+        let file = |fd| self.table(caller.process).ok()?.lock().get(fd).ok();
+        match *call {
+            FileCall::Seek { whence: libc::SEEK_SET | libc::SEEK_CUR, .. }
+            | FileCall::Duplicate { .. }
+            | FileCall::Control {
+                command: libc::F_GETFD | libc::F_SETFD | libc::F_GETFL, ..
+            } => true,
+            FileCall::Read { fd, at, len } => {
+                file(fd).is_some_and(|file| read::is_quick(&file, at, len))
+            }
+            _ => false,
+        }
+    }
+
+    /// May block, until `cancel` says otherwise. A call that is cancelled has had no effect.
     pub fn serve(
         &self,
-        _job: &Job,
-        _caller: Caller,
+        job: &Job,
+        caller: Caller,
         call: FileCall,
-        _cancel: &Cancel,
+        cancel: &Cancel,
     ) -> Result<FileReply, Interrupted> {
-        let _ = call;
-        Ok(FileReply::Failed(Errno::ENOSYS))
+        let (call, settled, survey) = match call {
+            FileCall::Settled(overlap, call) => (*call, Some(overlap), None),
+            FileCall::Surveyed(survey, call) => (*call, None, Some(survey)),
+            call => (call, None, None),
+        };
+        // Nobody may move the offset between checking the overlap and making the call.
+        let _settling = settled.is_some().then(|| self.mapped.settling.lock());
+        let request = Request { files: self, job, caller, cancel, settled, survey };
+        match request.serve(&call) {
+            Ok(reply) => Ok(reply),
+            Err(Stop::Failed(errno)) => Ok(FileReply::Failed(errno)),
+            Err(Stop::Refused(what, errno)) => Ok(FileReply::Refused { what, errno }),
+            Err(Stop::Overlaps(overlap)) => Ok(FileReply::Overlaps(overlap, Box::new(call))),
+            Err(Stop::NeedsSurvey) => Ok(FileReply::NeedsSurvey(Box::new(call))),
+            Err(Stop::Interrupted) => Err(Interrupted),
+        }
     }
 
     /// Gives `child` a copy of what `parent` has.
-    pub fn fork(&self, _parent: Tid, _child: Tid) {}
+    pub fn fork(&self, parent: Tid, child: Tid) {
+        let Ok(table) = self.table(parent) else { return };
+        let copy = table.lock().forked();
+        self.tables.write().insert(child, Arc::new(Mutex::new(copy)));
+    }
 
     /// Closes the descriptors that are close-on-exec.
-    pub fn exec(&self, _process: Tid) {}
+    pub fn exec(&self, process: Tid) {
+        let Ok(table) = self.table(process) else { return };
+        let closed = table.lock().remove_close_on_exec();
+        drop(closed);
+    }
 
     /// Closes everything and forgets the process.
-    pub fn exit(&self, _process: Tid) {}
-
-    pub fn inheritance(&self, _process: Tid) -> Result<Inheritance, Errno> {
-        Err(Errno::ENOSYS)
+    pub fn exit(&self, process: Tid) {
+        let table = self.tables.write().remove(&process);
+        drop(table);
     }
+
+    pub fn inheritance(&self, process: Tid) -> Result<Inheritance, Errno> {
+        let table = self.table(process)?;
+        let table = table.lock();
+        let kept = table.iter().filter(|(_, slot)| !slot.close_on_exec);
+        let descriptors = kept.map(|(fd, slot)| (fd.0, slot.file.clone())).collect();
+        Ok(Inheritance { descriptors, cwd: table.cwd.clone(), umask: table.umask })
+    }
+
+    /// The soft `RLIMIT_NOFILE`.
+    pub fn set_descriptor_limit(&self, process: Tid, limit: u64) {
+        if let Ok(table) = self.table(process) {
+            table.lock().limit = limit;
+        }
+    }
+
+    fn table(&self, process: Tid) -> Result<Arc<Mutex<Table>>, Errno> {
+        self.tables.read().get(&process).cloned().ok_or(Errno::ESRCH)
+    }
+}
+
+fn first_table() -> io::Result<Table> {
+    let cwd = rustix::fs::open("/proc/self/cwd", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    // It can only be read by setting it. Meanwhile, err on the side of privacy.
+    let mask = umask(Mode::RWXG | Mode::RWXO);
+    umask(mask);
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let mut table = Table::new(Description::new(cwd)?, mask.bits(), limit);
+    for (number, real) in tessellate_sys::descriptor::take_inherited()? {
+        table.put(Fd(number), Description::new(real)?, false);
+    }
+    Ok(table)
 }

@@ -1,0 +1,231 @@
+//! Reading, writing and copying.
+
+use tessellate_types::Addr;
+
+use super::ask::answer;
+use super::buffers::{Buffers, MOST_BYTES};
+use crate::Errno;
+use crate::calls::{CHUNK, Fd, FileCall, FileReply, Position};
+use crate::context::{Context, Stop, SysResult};
+
+pub fn read(cx: &mut Context, fd: Fd, to: Addr, len: u64) -> SysResult {
+    receive(cx, fd, Position::Current, &Buffers::one(to, len))
+}
+
+pub fn pread(cx: &mut Context, fd: Fd, to: Addr, len: u64, offset: i64) -> SysResult {
+    receive(cx, fd, Position::At(unsigned(offset)?), &Buffers::one(to, len))
+}
+
+pub fn readv(cx: &mut Context, fd: Fd, array: Addr, count: usize) -> SysResult {
+    preadv2(cx, fd, array, count, -1, 0, 0)
+}
+
+pub fn preadv(cx: &mut Context, fd: Fd, array: Addr, count: usize, offset: i64) -> SysResult {
+    unsigned(offset)?;
+    preadv2(cx, fd, array, count, offset, 0, 0)
+}
+
+pub fn preadv2(
+    cx: &mut Context,
+    fd: Fd,
+    array: Addr,
+    count: usize,
+    offset: i64,
+    _offset_high: u64,
+    flags: u32,
+) -> SysResult {
+    let at = vector_position(cx, offset, flags)?;
+    let buffers = Buffers::vector(cx.machine, array, count)?;
+    receive(cx, fd, at, &buffers)
+}
+
+pub fn recvfrom(
+    cx: &mut Context,
+    fd: Fd,
+    to: Addr,
+    len: u64,
+    flags: i32,
+    sender: Addr,
+    sender_len: Addr,
+) -> SysResult {
+    if flags & (libc::MSG_WAITALL | libc::MSG_TRUNC) != 0 {
+        return cx.refuse("MSG_WAITALL or MSG_TRUNC", Errno::EOPNOTSUPP);
+    }
+    if !sender.is_null() {
+        cx.machine.write_value(sender_len, &0_u32)?;
+    }
+    receive(cx, fd, Position::Socket(flags as u32), &Buffers::one(to, len))
+}
+
+pub fn write(cx: &mut Context, fd: Fd, from: Addr, len: u64) -> SysResult {
+    send(cx, fd, Position::Current, &Buffers::one(from, len))
+}
+
+pub fn pwrite(cx: &mut Context, fd: Fd, from: Addr, len: u64, offset: i64) -> SysResult {
+    send(cx, fd, Position::At(unsigned(offset)?), &Buffers::one(from, len))
+}
+
+pub fn writev(cx: &mut Context, fd: Fd, array: Addr, count: usize) -> SysResult {
+    pwritev2(cx, fd, array, count, -1, 0, 0)
+}
+
+pub fn pwritev(cx: &mut Context, fd: Fd, array: Addr, count: usize, offset: i64) -> SysResult {
+    unsigned(offset)?;
+    pwritev2(cx, fd, array, count, offset, 0, 0)
+}
+
+pub fn pwritev2(
+    cx: &mut Context,
+    fd: Fd,
+    array: Addr,
+    count: usize,
+    offset: i64,
+    _offset_high: u64,
+    flags: u32,
+) -> SysResult {
+    let at = vector_position(cx, offset, flags)?;
+    let buffers = Buffers::vector(cx.machine, array, count)?;
+    send(cx, fd, at, &buffers)
+}
+
+pub fn sendto(cx: &mut Context, fd: Fd, from: Addr, len: u64, flags: u32, to: Addr) -> SysResult {
+    if !to.is_null() {
+        return cx.refuse("an address", Errno::EOPNOTSUPP);
+    }
+    send(cx, fd, Position::Socket(flags), &Buffers::one(from, len))
+}
+
+pub fn unsigned(offset: i64) -> Result<u64, Errno> {
+    offset.try_into().map_err(|_| Errno::EINVAL)
+}
+
+fn vector_position(cx: &mut Context, offset: i64, flags: u32) -> SysResult<Position> {
+    match (flags, offset) {
+        (0, -1) => Ok(Position::Current),
+        (0, _) => Ok(Position::At(unsigned(offset)?)),
+        _ => cx.refuse(&format!("flags {flags:#x}"), Errno::EOPNOTSUPP),
+    }
+}
+
+/// An error is reported only if nothing was transferred before it.
+fn partial_or(done: u64, stop: Stop) -> SysResult {
+    if done > 0 && matches!(stop, Stop::Failed(_)) { Ok(done) } else { Err(stop) }
+}
+
+fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResult {
+    let mut reply = cx.ask_blocking(FileCall::Read { fd, at, len: buffers.len() });
+    let mut done = 0;
+    loop {
+        let (bytes, more) = match reply {
+            Ok(reply) => answer!(reply, FileReply::Data { bytes, more } => (bytes, more)),
+            Err(stop) => return partial_or(done, stop),
+        };
+        let stored = buffers.scatter(cx.machine, done, &bytes);
+        done += stored as u64;
+        if stored < bytes.len() {
+            cx.ask(FileCall::Unread { fd, at, bytes: bytes[stored..].to_vec().into() })?;
+            return partial_or(done, Errno::EFAULT.into());
+        }
+        if !more {
+            return Ok(done);
+        }
+        reply = cx.ask(FileCall::ReadMore);
+    }
+}
+
+/// A pipe takes what it has room for until the thread is interrupted. Unless that was for a
+/// signal handler, the call goes on from there, perhaps on another node.
+fn send(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResult {
+    loop {
+        match send_some(cx, fd, at, buffers, cx.progress.done) {
+            Ok(count) => {
+                cx.progress.done += count;
+                if count == 0 || cx.progress.done == buffers.len() {
+                    return Ok(cx.progress.done);
+                }
+            }
+            Err(stop) => {
+                raise_if_broken(cx, &stop, at);
+                return partial_or(cx.progress.done, stop);
+            }
+        }
+    }
+}
+
+fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u64) -> SysResult {
+    let left = buffers.len().saturating_sub(skip);
+    let bytes = buffers.gather(cx.machine, skip, left.min(CHUNK));
+    let total = if (bytes.len() as u64) < left.min(CHUNK) { bytes.len() as u64 } else { left };
+    if total == 0 && left > 0 {
+        return Err(Errno::EFAULT.into());
+    }
+    let at = if let Position::At(offset) = at { Position::At(offset + skip) } else { at };
+    let mut reply = cx.ask_blocking(FileCall::Write { fd, at, bytes: bytes.into(), total })?;
+    loop {
+        let (count, more) = answer!(reply, FileReply::Written { count, more } => (count, more));
+        if !more {
+            return Ok(count);
+        }
+        let bytes = buffers.gather(cx.machine, skip + count, CHUNK.min(total - count));
+        reply = cx.ask(FileCall::WriteMore(bytes.into()))?;
+    }
+}
+
+fn raise_if_broken(cx: &mut Context, stop: &Stop, at: Position) {
+    let quiet = matches!(at, Position::Socket(flags) if flags as i32 & libc::MSG_NOSIGNAL != 0);
+    if *stop == Stop::Failed(Errno::EPIPE) && !quiet {
+        cx.raise(libc::SIGPIPE);
+    }
+}
+
+pub fn lseek(cx: &mut Context, fd: Fd, offset: i64, whence: i32) -> SysResult {
+    cx.forward(FileCall::Seek { fd, offset, whence })
+}
+
+pub fn sendfile(cx: &mut Context, to: Fd, from: Fd, offset: Option<Addr>, len: u64) -> SysResult {
+    copy(cx, [(from, offset), (to, None)], len, true)
+}
+
+pub fn copy_file_range(
+    cx: &mut Context,
+    from: Fd,
+    from_offset: Option<Addr>,
+    to: Fd,
+    to_offset: Option<Addr>,
+    len: u64,
+    flags: u32,
+) -> SysResult {
+    if flags != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    copy(cx, [(from, from_offset), (to, to_offset)], len, false)
+}
+
+/// The bytes never leave the launching machine.
+fn copy(cx: &mut Context, ends: [(Fd, Option<Addr>); 2], len: u64, send: bool) -> SysResult {
+    let mut with_offset = |(fd, at)| Ok::<_, Errno>((fd, cx.machine.read_optional::<u64>(at)?));
+    let (from, to) = (with_offset(ends[0])?, with_offset(ends[1])?);
+    let count = cx
+        .forward_blocking(FileCall::Copy { from, to, len: len.min(MOST_BYTES), send })
+        .inspect_err(|stop| raise_if_broken(cx, stop, Position::Current))?;
+    for ((_, at), (_, offset)) in ends.into_iter().zip([from, to]) {
+        cx.machine.write_optional(at, &(offset.unwrap_or(0) + count))?;
+    }
+    Ok(count)
+}
+
+pub fn fsync(cx: &mut Context, fd: Fd) -> SysResult {
+    cx.forward(FileCall::Sync { fd, data_only: false })
+}
+
+pub fn fdatasync(cx: &mut Context, fd: Fd) -> SysResult {
+    cx.forward(FileCall::Sync { fd, data_only: true })
+}
+
+pub fn fadvise(cx: &mut Context, fd: Fd, offset: u64, len: u64, advice: i32) -> SysResult {
+    cx.forward(FileCall::Advise { fd, offset, len, advice })
+}
+
+pub fn readahead(cx: &mut Context, fd: Fd, offset: u64, len: u64) -> SysResult {
+    fadvise(cx, fd, offset, len, libc::POSIX_FADV_WILLNEED)
+}

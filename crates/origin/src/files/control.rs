@@ -1,0 +1,132 @@
+//! A descriptor's flags, offset, locks and device.
+
+use std::num::NonZeroU64;
+use std::os::fd::AsFd;
+
+use libc::{
+    F_ADD_SEALS, F_GET_SEALS, F_GETFD, F_GETFL, F_GETPIPE_SZ, F_SETFD, F_SETFL, F_SETPIPE_SZ,
+};
+use rustix::fs::{self, Advice, FlockOperation, OFlags, SealFlags, SeekFrom};
+use rustix::net::Shutdown;
+use rustix::pipe;
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Fd, FileReply, RangeLock};
+use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
+
+use super::description::Kind;
+use super::request::{Outcome, Request, done};
+
+impl Request<'_> {
+    pub fn control(&self, fd: Fd, command: i32, argument: u32) -> Outcome {
+        let file = self.file(fd)?;
+        let number = match command {
+            F_GETFD => self.with_table(|table| Ok(table.slot(fd)?.close_on_exec))?.into(),
+            F_SETFD => self.with_table(|table| {
+                table.slot(fd)?.close_on_exec = argument & libc::FD_CLOEXEC as u32 != 0;
+                Ok(0)
+            })?,
+            F_GETFL => fs::fcntl_getfl(file)?.bits().into(),
+            F_SETFL => {
+                let mut flags = OFlags::from_bits_retain(argument);
+                if file.kind != Kind::Stream {
+                    flags -= OFlags::DIRECT;
+                }
+                return done(fs::fcntl_setfl(file, flags));
+            }
+            F_GETPIPE_SZ => pipe::fcntl_getpipe_size(file)? as u64,
+            F_SETPIPE_SZ if argument > i32::MAX as u32 => return Err(Errno::EINVAL.into()),
+            F_SETPIPE_SZ => pipe::fcntl_setpipe_size(file, argument as usize)? as u64,
+            F_GET_SEALS => fs::fcntl_get_seals(file)?.bits().into(),
+            F_ADD_SEALS => {
+                return done(fs::fcntl_add_seals(file, SealFlags::from_bits_retain(argument)));
+            }
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        Ok(FileReply::Number(number))
+    }
+
+    pub fn device(&self, fd: Fd, request: u32, argument: &[u8]) -> Outcome {
+        let file = self.file(fd)?;
+        let mut bytes = [0; IOCTL_ROOM];
+        bytes[..argument.len()].copy_from_slice(argument);
+        self.transfer(&file, || plain_ioctl(file.as_fd(), request, &mut bytes))?;
+        if u64::from(request) == libc::FIONREAD {
+            let count = bytes.first_chunk_mut().expect("there is room for a number");
+            *count = (i32::from_ne_bytes(*count) + file.unread.lock().len() as i32).to_ne_bytes();
+        }
+        Ok(FileReply::Bytes(bytes.to_vec().into()))
+    }
+
+    pub fn lock_range(&self, fd: Fd, command: i32, lock: RangeLock) -> Outcome {
+        let file = self.with_table(|table| {
+            table.has_posix_locks |= matches!(command, libc::F_SETLK | libc::F_SETLKW);
+            table.get(fd)
+        })?;
+        let mut real = libc::flock {
+            l_type: lock.kind,
+            l_whence: lock.whence,
+            l_start: lock.start,
+            l_len: lock.len,
+            l_pid: lock.pid,
+        };
+        self.blocking(|| lock_range(file.as_fd(), command, &mut real))?;
+        Ok(FileReply::Lock(RangeLock {
+            kind: real.l_type,
+            whence: real.l_whence,
+            start: real.l_start,
+            len: real.l_len,
+            pid: real.l_pid,
+        }))
+    }
+
+    pub fn lock_file(&self, fd: Fd, operation: i32) -> Outcome {
+        let waits = operation & libc::LOCK_NB == 0;
+        let operation = match (operation & !libc::LOCK_NB, waits) {
+            (libc::LOCK_SH, true) => FlockOperation::LockShared,
+            (libc::LOCK_SH, false) => FlockOperation::NonBlockingLockShared,
+            (libc::LOCK_EX, true) => FlockOperation::LockExclusive,
+            (libc::LOCK_EX, false) => FlockOperation::NonBlockingLockExclusive,
+            (libc::LOCK_UN, _) => FlockOperation::Unlock,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let file = self.file(fd)?;
+        done(self.blocking(|| fs::flock(&file, operation)))
+    }
+
+    pub fn seek(&self, fd: Fd, offset: i64, whence: i32) -> Outcome {
+        let file = self.file(fd)?;
+        let to = match whence {
+            libc::SEEK_SET => SeekFrom::Start(offset as u64),
+            libc::SEEK_CUR => SeekFrom::Current(offset),
+            libc::SEEK_END => SeekFrom::End(offset),
+            libc::SEEK_DATA => SeekFrom::Data(offset as u64),
+            libc::SEEK_HOLE => SeekFrom::Hole(offset as u64),
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        Ok(FileReply::Number(fs::seek(file, to)?))
+    }
+
+    pub fn advise(&self, fd: Fd, offset: u64, len: u64, advice: i32) -> Outcome {
+        let file = self.file(fd)?;
+        let advice = match advice {
+            libc::POSIX_FADV_NORMAL => Advice::Normal,
+            libc::POSIX_FADV_RANDOM => Advice::Random,
+            libc::POSIX_FADV_SEQUENTIAL => Advice::Sequential,
+            libc::POSIX_FADV_WILLNEED => Advice::WillNeed,
+            libc::POSIX_FADV_DONTNEED => Advice::DontNeed,
+            libc::POSIX_FADV_NOREUSE => Advice::NoReuse,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        done(fs::fadvise(file, offset, NonZeroU64::new(len), advice))
+    }
+
+    pub fn shutdown(&self, fd: Fd, how: i32) -> Outcome {
+        let how = match how {
+            libc::SHUT_RD => Shutdown::Read,
+            libc::SHUT_WR => Shutdown::Write,
+            libc::SHUT_RDWR => Shutdown::Both,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        done(rustix::net::shutdown(self.file(fd)?, how))
+    }
+}

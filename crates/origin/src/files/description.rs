@@ -1,0 +1,101 @@
+//! An open file, which duplicates of a descriptor and copies of a table share.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use rustix::fs::{FileType, Mode, OFlags, Stat};
+
+use super::made_up::MadeUpFile;
+
+pub struct Description {
+    real: OwnedFd,
+    pub kind: Kind,
+    /// Bytes that were taken from a stream, but that the guest's buffer could not take.
+    pub unread: Mutex<Vec<u8>>,
+    pub made_up: Option<MadeUpFile>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Regular(Inode),
+    Directory,
+    /// A disk, or a device such as `/dev/zero` that never makes a reader wait.
+    Device,
+    /// A pipe, a terminal or anything else that can block for ever.
+    Stream,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Inode {
+    pub device: u64,
+    pub number: u64,
+}
+
+impl Kind {
+    pub fn of(status: &Stat) -> Kind {
+        const MEMORY_DEVICES: u32 = 1;
+        match FileType::from_raw_mode(status.st_mode) {
+            FileType::RegularFile => {
+                Kind::Regular(Inode { device: status.st_dev, number: status.st_ino })
+            }
+            FileType::Directory => Kind::Directory,
+            FileType::BlockDevice => Kind::Device,
+            FileType::CharacterDevice if rustix::fs::major(status.st_rdev) == MEMORY_DEVICES => {
+                Kind::Device
+            }
+            _ => Kind::Stream,
+        }
+    }
+}
+
+impl Description {
+    pub fn new(real: OwnedFd) -> io::Result<Arc<Description>> {
+        Description::with(real, None)
+    }
+
+    pub fn with(real: OwnedFd, made_up: Option<MadeUpFile>) -> io::Result<Arc<Description>> {
+        let kind = Kind::of(&rustix::fs::fstat(&real)?);
+        Ok(Arc::new(Description { real, kind, unread: Mutex::default(), made_up }))
+    }
+
+    /// Where the file is now, as `/proc` would say.
+    pub fn path(&self) -> io::Result<Vec<u8>> {
+        match &self.made_up {
+            Some(made_up) => Ok(made_up.path.clone()),
+            None => Ok(fs::read_link(magic_link(self))?.into_os_string().into_vec()),
+        }
+    }
+
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(rustix::fs::fstat(self)?.st_size as u64)
+    }
+
+    pub fn close(self: Arc<Description>) -> io::Result<()> {
+        Arc::into_inner(self).map_or(Ok(()), |last| tessellate_sys::descriptor::close(last.real))
+    }
+}
+
+impl AsFd for Description {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.real.as_fd()
+    }
+}
+
+impl AsRawFd for Description {
+    fn as_raw_fd(&self) -> i32 {
+        self.real.as_raw_fd()
+    }
+}
+
+/// A path that leads to an open file, even one that has no name.
+pub fn magic_link(fd: impl AsFd) -> String {
+    format!("/proc/self/fd/{}", fd.as_fd().as_raw_fd())
+}
+
+/// The same file, with an offset, flags and `flock` of its own.
+pub fn reopen(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
+    rustix::fs::open(magic_link(fd.as_fd()), access | OFlags::CLOEXEC, Mode::empty())
+}

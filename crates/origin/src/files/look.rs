@@ -1,0 +1,162 @@
+//! Calls that learn about a file without changing it, and the working directory.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{
+    self, Access, AtFlags, FileType, Mode, OFlags, RawDir, StatxFlags, StatxTimestamp,
+};
+use serde_bytes::ByteBuf;
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Entry, Fd, FileReply, Status, Subject, Timestamp};
+
+use super::Description;
+use super::made_up::Node;
+use super::request::{DONE, Outcome, Request, Stop, done};
+use super::resolve::{Name, Target};
+
+impl Request<'_> {
+    pub fn status(&self, subject: &Subject) -> Outcome {
+        let target = self.target(subject)?;
+        let made_up =
+            if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
+        let Name { from, path, flags } = self.lookalike(target)?;
+        let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+        let real = fs::statx(from, path, flags | AtFlags::NO_AUTOMOUNT, wanted)?;
+        let time = |time: StatxTimestamp| Timestamp {
+            seconds: time.tv_sec,
+            nanoseconds: time.tv_nsec.into(),
+        };
+        Ok(FileReply::Status(Box::new(Status {
+            known: real.stx_mask & wanted.bits(),
+            block_size: real.stx_blksize,
+            links: real.stx_nlink,
+            user: real.stx_uid,
+            group: real.stx_gid,
+            mode: real.stx_mode.into(),
+            inode: made_up.unwrap_or(real.stx_ino),
+            size: real.stx_size,
+            blocks: real.stx_blocks,
+            accessed: time(real.stx_atime),
+            born: time(real.stx_btime),
+            changed: time(real.stx_ctime),
+            modified: time(real.stx_mtime),
+            special_device: (real.stx_rdev_major, real.stx_rdev_minor),
+            device: (real.stx_dev_major, real.stx_dev_minor),
+        })))
+    }
+
+    pub fn file_system(&self, subject: &Subject) -> Outcome {
+        let place = locate(&self.lookalike(self.target(subject)?)?, OFlags::empty())?;
+        // `rustix` shows the id only through `statvfs`, and the type only through `statfs`.
+        let (real, id) = (fs::fstatfs(&place)?, fs::fstatvfs(&place)?.f_fsid);
+        Ok(FileReply::FileSystem([
+            real.f_type as u64,
+            real.f_bsize as u64,
+            real.f_blocks,
+            real.f_bfree,
+            real.f_bavail,
+            real.f_files,
+            real.f_ffree,
+            id,
+            real.f_namelen as u64,
+            real.f_frsize as u64,
+            real.f_flags as u64,
+        ]))
+    }
+
+    pub fn access(&self, subject: &Subject, mode: u32, effective: bool) -> Outcome {
+        let name = self.lookalike(self.target(subject)?)?;
+        let mode = Access::from_bits(mode).filter(|_| mode < 8).ok_or(Errno::EINVAL)?;
+        let mut flags = name.flags - AtFlags::EMPTY_PATH;
+        flags.set(AtFlags::EACCESS, effective);
+        let path = if name.path.is_empty() { name.absolute() } else { name.path };
+        done(fs::accessat(name.from, path, mode, flags))
+    }
+
+    pub fn read_link(&self, subject: &Subject) -> Outcome {
+        let target = match self.target(subject)? {
+            Target::Real(name) => fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes(),
+            Target::MadeUp(_, Node::Link(target)) => target,
+            Target::MadeUp(_, Node::Descriptor(file)) => file.path()?,
+            Target::MadeUp(..) => return Err(Errno::EINVAL.into()),
+        };
+        Ok(FileReply::Bytes(target.into()))
+    }
+
+    pub fn list(&self, fd: Fd, room: u32) -> Outcome {
+        let directory = self.file(fd)?;
+        if directory.made_up.is_some() {
+            return self.list_made_up(&directory, room as usize);
+        }
+        let mut buffer = vec![MaybeUninit::uninit(); room as usize];
+        let mut real = RawDir::new(directory, &mut buffer);
+        let mut entries = Vec::new();
+        // One real call, so that the directory's offset is where the guest expects it.
+        while entries.is_empty() || !real.is_buffer_empty() {
+            let Some(entry) = real.next().transpose()? else { break };
+            entries.push(Entry {
+                inode: entry.ino(),
+                next: entry.next_entry_cookie(),
+                kind: match entry.file_type() {
+                    FileType::Unknown => libc::DT_UNKNOWN,
+                    known => (known.as_raw_mode() >> 12) as u8,
+                },
+                name: entry.file_name().to_bytes().to_vec().into(),
+            });
+        }
+        Ok(FileReply::Entries(entries))
+    }
+
+    pub fn attribute(&self, subject: &Subject, key: Option<&ByteBuf>) -> Outcome {
+        /// Linux's limit on a value, and on the list of names.
+        const MOST_BYTES: usize = 1 << 16;
+        let name = self.lookalike(self.target(subject)?)?;
+        let mut value = vec![0; MOST_BYTES];
+        let len = match (key, name.follows()) {
+            (Some(key), true) => fs::getxattr(name.absolute(), &key[..], &mut value),
+            (Some(key), false) => fs::lgetxattr(name.absolute(), &key[..], &mut value),
+            (None, true) => fs::listxattr(name.absolute(), &mut value),
+            (None, false) => fs::llistxattr(name.absolute(), &mut value),
+        }?;
+        value.truncate(len);
+        Ok(FileReply::Bytes(value.into()))
+    }
+
+    pub fn change_directory(&self, subject: &Subject) -> Outcome {
+        let name = match self.target(subject)? {
+            Target::Real(name) => name,
+            Target::MadeUp(path, _) => {
+                let what = format!("working in {}", String::from_utf8_lossy(&path));
+                return Err(Stop::Refused(what, Errno::EACCES));
+            }
+        };
+        // Looking up `.` in it needs the same right as entering it.
+        let place = locate(&name, OFlags::DIRECTORY)?;
+        let entered = fs::openat(place, ".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let cwd = Description::new(entered)?;
+        self.with_table(|table| Ok(std::mem::replace(&mut table.cwd, cwd)))?;
+        Ok(DONE)
+    }
+
+    pub fn working_directory(&self) -> Outcome {
+        let cwd = self.with_table(|table| Ok(table.cwd.clone()))?;
+        if fs::fstat(&cwd)?.st_nlink == 0 {
+            return Err(Errno::ENOENT.into());
+        }
+        Ok(FileReply::Bytes(cwd.path()?.into()))
+    }
+}
+
+/// A descriptor that only marks a place, so opening and closing it has no effect on the file.
+pub fn locate(name: &Name, flags: OFlags) -> Outcome<OwnedFd> {
+    let mut flags = flags | OFlags::PATH | OFlags::CLOEXEC;
+    flags.set(OFlags::NOFOLLOW, !name.follows());
+    Ok(fs::open(name.absolute(), flags, Mode::empty())?)
+}
+
+/// The inode number of a file that we make up.
+pub fn inode_of(path: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(path) >> 16 | 1
+}

@@ -1,0 +1,145 @@
+//! The files in `/proc/PID` that report on the guest.
+
+use std::fmt::Write;
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::fs::{fstat, major, minor};
+use rustix::process::{Pid, getegid, geteuid, getgid, getpgrp, getppid, getsid, getuid};
+use tessellate_linux::calls::Survey;
+use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
+
+use super::cpu;
+use super::machine::ticks;
+use crate::files::request::{Outcome, Request, Stop};
+
+#[derive(Clone, Copy)]
+pub struct Task {
+    pub process: Tid,
+    /// `None` for the process as a whole.
+    pub thread: Option<Tid>,
+}
+
+fn survey<'a>(request: &'a Request) -> Outcome<&'a Survey> {
+    request.survey.as_ref().ok_or(Stop::NeedsSurvey)
+}
+
+/// The size of the mappings that allow `prot`.
+fn mapped_bytes(survey: &Survey, prot: Prot) -> u64 {
+    let regions = survey.regions.iter().filter(|region| region.mapping.prot.covers(prot));
+    regions.map(|region| region.span.len()).sum()
+}
+
+impl Task {
+    pub fn threads(self, request: &Request) -> Vec<Tid> {
+        if self.process == request.job.pid { request.job.threads() } else { vec![self.process] }
+    }
+
+    pub fn name(self, request: &Request) -> String {
+        const MOST_BYTES: usize = 15;
+        let program = request.job.program();
+        let name = program.file_name().unwrap_or_default().as_bytes();
+        String::from_utf8_lossy(&name[..name.len().min(MOST_BYTES)]).into_owned()
+    }
+
+    fn id(self) -> i32 {
+        self.thread.unwrap_or(self.process).0
+    }
+
+    fn parent(self, request: &Request) -> i32 {
+        if self.process == request.job.pid { Pid::as_raw(getppid()) } else { request.job.pid.0 }
+    }
+
+    pub fn stat(self, request: &Request) -> Outcome<String> {
+        let survey = survey(request)?;
+        let cpu = match self.thread {
+            None => survey.usage.cpu,
+            Some(thread) if thread == request.caller.thread => survey.thread_cpu,
+            // Only its own node knows. Let it have an equal share.
+            Some(_) => survey.usage.cpu / self.threads(request).len().max(1) as u32,
+        };
+        // Numbered as in proc(5). The rest are zero.
+        let known = [
+            (4, self.parent(request) as u64),
+            (5, Pid::as_raw(Some(getpgrp())) as u64),
+            (6, Pid::as_raw(getsid(None).ok()) as u64),
+            (14, ticks(cpu)),
+            (18, 20),
+            (20, self.threads(request).len() as u64),
+            (23, mapped_bytes(survey, Prot::NONE)),
+            (24, survey.usage.resident_bytes / PAGE_SIZE),
+            (25, u64::MAX),
+            (28, request.files.image.lock().stack_pointer.0),
+            (38, libc::SIGCHLD as u64),
+            (47, survey.heap.start.0),
+        ];
+        let field = |number| known.iter().find(|(known, _)| *known == number).map_or(0, |f| f.1);
+        let fields: String = (4..=52).map(|number| format!(" {}", field(number))).collect();
+        Ok(format!("{} ({}) R{fields}\n", self.id(), self.name(request)))
+    }
+
+    pub fn statm(self, request: &Request) -> Outcome<String> {
+        let survey = survey(request)?;
+        let [all, code, data] = [Prot::NONE, Prot::EXEC, Prot::WRITE]
+            .map(|prot| mapped_bytes(survey, prot) / PAGE_SIZE);
+        Ok(format!("{all} {} 0 {code} 0 {data} 0\n", survey.usage.resident_bytes / PAGE_SIZE))
+    }
+
+    pub fn status(self, request: &Request) -> Outcome<String> {
+        let survey = survey(request)?;
+        let cpus = request.job.cluster.cpus;
+        let size = |bytes: u64| format!("{:>8} kB", bytes >> 10);
+        let ids = |real, effective| format!("{real}\t{effective}\t{effective}\t{effective}");
+        let (mapped, resident) = (mapped_bytes(survey, Prot::NONE), survey.usage.resident_bytes);
+        let rows = [
+            ("Name", self.name(request)),
+            ("Umask", format!("{:04o}", request.files.table(self.process)?.lock().umask)),
+            ("State", "R (running)".into()),
+            ("Tgid", self.process.0.to_string()),
+            ("Pid", self.id().to_string()),
+            ("PPid", self.parent(request).to_string()),
+            ("TracerPid", "0".into()),
+            ("Uid", ids(getuid().as_raw(), geteuid().as_raw())),
+            ("Gid", ids(getgid().as_raw(), getegid().as_raw())),
+            ("VmPeak", size(mapped.max(survey.usage.peak_resident_bytes))),
+            ("VmSize", size(mapped)),
+            ("VmHWM", size(resident.max(survey.usage.peak_resident_bytes))),
+            ("VmRSS", size(resident)),
+            ("VmData", size(mapped_bytes(survey, Prot::WRITE))),
+            ("VmSwap", size(0)),
+            ("Threads", self.threads(request).len().to_string()),
+            ("Cpus_allowed", cpu::mask(0..cpus, cpus)),
+            ("Cpus_allowed_list", cpu::list(cpus)),
+            ("Mems_allowed_list", "0".into()),
+        ];
+        Ok(rows.map(|(label, value)| format!("{label}:\t{value}\n")).concat())
+    }
+
+    pub fn maps(self, request: &Request) -> Outcome<String> {
+        let survey = survey(request)?;
+        survey.regions.iter().map(|region| describe(request, survey.heap, *region)).collect()
+    }
+}
+
+/// One line of `maps`.
+fn describe(request: &Request, heap: Span, Region { span, mapping }: Region) -> Outcome<String> {
+    let (offset, device, inode, name) = match mapping.backing {
+        Backing::File { file, offset } => {
+            let file = request.files.mapped.reader(file);
+            let status = fstat(&file)?;
+            (offset, status.st_dev, status.st_ino, file.path()?)
+        }
+        _ if span.contains(request.files.image.lock().stack_pointer) => (0, 0, 0, "[stack]".into()),
+        _ if span.overlaps(heap) => (0, 0, 0, "[heap]".into()),
+        _ => (0, 0, 0, Vec::new()),
+    };
+    let rights = [(Prot::READ, 'r'), (Prot::WRITE, 'w'), (Prot::EXEC, 'x')];
+    let mut line = format!("{:08x}-{:08x} ", span.start.0, span.end.0);
+    line.extend(
+        rights.map(|(right, letter)| if mapping.prot.covers(right) { letter } else { '-' }),
+    );
+    line.push(if mapping.sharing == Sharing::Private { 'p' } else { 's' });
+    write!(line, " {offset:08x} {:02x}:{:02x} {inode} ", major(device), minor(device))
+        .expect("a string takes any text");
+    let column = if name.is_empty() { 0 } else { 73 };
+    Ok(format!("{line:<column$}{}\n", String::from_utf8_lossy(&name)))
+}

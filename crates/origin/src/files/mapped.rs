@@ -1,0 +1,140 @@
+//! The files behind mappings. They stay open for the rest of the job.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{OFlags, fcntl_getfl, fstat, makedev};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{FileReply, Overlap, Position};
+use tessellate_types::{FileId, PAGE_SIZE};
+
+use super::description::{Inode, Kind, reopen};
+use super::read::read_once;
+use super::request::{DONE, Outcome, Request, Stop};
+use super::{Description, changes};
+
+#[derive(Default)]
+pub struct MappedFiles {
+    known: RwLock<Known>,
+    pub settling: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Known {
+    ids: HashMap<Inode, FileId>,
+    /// By id.
+    files: Vec<Mapped>,
+}
+
+struct Mapped {
+    reader: Arc<Description>,
+    writer: Option<Arc<Description>>,
+    was_shared: bool,
+}
+
+impl MappedFiles {
+    pub fn map(&self, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
+        let flags = fcntl_getfl(file)?;
+        let access = flags & OFlags::ACCMODE;
+        let writable = access == OFlags::RDWR;
+        if flags.contains(OFlags::PATH) {
+            return Err(Errno::EBADF.into());
+        }
+        if access == OFlags::WRONLY || (shared && write && !writable) {
+            return Err(Errno::EACCES.into());
+        }
+        let id = match file.kind {
+            Kind::Regular(inode) if file.made_up.is_none() => {
+                Some(self.register(inode, file, shared, writable)?)
+            }
+            Kind::Device if is_dev_zero(file)? => None,
+            _ => return Err(Errno::ENODEV.into()),
+        };
+        Ok(FileReply::Mappable { file: id, writable })
+    }
+
+    fn register(
+        &self,
+        inode: Inode,
+        file: &Arc<Description>,
+        shared: bool,
+        writable: bool,
+    ) -> Outcome<FileId> {
+        let Known { ids, files } = &mut *self.known.write();
+        let id = match ids.get(&inode) {
+            Some(&id) => id,
+            None => {
+                let reader = keep(file, OFlags::RDONLY)?;
+                files.push(Mapped { reader, writer: None, was_shared: false });
+                *ids.entry(inode).or_insert(FileId(files.len() as u32 - 1))
+            }
+        };
+        let mapped = &mut files[id.0 as usize];
+        if shared && writable && mapped.writer.is_none() {
+            mapped.writer = Some(keep(file, OFlags::WRONLY)?);
+        }
+        mapped.was_shared |= shared;
+        Ok(id)
+    }
+
+    pub fn reader(&self, id: FileId) -> Arc<Description> {
+        self.known.read().files[id.0 as usize].reader.clone()
+    }
+
+    /// The file's id, if it has ever been mapped with `MAP_SHARED`.
+    pub fn shared(&self, kind: Kind) -> Option<FileId> {
+        let Kind::Regular(inode) = kind else { return None };
+        let known = self.known.read();
+        known.ids.get(&inode).copied().filter(|id| known.files[id.0 as usize].was_shared)
+    }
+
+    pub fn read(&self, id: FileId, offset: u64, len: u64) -> Outcome {
+        let bytes = read_once(&self.reader(id), Position::At(offset), len as usize)?;
+        Ok(FileReply::Bytes(bytes.into()))
+    }
+
+    /// Pages that are unchanged are left alone, so holes stay holes and times stay as they were.
+    pub fn write(&self, id: FileId, offset: u64, bytes: &[u8]) -> Outcome {
+        const PAGE: usize = PAGE_SIZE as usize;
+        let writer = self.known.read().files[id.0 as usize].writer.clone().ok_or(Errno::EACCES)?;
+        let stored = read_once(&self.reader(id), Position::At(offset), bytes.len())?;
+        let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
+        for ((new, old), at) in pages.zip((offset..).step_by(PAGE)) {
+            if new != old && changes::write(&writer, Position::At(at), new)? < new.len() as u64 {
+                return Err(Errno(libc::ENOSPC).into());
+            }
+        }
+        Ok(DONE)
+    }
+}
+
+/// An open file of our own if possible, so that the guest's `flock` goes when it closes its own,
+/// and its `O_APPEND` does not misplace our writes. Permissions may have changed since, though.
+fn keep(file: &Arc<Description>, access: OFlags) -> Outcome<Arc<Description>> {
+    match reopen(file, access) {
+        Ok(own) => Ok(Description::new(own)?),
+        Err(errno) if fcntl_getfl(file)?.contains(OFlags::APPEND) => Err(errno.into()),
+        Err(_) => Ok(file.clone()),
+    }
+}
+
+fn is_dev_zero(file: &Description) -> Outcome<bool> {
+    let status = fstat(file)?;
+    Ok(status.st_mode & libc::S_IFMT == libc::S_IFCHR && status.st_rdev == makedev(1, 5))
+}
+
+impl Request<'_> {
+    /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does.
+    pub fn settle(
+        &self,
+        kind: Kind,
+        changes: bool,
+        bytes: impl FnOnce() -> Outcome<Range<u64>>,
+    ) -> Outcome<()> {
+        let Some(file) = self.files.mapped.shared(kind) else { return Ok(()) };
+        let overlap = Overlap { file, bytes: bytes()?, changes };
+        if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
+    }
+}

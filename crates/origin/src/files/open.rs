@@ -1,0 +1,127 @@
+//! Making, duplicating and closing descriptors.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use rustix::event::{EventfdFlags, epoll, eventfd};
+use rustix::fs::{FlockOperation, MemfdFlags, OFlags, fcntl_lock, memfd_create};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::pipe::{PipeFlags, pipe_with};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Fd, FileReply, Path};
+
+use super::Description;
+use super::request::{DONE, Outcome, Request, Stop, done};
+use super::resolve::Target;
+use super::table::Slot;
+
+/// `eventfd` and sockets use the same bit as `open`.
+const CLOSE_ON_EXEC: u32 = libc::O_CLOEXEC as u32;
+
+impl Request<'_> {
+    pub fn open(&self, path: &Path, flags: u32, mode: u32) -> Outcome {
+        // Fail before anything is created.
+        self.with_table(|table| table.first_free(Fd(0)))?;
+        // Messages are not aligned as `O_DIRECT` needs.
+        let how = (OFlags::from_bits_retain(flags) - OFlags::DIRECT) | OFlags::CLOEXEC;
+        let follow =
+            !how.contains(OFlags::NOFOLLOW) && !how.contains(OFlags::CREATE | OFlags::EXCL);
+        let file = match self.resolve(path, follow)? {
+            Target::Real(name) => Description::new(self.open_real(&name, how, mode)?)?,
+            Target::MadeUp(path, node) => self.open_made_up(path, node, how)?,
+        };
+        self.install(file, flags & CLOSE_ON_EXEC != 0)
+    }
+
+    pub fn pipe(&self, flags: u32) -> Outcome {
+        let ends = pipe_with(PipeFlags::from_bits_retain(flags | CLOSE_ON_EXEC))?;
+        self.install_pair(ends, flags & CLOSE_ON_EXEC != 0)
+    }
+
+    pub fn socket_pair(&self, kind: u32) -> Outcome {
+        let kind_alone = SocketType::from_raw(kind & 0xf);
+        let flags = SocketFlags::from_bits_retain(kind & !0xf | CLOSE_ON_EXEC);
+        let ends = socketpair(AddressFamily::UNIX, kind_alone, flags, None)?;
+        self.install_pair(ends, kind & CLOSE_ON_EXEC != 0)
+    }
+
+    pub fn event_counter(&self, initial: u32, flags: u32) -> Outcome {
+        let real = eventfd(initial, EventfdFlags::from_bits_retain(flags | CLOSE_ON_EXEC))?;
+        self.install(Description::new(real)?, flags & CLOSE_ON_EXEC != 0)
+    }
+
+    pub fn memory_file(&self, name: &[u8], flags: u32) -> Outcome {
+        let flags = MemfdFlags::from_bits_retain(flags);
+        let real = memfd_create(name, flags | MemfdFlags::CLOEXEC)?;
+        self.install(Description::new(real)?, flags.contains(MemfdFlags::CLOEXEC))
+    }
+
+    pub fn epoll(&self, close_on_exec: bool) -> Outcome {
+        self.install(Description::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)?, close_on_exec)
+    }
+
+    fn install(&self, file: Arc<Description>, close_on_exec: bool) -> Outcome {
+        self.install_from(Fd(0), file, close_on_exec)
+    }
+
+    fn install_from(&self, lowest: Fd, file: Arc<Description>, close_on_exec: bool) -> Outcome {
+        self.with_table(|table| {
+            let fd =
+                table.allows(lowest).then(|| table.first_free(lowest)).ok_or(Errno::EINVAL)??;
+            table.put(fd, file, close_on_exec);
+            Ok(FileReply::Number(fd.0 as u64))
+        })
+    }
+
+    fn install_pair(&self, ends: (OwnedFd, OwnedFd), close_on_exec: bool) -> Outcome {
+        let ends = (Description::new(ends.0)?, Description::new(ends.1)?);
+        self.with_table(|table| {
+            let first = table.first_free(Fd(0))?;
+            let second = table.first_free(Fd(first.0 + 1))?;
+            table.put(first, ends.0, close_on_exec);
+            table.put(second, ends.1, close_on_exec);
+            Ok(FileReply::Pair(first, second))
+        })
+    }
+
+    pub fn duplicate(&self, fd: Fd, lowest: u32, close_on_exec: bool) -> Outcome {
+        self.install_from(Fd(lowest as i32), self.file(fd)?, close_on_exec)
+    }
+
+    pub fn replace(&self, fd: Fd, onto: Fd, close_on_exec: bool) -> Outcome {
+        let replaced = self.with_table(|table| {
+            let file = table.get(fd)?;
+            table.allows(onto).then(|| table.put(onto, file, close_on_exec)).ok_or(Errno::EBADF)
+        })?;
+        // Linux too keeps quiet about the file that was replaced.
+        let _ = replaced.map(|slot| self.release(slot));
+        Ok(FileReply::Number(onto.0 as u64))
+    }
+
+    pub fn close(&self, fd: Fd) -> Outcome {
+        self.release(self.with_table(|table| table.remove(fd))?)
+    }
+
+    pub fn close_range(&self, first: u32, last: u32, only_on_exec: bool, unshare: bool) -> Outcome {
+        if unshare && self.caller.process == self.job.pid && self.job.threads().len() > 1 {
+            return Err(Stop::Refused("a descriptor table for one thread".into(), Errno::EINVAL));
+        }
+        let [first, last] = [first, last].map(|number| Fd(number.try_into().unwrap_or(i32::MAX)));
+        let closed = self.with_table(|table| {
+            table.set_close_on_exec(first..=last);
+            Ok(if only_on_exec { Vec::new() } else { table.remove_range(first..=last) })
+        })?;
+        for slot in closed {
+            let _ = self.release(slot);
+        }
+        Ok(DONE)
+    }
+
+    fn release(&self, slot: Slot) -> Outcome {
+        // Closing even a duplicate releases these, but the real descriptor then stays open.
+        if self.with_table(|table| Ok(table.has_posix_locks))? {
+            let _ = fcntl_lock(&slot.file, FlockOperation::NonBlockingUnlock);
+        }
+        done(slot.file.close())
+    }
+}

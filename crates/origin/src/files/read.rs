@@ -1,0 +1,150 @@
+//! Reading.
+//!
+//! A read of more than a chunk moves the offset over all its bytes in one step, and then fetches
+//! them by position. So threads that share the offset each get one unbroken run of the file.
+
+use std::io::IoSliceMut;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustix::fs::{SeekFrom, seek, tell};
+use rustix::io::{ReadWriteFlags, pread, preadv2};
+use rustix::net::{RecvFlags, recv};
+use tessellate_linux::calls::{CHUNK, Fd, FileReply, Position};
+
+use super::Description;
+use super::description::Kind;
+use super::request::{DONE, Outcome, Request};
+
+/// The part of a file that one long transfer has set aside and not yet used.
+pub struct Claim {
+    pub file: Arc<Description>,
+    pub left: Range<u64>,
+    moved_offset: bool,
+}
+
+impl Claim {
+    pub fn new(file: Arc<Description>, at: Position, len: u64) -> Outcome<Claim> {
+        let start = match at {
+            Position::At(offset) => offset,
+            // `/dev/zero` is always at zero.
+            _ => seek(&file, SeekFrom::Current(len as i64))?.saturating_sub(len),
+        };
+        let left = start..start.saturating_add(len);
+        Ok(Claim { file, left, moved_offset: at == Position::Current })
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if self.moved_offset && !self.left.is_empty() {
+            move_back(&self.file, self.left.end - self.left.start);
+        }
+    }
+}
+
+/// It can fail only if the guest moved the offset meanwhile, and then that move stands.
+fn move_back(file: &Description, len: u64) {
+    let _ = seek(file, SeekFrom::Current(-(len as i64)));
+}
+
+impl Request<'_> {
+    pub fn read(&self, fd: Fd, at: Position, len: u64) -> Outcome {
+        let file = self.file(fd)?;
+        self.refresh_made_up(&file, at)?;
+        self.settle(file.kind, false, || span(&file, at, len))?;
+        let long = if len > CHUNK { len.min(available(&file, at)?) } else { 0 };
+        if long > CHUNK {
+            return self.read_claimed(Claim::new(file, at, long)?);
+        }
+        let len = len.min(CHUNK) as usize;
+        let bytes = match take_unread(&file, at, len) {
+            Some(bytes) => bytes,
+            None => self.transfer(&file, || read_once(&file, at, len))?,
+        };
+        Ok(FileReply::Data { bytes: bytes.into(), more: false })
+    }
+
+    pub fn read_more(&self) -> Outcome {
+        let claim = self.files.reads.lock().remove(&self.caller.thread);
+        self.read_claimed(claim.expect("a long read is under way"))
+    }
+
+    fn read_claimed(&self, mut claim: Claim) -> Outcome {
+        let len = CHUNK.min(claim.left.end - claim.left.start) as usize;
+        let bytes = read_once(&claim.file, Position::At(claim.left.start), len)?;
+        claim.left.start += bytes.len() as u64;
+        let more = !bytes.is_empty() && !claim.left.is_empty();
+        if more {
+            self.files.reads.lock().insert(self.caller.thread, claim);
+        }
+        Ok(FileReply::Data { bytes: bytes.into(), more })
+    }
+
+    pub fn unread(&self, fd: Fd, at: Position, bytes: &[u8]) -> Outcome {
+        self.files.reads.lock().remove(&self.caller.thread);
+        let file = self.file(fd)?;
+        match file.kind {
+            _ if !consumes(at) => {}
+            Kind::Stream => drop(file.unread.lock().splice(..0, bytes.iter().copied())),
+            _ => move_back(&file, bytes.len() as u64),
+        }
+        Ok(DONE)
+    }
+}
+
+/// Whether the read is small, and its last byte is in the page cache.
+pub fn is_quick(file: &Description, at: Position, len: u64) -> bool {
+    const SMALL: u64 = 64 << 10;
+    let is_cached = |bytes: Range<u64>| {
+        let last = bytes.end.saturating_sub(1).min(i64::MAX as u64);
+        preadv2(file, &mut [IoSliceMut::new(&mut [0])], last, ReadWriteFlags::NOWAIT).is_ok()
+    };
+    matches!(file.kind, Kind::Regular(_))
+        && len <= SMALL
+        && span(file, at, len).is_ok_and(is_cached)
+}
+
+/// The bytes of a file that a transfer would cover.
+pub fn span(file: &Description, at: Position, len: u64) -> Outcome<Range<u64>> {
+    let start = if let Position::At(offset) = at { offset } else { tell(file)? };
+    Ok(start..start.saturating_add(len))
+}
+
+/// How much a read is known to get without waiting.
+fn available(file: &Description, at: Position) -> Outcome<u64> {
+    Ok(match file.kind {
+        _ if matches!(at, Position::Socket(_)) => 0,
+        Kind::Regular(_) => file.len()?.saturating_sub(span(file, at, 0)?.start),
+        Kind::Device => u64::MAX,
+        Kind::Directory | Kind::Stream => 0,
+    })
+}
+
+fn consumes(at: Position) -> bool {
+    match at {
+        Position::Current => true,
+        Position::At(_) => false,
+        Position::Socket(flags) => flags & libc::MSG_PEEK as u32 == 0,
+    }
+}
+
+fn take_unread(file: &Description, at: Position, len: usize) -> Option<Vec<u8>> {
+    let mut unread = file.unread.lock();
+    if unread.is_empty() || matches!(at, Position::At(_)) {
+        return None;
+    }
+    let len = len.min(unread.len());
+    Some(if consumes(at) { unread.drain(..len).collect() } else { unread[..len].to_vec() })
+}
+
+pub fn read_once(file: &Description, at: Position, len: usize) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    let count = match at {
+        Position::Current => rustix::io::read(file, &mut bytes)?,
+        Position::At(offset) => pread(file, &mut bytes, offset)?,
+        Position::Socket(flags) => recv(file, &mut bytes, RecvFlags::from_bits_retain(flags))?.0,
+    };
+    bytes.truncate(count);
+    Ok(bytes)
+}

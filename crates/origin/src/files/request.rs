@@ -1,0 +1,165 @@
+//! One call being served: what it can reach, how it ends, and who handles it.
+
+use std::io;
+use std::sync::Arc;
+
+use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
+use tessellate_linux::{Errno, Interrupted};
+
+use super::description::Kind;
+use super::{Description, Files, Table};
+use crate::Job;
+use crate::cancel::Cancel;
+
+pub type Outcome<T = FileReply> = Result<T, Stop>;
+
+pub const DONE: FileReply = FileReply::Number(0);
+
+/// Why a call did nothing.
+pub enum Stop {
+    Failed(Errno),
+    Refused(String, Errno),
+    Overlaps(Overlap),
+    NeedsSurvey,
+    Interrupted,
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Stop {
+        Stop::Failed(errno)
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Stop {
+        Stop::Failed(error.into())
+    }
+}
+
+impl From<rustix::io::Errno> for Stop {
+    fn from(errno: rustix::io::Errno) -> Stop {
+        Stop::Failed(Errno(errno.raw_os_error()))
+    }
+}
+
+impl From<Interrupted> for Stop {
+    fn from(_: Interrupted) -> Stop {
+        Stop::Interrupted
+    }
+}
+
+/// The reply to a real call that returns nothing.
+pub fn done<E: Into<Stop>>(result: Result<(), E>) -> Outcome {
+    result.map(|()| DONE).map_err(Into::into)
+}
+
+pub struct Request<'a> {
+    pub files: &'a Files,
+    pub job: &'a Job,
+    pub caller: Caller,
+    pub cancel: &'a Cancel,
+    /// On a second attempt, what the first one asked for.
+    pub settled: Option<Overlap>,
+    pub survey: Option<Survey>,
+}
+
+impl Request<'_> {
+    pub fn serve(&self, call: &FileCall) -> Outcome {
+        use FileCall::*;
+        let mapped = &self.files.mapped;
+        match *call {
+            Open { ref path, flags, mode } => self.open(path, flags, mode),
+            Pipe { flags } => self.pipe(flags),
+            SocketPair { kind } => self.socket_pair(kind),
+            EventCounter { initial, flags } => self.event_counter(initial, flags),
+            MemoryFile { ref name, flags } => self.memory_file(name, flags),
+            Epoll { close_on_exec } => self.epoll(close_on_exec),
+            Duplicate { fd, lowest, close_on_exec } => self.duplicate(fd, lowest, close_on_exec),
+            DuplicateOnto { fd, onto, close_on_exec } => self.replace(fd, onto, close_on_exec),
+            Close(fd) => self.close(fd),
+            CloseRange { first, last, only_on_exec, unshare } => {
+                self.close_range(first, last, only_on_exec, unshare)
+            }
+            Control { fd, command, argument } => self.control(fd, command, argument),
+            Device { fd, request, ref argument } => self.device(fd, request, argument),
+            LockRange { fd, command, lock } => self.lock_range(fd, command, lock),
+            LockFile { fd, operation } => self.lock_file(fd, operation),
+            Shutdown { fd, how } => self.shutdown(fd, how),
+
+            Read { fd, at, len } => self.read(fd, at, len),
+            ReadMore => self.read_more(),
+            Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
+            Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),
+            WriteMore(ref bytes) => self.write_more(bytes),
+            Seek { fd, offset, whence } => self.seek(fd, offset, whence),
+            Copy { from, to, len, send } => self.copy(from, to, len, send),
+            Sync { fd, data_only: true } => done(rustix::fs::fdatasync(self.file(fd)?)),
+            Sync { fd, data_only: false } => done(rustix::fs::fsync(self.file(fd)?)),
+            Advise { fd, offset, len, advice } => self.advise(fd, offset, len, advice),
+
+            Poll { ref watched, timeout } => self.poll(watched, timeout),
+            EpollControl { epoll, operation, fd, event } => {
+                self.epoll_control(epoll, operation, fd, event)
+            }
+            EpollWait { epoll, most, timeout } => self.epoll_wait(epoll, most, timeout),
+
+            Status(ref subject) => self.status(subject),
+            FileSystem(ref subject) => self.file_system(subject),
+            Access { ref subject, mode, effective } => self.access(subject, mode, effective),
+            ReadLink(ref subject) => self.read_link(subject),
+            List { fd, room } => self.list(fd, room),
+            Attribute { ref subject, ref name } => self.attribute(subject, name.as_ref()),
+
+            Change(ref change) => self.change(change),
+
+            ChangeDirectory(ref subject) => self.change_directory(subject),
+            WorkingDirectory => self.working_directory(),
+            SetUmask(mask) => self.with_table(|table| {
+                Ok(FileReply::Number(std::mem::replace(&mut table.umask, mask).into()))
+            }),
+            Loaded(ref image) => {
+                *self.files.image.lock() = image.clone();
+                Ok(DONE)
+            }
+
+            Map { fd, shared, write } => mapped.map(&self.file(fd)?, shared, write),
+            ReadMapped { file, offset, len } => mapped.read(file, offset, len),
+            WriteMapped { file, offset, ref bytes } => mapped.write(file, offset, bytes),
+            MappedLen(file) => Ok(FileReply::Number(mapped.reader(file).len()?)),
+            SyncMapped(file) => done(rustix::fs::fdatasync(mapped.reader(file))),
+
+            Settled(..) | Surveyed(..) => panic!("a second attempt holds another"),
+        }
+    }
+
+    pub fn with_table<T>(&self, act: impl FnOnce(&mut Table) -> Result<T, Errno>) -> Outcome<T> {
+        Ok(act(&mut self.files.table(self.caller.process)?.lock())?)
+    }
+
+    pub fn file(&self, fd: Fd) -> Outcome<Arc<Description>> {
+        self.with_table(|table| table.get(fd))
+    }
+
+    /// Makes a real call that might wait for ever, but only until this one is cancelled.
+    ///
+    /// The kernel says `EINTR` only if the call had no effect, which makes that exact.
+    pub fn blocking<T, E: Into<Stop>>(&self, mut call: impl FnMut() -> Result<T, E>) -> Outcome<T> {
+        self.cancel.interrupting(|| {
+            loop {
+                match call().map_err(Into::into) {
+                    Err(Stop::Failed(Errno::EINTR)) => self.cancel.check()?,
+                    result => return result,
+                }
+            }
+        })?
+    }
+
+    /// Makes a real call on `file`, which can be cancelled if that is a stream.
+    pub fn transfer<T, E: Into<Stop>>(
+        &self,
+        file: &Description,
+        mut call: impl FnMut() -> Result<T, E>,
+    ) -> Outcome<T> {
+        if file.kind == Kind::Stream { self.blocking(call) } else { call().map_err(Into::into) }
+    }
+}

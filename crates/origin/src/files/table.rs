@@ -1,0 +1,80 @@
+//! One guest process's descriptors.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tessellate_linux::Errno;
+use tessellate_linux::calls::Fd;
+
+use super::Description;
+
+#[derive(Clone)]
+pub struct Slot {
+    pub file: Arc<Description>,
+    pub close_on_exec: bool,
+}
+
+/// What is removed is handed back, to be dropped outside the table's lock: closing can be slow.
+#[derive(Clone)]
+pub struct Table {
+    slots: BTreeMap<Fd, Slot>,
+    pub cwd: Arc<Description>,
+    pub umask: u32,
+    /// Every new number is below this.
+    pub limit: u64,
+    /// Whether the process has ever asked for a lock that closing any descriptor releases.
+    pub has_posix_locks: bool,
+}
+
+impl Table {
+    pub fn new(cwd: Arc<Description>, umask: u32, limit: u64) -> Table {
+        Table { slots: BTreeMap::new(), cwd, umask, limit, has_posix_locks: false }
+    }
+
+    pub fn forked(&self) -> Table {
+        Table { has_posix_locks: false, ..self.clone() }
+    }
+
+    pub fn get(&self, fd: Fd) -> Result<Arc<Description>, Errno> {
+        self.slots.get(&fd).map(|slot| slot.file.clone()).ok_or(Errno::EBADF)
+    }
+
+    pub fn slot(&mut self, fd: Fd) -> Result<&mut Slot, Errno> {
+        self.slots.get_mut(&fd).ok_or(Errno::EBADF)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Fd, &Slot)> {
+        self.slots.iter().map(|(&fd, slot)| (fd, slot))
+    }
+
+    pub fn allows(&self, fd: Fd) -> bool {
+        u64::try_from(fd.0).is_ok_and(|number| number < self.limit)
+    }
+
+    pub fn first_free(&self, lowest: Fd) -> Result<Fd, Errno> {
+        let taken =
+            self.slots.range(lowest..).zip(lowest.0..).take_while(|((fd, _), n)| fd.0 == *n);
+        Some(Fd(lowest.0 + taken.count() as i32)).filter(|&fd| self.allows(fd)).ok_or(Errno::EMFILE)
+    }
+
+    pub fn put(&mut self, fd: Fd, file: Arc<Description>, close_on_exec: bool) -> Option<Slot> {
+        self.slots.insert(fd, Slot { file, close_on_exec })
+    }
+
+    pub fn remove(&mut self, fd: Fd) -> Result<Slot, Errno> {
+        self.slots.remove(&fd).ok_or(Errno::EBADF)
+    }
+
+    pub fn remove_range(&mut self, range: RangeInclusive<Fd>) -> Vec<Slot> {
+        self.slots.extract_if(range, |_, _| true).map(|(_, slot)| slot).collect()
+    }
+
+    pub fn remove_close_on_exec(&mut self) -> Vec<Slot> {
+        self.slots.extract_if(.., |_, slot| slot.close_on_exec).map(|(_, slot)| slot).collect()
+    }
+
+    pub fn set_close_on_exec(&mut self, range: RangeInclusive<Fd>) {
+        self.slots.range_mut(range).for_each(|(_, slot)| slot.close_on_exec = true);
+    }
+}

@@ -1,0 +1,79 @@
+//! Waiting for descriptors.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{EpollEvent, Fd, FileReply};
+
+use super::Description;
+use super::request::{Outcome, Request, done};
+
+impl Request<'_> {
+    pub fn poll(&self, watched: &[(Fd, u16)], timeout: Option<Duration>) -> Outcome {
+        let files: Vec<Option<Arc<Description>>> = self
+            .with_table(|table| Ok(watched.iter().map(|&(fd, _)| table.get(fd).ok()).collect()))?;
+        let mut found = vec![PollFlags::empty(); watched.len()];
+        let (mut real, mut places) = (Vec::new(), Vec::new());
+        for (place, (&(fd, wanted), file)) in watched.iter().zip(&files).enumerate() {
+            let wanted = PollFlags::from_bits_retain(wanted);
+            match file {
+                None if fd.0 < 0 => {}
+                None => found[place] = PollFlags::NVAL,
+                Some(file) => {
+                    if !file.unread.lock().is_empty() {
+                        found[place] = wanted & (PollFlags::IN | PollFlags::RDNORM);
+                    }
+                    real.push(PollFd::new(file, wanted));
+                    places.push(place);
+                }
+            }
+        }
+        let is_answered = found.iter().any(|events| !events.is_empty());
+        let timeout = if is_answered { Some(Duration::ZERO) } else { timeout };
+        self.for_at_most(timeout, |left| poll(&mut real, left))?;
+        places.into_iter().zip(real).for_each(|(place, real)| found[place] |= real.revents());
+        Ok(FileReply::Events(found.iter().map(PollFlags::bits).collect()))
+    }
+
+    pub fn epoll_control(&self, set: Fd, operation: i32, fd: Fd, event: EpollEvent) -> Outcome {
+        let (set, file) = (self.file(set)?, self.file(fd)?);
+        let (data, events) =
+            (EventData::new_u64(event.data), EventFlags::from_bits_retain(event.events));
+        match operation {
+            libc::EPOLL_CTL_ADD => done(epoll::add(set, file, data, events)),
+            libc::EPOLL_CTL_MOD => done(epoll::modify(set, file, data, events)),
+            libc::EPOLL_CTL_DEL => done(epoll::delete(set, file)),
+            _ => Err(Errno::EINVAL.into()),
+        }
+    }
+
+    pub fn epoll_wait(&self, set: Fd, most: u32, timeout: Option<Duration>) -> Outcome {
+        /// The rest stay ready for the next call.
+        const MOST_EVENTS: u32 = 1 << 16;
+        let set = self.file(set)?;
+        let mut found = Vec::with_capacity(most.min(MOST_EVENTS) as usize);
+        self.for_at_most(timeout, |left| epoll::wait(&set, spare_capacity(&mut found), left))?;
+        let convert = |epoll::Event { flags, data, .. }| EpollEvent {
+            events: flags.bits(),
+            data: data.u64(),
+        };
+        Ok(FileReply::EpollEvents(found.into_iter().map(convert).collect()))
+    }
+
+    /// Gives `wait` the time that is left, each time that it has to be started.
+    fn for_at_most(
+        &self,
+        timeout: Option<Duration>,
+        mut wait: impl FnMut(Option<&Timespec>) -> rustix::io::Result<usize>,
+    ) -> Outcome<usize> {
+        let start = Instant::now();
+        self.blocking(|| {
+            let left = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()));
+            wait(left.and_then(|left| left.try_into().ok()).as_ref())
+        })
+    }
+}

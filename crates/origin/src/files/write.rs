@@ -1,0 +1,109 @@
+//! Writing.
+//!
+//! A write of more than a chunk lands in one unbroken run, whatever other threads do with the same
+//! offset: it claims its place first. An append cannot, so it is collected and written whole.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustix::fs::{OFlags, fcntl_getfl};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Fd, FileReply, Position};
+
+use super::description::Kind;
+use super::read::{Claim, span};
+use super::request::{Outcome, Request, Stop};
+use super::{Description, changes};
+
+pub enum LongWrite {
+    Placed { claim: Claim, start: u64 },
+    Appended { file: Arc<Description>, at: Position, bytes: Vec<u8>, total: u64 },
+}
+
+impl Request<'_> {
+    pub fn write(&self, fd: Fd, at: Position, bytes: &[u8], total: u64) -> Outcome {
+        let file = self.file(fd)?;
+        let len = bytes.len() as u64;
+        self.settle(file.kind, true, || destination(&file, at, len))?;
+        // Otherwise the caller comes back with the rest, as a write of its own.
+        let is_long = len < total
+            && matches!(file.kind, Kind::Regular(_))
+            && !matches!(at, Position::Socket(_))
+            && self.settled.is_none();
+        if !is_long {
+            let count = self.transfer(&file, || changes::write(&file, at, bytes))?;
+            return Ok(FileReply::Written { count, more: false });
+        }
+        let write = if appends(&file)? {
+            LongWrite::Appended { file, at, bytes: Vec::new(), total }
+        } else {
+            let claim = Claim::new(file, at, total)?;
+            LongWrite::Placed { start: claim.left.start, claim }
+        };
+        self.go_on(write, bytes)
+    }
+
+    pub fn write_more(&self, bytes: &[u8]) -> Outcome {
+        let write = self.files.writes.lock().remove(&self.caller.thread);
+        self.go_on(write.expect("a long write is under way"), bytes)
+    }
+
+    fn go_on(&self, mut write: LongWrite, chunk: &[u8]) -> Outcome {
+        let (count, more) = write.take(chunk)?;
+        if more {
+            self.files.writes.lock().insert(self.caller.thread, write);
+        }
+        Ok(FileReply::Written { count, more })
+    }
+
+    pub fn copy(
+        &self,
+        (from, from_offset): (Fd, Option<u64>),
+        (to, to_offset): (Fd, Option<u64>),
+        len: u64,
+        send: bool,
+    ) -> Outcome {
+        let (from, to) = (self.file(from)?, self.file(to)?);
+        if [&from, &to].iter().any(|file| self.files.mapped.shared(file.kind).is_some()) {
+            let what = "copying in the kernel to or from a file that is mapped shared";
+            return Err(Stop::Refused(what.into(), Errno::EINVAL));
+        }
+        let copy = || changes::copy((&from, from_offset), (&to, to_offset), len as usize, send);
+        let stream = if from.kind == Kind::Stream { &from } else { &to };
+        Ok(FileReply::Number(self.transfer(stream, copy)?))
+    }
+}
+
+impl LongWrite {
+    /// Returns the bytes taken so far, and whether more are wanted.
+    fn take(&mut self, chunk: &[u8]) -> Outcome<(u64, bool)> {
+        match self {
+            LongWrite::Placed { claim, start } => {
+                let count = match changes::write(&claim.file, Position::At(claim.left.start), chunk)
+                {
+                    Err(errno) if claim.left.start == *start => return Err(errno.into()),
+                    // The caller meets the error again when it tries the rest.
+                    result => result.unwrap_or(0),
+                };
+                claim.left.start += count;
+                Ok((claim.left.start - *start, count > 0 && !claim.left.is_empty()))
+            }
+            LongWrite::Appended { file, at, bytes, total } => {
+                bytes.extend_from_slice(chunk);
+                if !chunk.is_empty() && (bytes.len() as u64) < *total {
+                    return Ok((bytes.len() as u64, true));
+                }
+                Ok((changes::write(file, *at, bytes)?, false))
+            }
+        }
+    }
+}
+
+fn appends(file: &Description) -> Outcome<bool> {
+    Ok(fcntl_getfl(file)?.contains(OFlags::APPEND))
+}
+
+/// On Linux even `pwrite` appends, if the descriptor says so.
+fn destination(file: &Description, at: Position, len: u64) -> Outcome<Range<u64>> {
+    span(file, if appends(file)? { Position::At(file.len()?) } else { at }, len)
+}

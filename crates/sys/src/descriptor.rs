@@ -1,0 +1,72 @@
+//! The few calls on descriptors for which `rustix` has no safe form.
+
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::{fs, io};
+
+use libc::*;
+
+use crate::checked;
+
+/// Duplicates of the descriptors that this process was started with, by their numbers.
+///
+/// They are known by not being close-on-exec. Those above the standard three are replaced by
+/// `/dev/null`, so that a pipe closes with its duplicate.
+pub fn take_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
+    let names = fs::read_dir("/proc/self/fd")?.collect::<Result<Vec<_>, _>>()?;
+    let numbers = names.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    // SAFETY: asking for a descriptor's flags changes nothing, whoever owns it.
+    let inherited: Vec<RawFd> = numbers.filter(|&fd| unsafe { fcntl(fd, F_GETFD) } == 0).collect();
+    let null = fs::File::open("/dev/null")?;
+    let take = |number| {
+        // SAFETY: the duplicate is new, so it is ours alone. The original's number stays open, so
+        // it cannot come to mean some other file to code that still holds it.
+        unsafe {
+            let duplicate = OwnedFd::from_raw_fd(checked(fcntl(number, F_DUPFD_CLOEXEC, 3))?);
+            if number > STDERR_FILENO {
+                checked(dup3(null.as_raw_fd(), number, O_CLOEXEC))?;
+            }
+            Ok((number, duplicate))
+        }
+    };
+    inherited.into_iter().map(take).collect()
+}
+
+/// Network file systems may report a failed write only now.
+pub fn close(fd: OwnedFd) -> io::Result<()> {
+    // SAFETY: we owned the descriptor, and it is not used again.
+    checked(unsafe { libc::close(fd.into_raw_fd()) }).map(drop)
+}
+
+/// An `fcntl` on a `struct flock`.
+pub fn lock_range(fd: BorrowedFd, command: i32, lock: &mut flock) -> io::Result<()> {
+    let known = [F_GETLK, F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW];
+    assert!(known.contains(&command), "fcntl {command} takes no lock");
+    // SAFETY: these commands read and write one `flock`.
+    checked(unsafe { fcntl(fd.as_raw_fd(), command, lock) }).map(drop)
+}
+
+/// More than the argument of any request that [`plain_ioctl`] allows.
+pub const IOCTL_ROOM: usize = 64;
+
+/// A terminal's `ioctl`, or another whose argument points at a few bytes that hold no pointer.
+pub fn plain_ioctl(fd: BorrowedFd, request: u32, bytes: &mut [u8; IOCTL_ROOM]) -> io::Result<()> {
+    let request = Ioctl::from(request);
+    match request {
+        TCGETS | TCSETS | TCSETSW | TCSETSF | TCGETS2 | TCSETS2 | TCSETSW2 | TCSETSF2
+        | TIOCGWINSZ | TIOCSWINSZ | TIOCGPGRP | TIOCSPGRP | FIONREAD | FIONBIO => {
+            // SAFETY: these requests touch no memory but their argument, which fits.
+            checked(unsafe { ioctl(fd.as_raw_fd(), request, bytes.as_mut_ptr()) }).map(drop)
+        }
+        _ => Err(io::Error::from_raw_os_error(ENOTTY)),
+    }
+}
+
+/// Gives the calling thread a umask of its own, for the rest of its life.
+pub fn set_thread_umask(mask: u32) -> io::Result<()> {
+    // SAFETY: neither call touches memory, and `CLONE_FS` leaves descriptors shared.
+    unsafe {
+        checked(unshare(CLONE_FS))?;
+        umask(mask);
+    }
+    Ok(())
+}
