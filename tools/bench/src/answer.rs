@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::workload::Workload;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Answer {
     exact: String,
     figures: BTreeMap<String, f64>,
@@ -26,7 +26,13 @@ impl Answer {
         Ok(Self { exact, figures, tolerance })
     }
 
-    pub fn must_match(&self, native: &Self) -> Result<()> {
+    /// The error describes the difference from the first of `natives`.
+    pub fn must_match_one_of(&self, natives: &[Self]) -> Result<()> {
+        let matching = natives.iter().find(|native| self.must_match(native).is_ok());
+        self.must_match(matching.or(natives.first()).context("no native answer")?)
+    }
+
+    fn must_match(&self, native: &Self) -> Result<()> {
         let (got, wanted) = (&self.exact, &native.exact);
         ensure!(got == wanted, "wrong answer: {got}; natively {wanted}");
         for (name, wanted) in &native.figures {
@@ -64,5 +70,13 @@ mod tests {
         assert!(!matches("a", "count=9 total=10000"));
         assert!(!matches("a", "count=10 total=10011"));
         assert!(!matches("a", "count=10"));
+    }
+
+    #[test]
+    fn any_native_answer_will_do_but_no_other() {
+        let natives = [answer("a", "n=1"), answer("b", "n=1")];
+        assert!(answer("b", "n=1").must_match_one_of(&natives).is_ok());
+        assert!(answer("c", "n=1").must_match_one_of(&natives).is_err());
+        assert!(answer("a", "n=1").must_match_one_of(&[]).is_err());
     }
 }

@@ -15,13 +15,14 @@ use crate::workload::{Input, Workload};
 
 const DATA: &str = "data";
 const STATS_FILE: &str = "stats.json";
+const SECOND_OPINIONS: usize = 20;
 
 /// The runs that gave the right answer. A trial ends at the first that does not.
 #[derive(Debug, Default, Serialize)]
 pub struct Trial {
     pub workload: String,
     pub genome: String,
-    pub answer: Option<Answer>,
+    pub native_answers: Vec<Answer>,
     pub native: Vec<Usage>,
     /// A list for each binary; run `i` of it followed native run `i`.
     pub tessellate: Vec<Vec<ClusterRun>>,
@@ -77,27 +78,15 @@ struct Bench<'a> {
 
 impl Bench<'_> {
     fn run(&self, trial: &mut Trial) -> Result<()> {
-        let Options { repeats, threads, cluster, .. } = self.options;
+        let Options { repeats, cluster, .. } = self.options;
         self.simulate().context("cannot make the input")?;
-        // With other threads on the native side, some programs need a native run of their own to
-        // say what the cluster's answer must be.
-        let apart =
-            self.workload.answer_depends_on_threads && self.options.native_threads() != *threads;
-        let (mut native_answer, mut reference_answer) = (None, None);
-        if apart {
-            self.native("reference", *threads, &mut reference_answer)?;
-        }
         for repeat in 1..=repeats.get() {
-            let name = format!("native-{repeat}");
-            trial.native.push(self.native(
-                &name,
-                self.options.native_threads(),
-                &mut native_answer,
-            )?);
-            trial.answer = reference_answer.clone().or(native_answer.clone());
+            let (name, threads) = (format!("native-{repeat}"), self.options.native_threads());
+            trial.native.push(self.native(&name, threads, &mut trial.native_answers)?);
             for (index, binary) in cluster.tessellate.iter().enumerate() {
                 let name = format!("tessellate{}-{repeat}", index + 1);
-                trial.tessellate[index].push(self.on_cluster(&name, binary, &mut trial.answer)?);
+                let run = self.on_cluster(&name, binary, &mut trial.native_answers)?;
+                trial.tessellate[index].push(run);
             }
         }
         Ok(())
@@ -113,34 +102,45 @@ impl Bench<'_> {
         self.script(&self.workload.prepare, &data).map(drop)
     }
 
-    fn native(
-        &self,
-        name: &str,
-        threads: NonZeroUsize,
-        expected: &mut Option<Answer>,
-    ) -> Result<Usage> {
+    /// Runs natively, and adds the answer to `known`.
+    fn native(&self, name: &str, threads: NonZeroUsize, known: &mut Vec<Answer>) -> Result<Usage> {
         let mut words =
             self.options.native.native_cores.map_or(Ok(Vec::new()), process::pinned_to)?;
         words.extend(self.command(threads));
-        self.in_directory(name, |directory| self.checked(&words, directory, expected))
+        self.in_directory(name, |directory| {
+            let (usage, answer) = self.time(&words, directory)?;
+            if !known.is_empty() && !self.workload.answer_varies {
+                answer.must_match_one_of(known).context("native runs disagree")?;
+            }
+            known.push(answer);
+            Ok(usage)
+        })
     }
 
-    fn on_cluster(
-        &self,
-        name: &str,
-        binary: &Path,
-        expected: &mut Option<Answer>,
-    ) -> Result<ClusterRun> {
+    fn on_cluster(&self, name: &str, binary: &Path, known: &mut Vec<Answer>) -> Result<ClusterRun> {
         let mut words = vec![binary.display().to_string(), "run".into()];
         words.extend(self.options.cluster.run_options());
         words.extend(["--stats", STATS_FILE, "--"].map(String::from));
         words.extend(self.command(self.options.threads));
         self.in_directory(name, |directory| {
-            let wall_s = self.checked(&words, directory, expected)?.wall_s;
+            let (Usage { wall_s, .. }, answer) = self.time(&words, directory)?;
+            self.verify(&answer, known)?;
             let json = fs::read(directory.join(STATS_FILE)).context("no statistics")?;
             let stats = serde_json::from_slice(&json).context("bad statistics")?;
             Ok(ClusterRun { wall_s, stats, raw_stats: serde_json::from_slice(&json)? })
         })
+    }
+
+    /// An answer is right only if a native run gave it. Where those vary, more of them are asked.
+    fn verify(&self, answer: &Answer, known: &mut Vec<Answer>) -> Result<()> {
+        let opinions = if self.workload.answer_varies { SECOND_OPINIONS } else { 0 };
+        for _ in 0..opinions {
+            if answer.must_match_one_of(known).is_ok() {
+                break;
+            }
+            self.native("native-untimed", self.options.threads, known)?;
+        }
+        answer.must_match_one_of(known)
     }
 
     /// Gives a run a new directory with only the input in it, so that it cannot pass on another
@@ -159,19 +159,11 @@ impl Bench<'_> {
         Ok(result)
     }
 
-    /// Times a command. Its answer must be the expected one, or becomes it if there is none yet.
-    fn checked(
-        &self,
-        words: &[String],
-        directory: &Path,
-        expected: &mut Option<Answer>,
-    ) -> Result<Usage> {
+    fn time(&self, words: &[String], directory: &Path) -> Result<(Usage, Answer)> {
         let usage = process::time(words, directory, &self.options.timeout)?;
-        let answer = Answer::read(self.workload, |text| self.script(text, directory))?;
-        answer.must_match(expected.get_or_insert_with(|| answer.clone()))?;
         let run = directory.file_name().unwrap_or_default().display();
         eprintln!("{}: {run} {:.2} s", self.workload.name, usage.wall_s);
-        Ok(usage)
+        Ok((usage, Answer::read(self.workload, |text| self.script(text, directory))?))
     }
 
     fn command(&self, threads: NonZeroUsize) -> Vec<String> {

@@ -25,10 +25,11 @@ pub struct Workload {
     /// A script that must succeed, and print the same after every run. Besides ordinary tools it
     /// has `bytes FILE` and `digest FASTA`, which print a fingerprint and fail on empty output.
     pub answer: String,
-    /// For output that differs from one native run to the next.
+    /// For output that hardly ever repeats exactly.
     pub figures: Option<Figures>,
+    /// Native runs have a few exact answers between them, by thread count or by chance.
     #[serde(default)]
-    pub answer_depends_on_threads: bool,
+    pub answer_varies: bool,
 }
 
 /// One size of a workload.
