@@ -1,0 +1,7 @@
+//! The transport, from outside.
+
+mod cluster;
+mod gate;
+mod mesh;
+mod recorder;
+mod slow_link;
