@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_types::{Addr, JobTime};
 
-use crate::calls::{Call, Caller, Reply};
+use crate::calls::{Call, Caller, ProcessCall, ProcessReply, Reply};
 use crate::restart::{Progress, Restart};
 use crate::time::TimeFormat;
 use crate::{Errno, Interrupted, Machine, Thread, table};
@@ -18,7 +18,7 @@ pub(crate) enum Stop {
     /// The handler will be run again, with the same arguments and its [`Progress`], unless a
     /// signal handler ends the call first.
     Interrupted(Restart),
-    /// The thread has ended.
+    /// The thread, or the child that it was playing, has ended.
     Exit,
 }
 
@@ -66,6 +66,21 @@ impl Context<'_> {
         self.machine.call_blocking(self.thread.caller(), call)
     }
 
+    /// Makes a process call that cannot block. `T` is what the call says that it answers.
+    pub fn query<T>(&mut self, call: ProcessCall) -> Result<T, Errno>
+    where
+        T: TryFrom<ProcessReply, Error = Errno>,
+    {
+        answer(self.call(Call::Process(call)))
+    }
+
+    pub fn query_blocking<T>(&mut self, call: ProcessCall) -> SysResult<T>
+    where
+        T: TryFrom<ProcessReply, Error = Errno>,
+    {
+        Ok(answer(self.call_blocking(Call::Process(call))?)?)
+    }
+
     /// Tells the user that this call does not support `what`, and fails it.
     pub fn refuse<T>(&mut self, what: &str, errno: Errno) -> SysResult<T> {
         self.machine.warn(&format!("{}: {what} is not supported", table::name(self.number())));
@@ -81,4 +96,9 @@ impl Context<'_> {
     pub fn report_time_left(&mut self, to: Addr, format: TimeFormat) {
         self.progress.time_left_at = Some((to, format));
     }
+}
+
+fn answer<T: TryFrom<ProcessReply, Error = Errno>>(reply: Reply) -> Result<T, Errno> {
+    let Reply::Process(reply) = reply else { panic!("a process call was answered with {reply:?}") };
+    reply.try_into()
 }

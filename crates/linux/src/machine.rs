@@ -18,6 +18,13 @@ pub struct Cluster {
     pub realtime_at_zero: Duration,
 }
 
+impl Cluster {
+    /// When `CLOCK_REALTIME` reads `time`.
+    pub fn job_time_at(&self, time: Duration) -> JobTime {
+        JobTime(0) + time.saturating_sub(self.realtime_at_zero)
+    }
+}
+
 /// A wait was given up with no effect, because the thread is wanted: for a signal, a migration or
 /// a stop. Unless a signal handler runs, the guest must not be able to tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,20 +1,32 @@
 //! A guest thread, and the three ways in which it enters the personality.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Exception, Registers, Tid};
+use tessellate_types::{Addr, Exception, Registers, Tid};
 
 use crate::calls::Caller;
-use crate::context::{Context, Stop};
+use crate::context::{Context, Stop, SysResult};
+use crate::process::{self, Name, StandIn};
 use crate::restart::{Progress, Unfinished};
-use crate::{Errno, Machine, loader, table};
+use crate::signal::{self, ThreadSignals};
+use crate::{Errno, Machine, loader};
 
 /// All that the kernel would know about one thread, bar its vector registers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Thread {
     pub tid: Tid,
     pub registers: Registers,
+    /// The job's process, or the child that this thread is playing.
     pub(crate) pid: Tid,
+    /// The main thread is known to the guest by its process's id, whatever its own is.
+    pub(crate) is_main: bool,
+    pub(crate) name: Name,
+    pub(crate) signals: ThreadSignals,
+    /// Zeroed and woken when the thread exits, which is how it is joined.
+    pub(crate) clear_on_exit: Option<Addr>,
+    pub(crate) robust_list: Option<Addr>,
     pub(crate) unfinished: Option<Unfinished>,
+    /// Present while the thread plays a child that has not yet called `execve`.
+    pub(crate) child: Option<Box<StandIn>>,
 }
 
 /// The program that a job starts with.
@@ -44,7 +56,27 @@ impl Thread {
         let caller = Caller { process: *pid, thread: *pid };
         let registers = loader::load(machine, caller, path, args, env)
             .unwrap_or_else(|errno| machine.halt(&format!("cannot load the program: {errno:?}")));
-        Thread { tid: *pid, registers, pid: *pid, unfinished: None }
+        Thread::new(caller, registers, Name::of_program(path), ThreadSignals::default())
+    }
+
+    pub(crate) fn new(
+        id: Caller,
+        registers: Registers,
+        name: Name,
+        signals: ThreadSignals,
+    ) -> Thread {
+        Thread {
+            tid: id.thread,
+            registers,
+            pid: id.process,
+            is_main: id.thread == id.process,
+            name,
+            signals,
+            clear_on_exit: None,
+            robust_list: None,
+            unfinished: None,
+            child: None,
+        }
     }
 
     pub fn caller(&self) -> Caller {
@@ -53,25 +85,53 @@ impl Thread {
 
     /// The thread made a system call: its number is in `rax`, and `rip` is past the instruction.
     pub fn on_syscall(&mut self, machine: &mut dyn Machine) -> Flow {
-        let progress = self.unfinished.take().map_or_else(Progress::default, |call| call.progress);
-        let mut cx = Context { thread: self, machine, progress };
-        match table::dispatch(&mut cx) {
-            Ok(value) => cx.thread.set_result(Ok(value)),
-            Err(Stop::Failed(errno)) => cx.thread.set_result(Err(errno)),
-            Err(Stop::Interrupted(restart)) => cx.wind_back(restart),
-            Err(Stop::Exit) => return Flow::Exit,
-        }
-        Flow::Resume
+        self.enter(machine, |cx| {
+            cx.progress = cx.thread.unfinished.take().map(|call| call.progress).unwrap_or_default();
+            match process::dispatch(cx) {
+                Ok(value) => cx.thread.end_call(Ok(value)),
+                Err(Stop::Failed(errno)) => cx.thread.end_call(Err(errno)),
+                Err(Stop::Interrupted(restart)) => cx.wind_back(restart),
+                Err(Stop::Exit) => return Err(Stop::Exit),
+            }
+            Ok(())
+        })
     }
 
     /// An instruction did something that Linux answers with a signal.
-    pub fn on_exception(&mut self, machine: &mut dyn Machine, _exception: Exception) -> Flow {
-        machine.halt("signals are not written yet")
+    pub fn on_exception(&mut self, machine: &mut dyn Machine, exception: Exception) -> Flow {
+        self.enter(machine, |cx| signal::deliver_fault(cx, exception))
     }
 
     /// A poke, not yet taken, arrived while the thread was running its own code.
     pub fn on_poke(&mut self, machine: &mut dyn Machine) -> Flow {
-        machine.halt("signals are not written yet")
+        self.enter(machine, |_| Ok(()))
+    }
+
+    /// Does `work`, and then delivers signals, as the kernel does on its way back to a program.
+    fn enter(
+        &mut self,
+        machine: &mut dyn Machine,
+        work: impl FnOnce(&mut Context) -> SysResult<()>,
+    ) -> Flow {
+        let mut cx = Context { thread: self, machine, progress: Progress::default() };
+        let mut outcome = work(&mut cx);
+        while let Err(stop) = outcome.and_then(|()| signal::deliver_pending(&mut cx)) {
+            assert_eq!(stop, Stop::Exit);
+            let Some(child) = cx.thread.child.take() else { return Flow::Exit };
+            child.resume_parent(&mut cx);
+            outcome = Ok(());
+        }
+        Flow::Resume
+    }
+
+    /// The id that the guest knows this thread by.
+    pub(crate) fn guest_tid(&self) -> Tid {
+        if self.is_main { self.pid } else { self.tid }
+    }
+
+    fn end_call(&mut self, result: Result<u64, Errno>) {
+        self.set_result(result);
+        self.signals.mask = self.signals.take_lasting_mask();
     }
 
     pub(crate) fn set_result(&mut self, result: Result<u64, Errno>) {

@@ -7,13 +7,14 @@
 mod cancel;
 mod files;
 mod pool;
+mod process;
 mod program;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 pub use program::{CannotRun, resolve_program};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted};
@@ -22,6 +23,7 @@ use tessellate_types::{JobTime, NodeId, Tid, Usage};
 use crate::cancel::Cancel;
 use crate::files::Files;
 use crate::pool::Pool;
+use crate::process::Table;
 
 /// What the origin needs from the launcher. These are called from any thread, at times with the
 /// origin's locks held, so they must not block for long or call back into the [`Origin`].
@@ -48,6 +50,8 @@ pub(crate) struct Job {
     pub cluster: Cluster,
     pub events: Box<dyn Events>,
     files: Files,
+    table: Mutex<Table>,
+    table_changed: Condvar,
     program: Mutex<PathBuf>,
     usage: Mutex<Usage>,
     in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
@@ -57,7 +61,9 @@ pub(crate) struct Job {
 impl Origin {
     pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
         let pid = Tid(std::process::id() as i32);
-        Origin(Arc::new(Job {
+        let job = Arc::new(Job {
+            table: Mutex::new(process::first_table(pid)),
+            table_changed: Condvar::new(),
             pid,
             cluster,
             events,
@@ -66,7 +72,10 @@ impl Origin {
             usage: Mutex::default(),
             in_flight: Mutex::default(),
             pool: Arc::default(),
-        }))
+        });
+        let timekeeper = job.clone();
+        start_thread("origin-time", move || timekeeper.keep_time());
+        Origin(job)
     }
 
     /// The id of the guest's process and of its first thread. It is the launcher's own, so a real
@@ -83,33 +92,38 @@ impl Origin {
         call: Call,
         reply: impl FnOnce(Result<Reply, Interrupted>) + Send + 'static,
     ) {
-        let Call::File(call) = call;
-        if self.0.files.is_quick(caller, &call) {
-            let result = self.0.files.serve(&self.0, caller, call, &Cancel::default());
-            return reply(result.map(Reply::File));
+        let job = self.0.clone();
+        let is_quick = match &call {
+            Call::File(call) => job.files.is_quick(caller, call),
+            Call::Process(call) => !process::may_block(call),
+        };
+        if is_quick {
+            return reply(job.serve(caller, call, &Cancel::default()));
         }
-        let (job, cancel) = (self.0.clone(), Arc::<Cancel>::default());
+        let cancel = Arc::<Cancel>::default();
         job.in_flight.lock().insert(key, cancel.clone());
         self.0.pool.run(move || {
-            let result = job.files.serve(&job, caller, call, &cancel);
+            let result = job.serve(caller, call, &cancel);
             job.in_flight.lock().remove(&key);
-            reply(result.map(Reply::File));
+            reply(result);
         });
     }
 
     /// Asks a blocked call to reply now. Does nothing if it has replied already.
     pub fn cancel(&self, key: CallKey) {
-        if let Some(cancel) = self.0.in_flight.lock().get(&key) {
-            cancel.request();
-        }
+        let Some(cancel) = self.0.in_flight.lock().get(&key).cloned() else { return };
+        cancel.request();
+        self.0.update(|_| ()); // It may be waiting for the table to change.
     }
 
     /// Sends the guest's process a signal from outside.
-    pub fn signal(&self, _signal: i32) {}
+    pub fn signal(&self, signal: i32) {
+        self.0.signal_from_outside(signal);
+    }
 
     /// Whether a thread that has just arrived on a node must be poked.
-    pub fn has_pending(&self, _thread: Tid) -> bool {
-        false
+    pub fn has_pending(&self, thread: Tid) -> bool {
+        self.0.table.lock().has_pending(thread)
     }
 
     pub fn set_usage(&self, usage: Usage) {
@@ -117,8 +131,19 @@ impl Origin {
     }
 }
 
-/// What `/proc` shows.
 impl Job {
+    fn serve(
+        self: &Arc<Job>,
+        caller: Caller,
+        call: Call,
+        cancel: &Cancel,
+    ) -> Result<Reply, Interrupted> {
+        match call {
+            Call::File(call) => self.files.serve(self, caller, call, cancel).map(Reply::File),
+            Call::Process(call) => process::serve(self, caller, call, cancel).map(Reply::Process),
+        }
+    }
+
     /// As of the nodes' last reports.
     pub fn usage(&self) -> Usage {
         *self.usage.lock()
@@ -126,10 +151,6 @@ impl Job {
 
     pub fn program(&self) -> PathBuf {
         self.program.lock().clone()
-    }
-
-    pub fn threads(&self) -> Vec<Tid> {
-        vec![self.pid]
     }
 }
 

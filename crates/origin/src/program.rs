@@ -44,9 +44,9 @@ fn search(name: &OsStr) -> Option<PathBuf> {
     candidates.filter(|path| path.is_file()).min_by_key(|path| check_executable(path).is_err())
 }
 
-fn check_executable(path: &Path) -> io::Result<()> {
+pub(crate) fn check_executable(path: &Path) -> io::Result<()> {
     if path.is_dir() {
-        return Err(io::ErrorKind::IsADirectory.into());
+        return Err(io::Error::from_raw_os_error(libc::EACCES));
     }
     Ok(rustix::fs::access(path, Access::EXEC_OK)?)
 }

@@ -4,6 +4,7 @@
 //! - [`Window`] is the guest's memory on this node.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
 //! - [`cpu`] finds what the CPUs of a cluster have in common.
+//! - [`child`] starts the real processes that a guest asks for.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS` and `SIGURG` for the
 //! whole process, and no thread may block the first two.
@@ -13,6 +14,7 @@
 #![allow(unsafe_code)]
 
 mod alarm;
+pub mod child;
 pub mod cpu;
 pub mod descriptor;
 mod fault;

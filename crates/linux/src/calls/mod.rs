@@ -2,10 +2,12 @@
 
 mod file;
 mod process;
+mod signal;
 
 pub use file::*;
 pub use process::*;
 use serde::{Deserialize, Serialize};
+pub use signal::*;
 use tessellate_types::Tid;
 
 /// Who asks. `process` differs from the job's only in a child that has not yet called `execve`.

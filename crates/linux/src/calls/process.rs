@@ -1,9 +1,259 @@
 //! Calls on threads, signals, timers and children.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
+use tessellate_types::Tid;
+
+use super::{Ending, SigAction, SigInfo, SigSet};
+use crate::Errno;
+
+/// Each says what it answers, unless that is `()`.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ProcessCall {
+    /// Answers [`NewThread`].
+    NewThread,
+    /// The code is the process's if this was its last thread.
+    ExitThread(u8),
+    ExitProcess(Ending),
+    /// Answers [`Description`].
+    Describe,
+    /// Answers the old [`Limit`].
+    SwapLimit {
+        resource: u32,
+        new: Option<Limit>,
+    },
+    /// Answers this many bytes.
+    Random(u32),
+
+    /// Answers the old [`SigAction`].
+    SwapAction {
+        signal: i32,
+        new: Option<SigAction>,
+        blocked: SigSet,
+    },
+    /// Answers the [`SigAction`] for a fault that is being delivered.
+    UseAction(i32),
+    /// The caller is not poked: if it may be a receiver, it must look for itself.
+    Send(Target, Message),
+    /// Blocks until the main thread has taken the process's signal, or passed it on.
+    AwaitMainThread(i32),
+    /// Takes one of these signals for delivery, dropping any that are ignored. Answers [`Taken`],
+    /// or `ESRCH` if the thread must go: the job has ended, or another thread is in `execve`.
+    Take(SigSet),
+    /// Takes one of these signals whatever its action, for `sigtimedwait`. Answers [`Taken`].
+    Accept(SigSet),
+    /// Answers the [`SigSet`] that is pending for the thread or its process.
+    Pending,
+
+    /// Answers the timer's id.
+    NewTimer {
+        realtime: bool,
+        notice: TimerNotice,
+    },
+    /// Answers the old [`TimerReading`].
+    SwapTimer {
+        timer: TimerId,
+        new: Option<TimerSetting>,
+    },
+    DeleteTimer(i32),
+
+    /// Makes a child for the calling thread to play. Answers its [`Tid`].
+    Fork {
+        clear_handlers: bool,
+    },
+    /// Makes the caller, a child, lead a new process group or session once it is real.
+    Detach(Detachment),
+    /// Turns the caller, a child, into a real process. Answers the [`Tid`] that its parent sees.
+    Spawn {
+        command: Command,
+        blocked: SigSet,
+        keep_id: bool,
+    },
+    /// Readies the job's process for this program. Blocks until its other threads are gone.
+    Exec(Vec<u8>),
+    /// Answers an optional [`Reaped`].
+    Wait {
+        children: Children,
+        block: bool,
+        reap: bool,
+    },
+}
+
+macro_rules! replies {
+    ($($variant:ident($type:ty),)*) => {
+        #[derive(Debug, Serialize, Deserialize)]
+        pub enum ProcessReply {
+            Failed(Errno),
+            $($variant($type),)*
+        }
+
+        $(impl From<$type> for ProcessReply {
+            fn from(answer: $type) -> ProcessReply {
+                ProcessReply::$variant(answer)
+            }
+        }
+
+        impl TryFrom<ProcessReply> for $type {
+            type Error = Errno;
+            fn try_from(reply: ProcessReply) -> Result<$type, Errno> {
+                match reply {
+                    ProcessReply::$variant(answer) => Ok(answer),
+                    ProcessReply::Failed(errno) => Err(errno),
+                    other => panic!("expected {}, not {other:?}", stringify!($variant)),
+                }
+            }
+        })*
+    };
+}
+
+replies! {
+    Done(()),
+    NewThread(NewThread),
+    Description(Box<Description>),
+    Limit(Limit),
+    Bytes(Vec<u8>),
+    Action(SigAction),
+    Taken(Taken),
+    Signals(SigSet),
+    Timer(i32),
+    TimerReading(TimerReading),
+    Child(Tid),
+    Reaped(Option<Reaped>),
+}
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ProcessCall {}
+pub struct NewThread {
+    pub tid: Tid,
+    /// Counted from one.
+    pub ordinal: u64,
+}
+
+/// What the guest may ask about its process and the launching machine.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// Real and effective.
+    pub uids: [u32; 2],
+    pub gids: [u32; 2],
+    pub groups: Vec<u32>,
+    pub parent: Tid,
+    pub group: Tid,
+    pub session: Tid,
+    pub threads: u32,
+    pub resident_bytes: u64,
+    /// Of the children that have been waited for.
+    pub children_cpu: CpuTimes,
+    /// The fields of `struct utsname`, in order.
+    pub system_names: [Vec<u8>; 6],
+}
+
+/// Soft and hard.
+pub type Limit = [u64; 2];
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CpuTimes {
+    pub user: Duration,
+    pub system: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Target {
+    /// As for `kill`: a negative id names a process group.
+    Process(Tid),
+    Thread {
+        process: Option<Tid>,
+        thread: Tid,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// The origin fills in the sender. Signal 0 only checks that the target exists.
+    Plain {
+        signal: i32,
+        code: i32,
+    },
+    Queued(SigInfo),
+}
+
+impl Message {
+    pub fn signal(self) -> i32 {
+        match self {
+            Message::Plain { signal, .. } | Message::Queued(SigInfo { signal, .. }) => signal,
+        }
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ProcessReply {}
+pub struct Taken {
+    pub signal: Option<(SigInfo, SigAction)>,
+    /// What this thread could still take, if it did not block it.
+    pub left: SigSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TimerId {
+    /// The one behind `alarm` and `ITIMER_REAL`.
+    Alarm,
+    Posix(i32),
+}
+
+/// What a timer does when it expires.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TimerNotice {
+    Nothing,
+    /// The value defaults to the timer's id, and the receiver to the process.
+    Signal {
+        signal: i32,
+        value: Option<u64>,
+        thread: Option<Tid>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimerSetting {
+    /// Zero disarms the timer.
+    pub first: Duration,
+    /// Whether `first` is a reading of the timer's clock, and not a delay.
+    pub is_absolute: bool,
+    pub interval: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimerReading {
+    /// Zero if it is disarmed.
+    pub left: Duration,
+    pub interval: Duration,
+    /// Expiries that were merged into the last signal taken.
+    pub overrun: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detachment {
+    Group,
+    Session,
+}
+
+/// The arguments of `execve`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Command {
+    pub path: Vec<u8>,
+    pub args: Vec<Vec<u8>>,
+    pub env: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Children {
+    Any,
+    One(Tid),
+    /// Zero is the caller's own process group.
+    Group(Tid),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reaped {
+    pub child: Tid,
+    pub uid: u32,
+    pub ending: Ending,
+    pub cpu: CpuTimes,
+}

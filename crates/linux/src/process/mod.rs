@@ -1,3 +1,80 @@
 //! Threads, futexes, identity and child processes.
 
-crate::table::syscall_table! {}
+mod clone;
+mod exec;
+mod exit;
+mod futex;
+mod identity;
+mod resources;
+mod schedule;
+mod settings;
+mod stand_in;
+mod wait;
+
+pub(crate) use exit::end_process;
+pub(crate) use settings::Name;
+pub(crate) use stand_in::{StandIn, dispatch};
+
+crate::table::syscall_table! {
+    partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared.";
+    partial clone3 => clone::clone3, "As `clone`.";
+    partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads or children before that.";
+    partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them. It can change only mappings that it made itself. Its memory is a copy, as usual.";
+    partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and is killed when the job ends. The program itself is replaced in place, across the cluster.";
+    full exit => exit::exit;
+    full exit_group => exit::exit_group;
+    partial wait4 => wait::wait4, "Reports children that end, not those that stop or continue. Of their resources, only CPU time.";
+    partial waitid => wait::waitid, "As `wait4`.";
+    full set_tid_address => exit::set_tid_address;
+    full set_robust_list => exit::set_robust_list;
+    partial get_robust_list => exit::get_robust_list, "Only the caller's.";
+    partial futex => futex::futex, "Priority inheritance is refused. Futexes are not shared with other processes.";
+    declined membarrier => ENOSYS, "Its users fall back to fences or signals.";
+
+    full getpid => identity::getpid;
+    full gettid => identity::gettid;
+    full getppid => identity::getppid;
+    full getuid => identity::getuid;
+    full geteuid => identity::geteuid;
+    full getgid => identity::getgid;
+    full getegid => identity::getegid;
+    full getresuid => identity::getresuid;
+    full getresgid => identity::getresgid;
+    full getgroups => identity::getgroups;
+    partial setuid => identity::setuid, "Only when it changes nothing.";
+    partial setgid => identity::setgid, "Only when it changes nothing.";
+    partial setreuid => identity::setreuid, "Only when it changes nothing.";
+    partial setregid => identity::setregid, "Only when it changes nothing.";
+    partial setresuid => identity::setresuid, "Only when it changes nothing.";
+    partial setresgid => identity::setresgid, "Only when it changes nothing.";
+    full getpgrp => identity::getpgrp;
+    partial getpgid => identity::getpgid, "Only the caller's.";
+    partial getsid => identity::getsid, "Only the caller's.";
+    partial setpgid => identity::setpgid, "Only for a child to lead a new group.";
+    partial setsid => identity::setsid, "Only in a child.";
+    full uname => identity::uname, "Describes the launching machine.";
+
+    partial getrlimit => resources::getrlimit, "As `prlimit64`.";
+    partial setrlimit => resources::setrlimit, "As `prlimit64`.";
+    partial prlimit64 => resources::prlimit, "Only the caller's. Limits start as the launcher's and pass to children; those on memory, CPU time, file size and threads are not enforced on the program.";
+    partial getrusage => resources::getrusage, "CPU time, all counted as user time, and peak memory, summed over the nodes.";
+    partial times => resources::times, "The program's CPU time is all counted as user time.";
+    partial sysinfo => resources::sysinfo, "The cluster's memory. No load average or swap.";
+    full getrandom => resources::getrandom;
+
+    full sched_yield => schedule::sched_yield;
+    full getcpu => schedule::getcpu, "The cluster's cores are numbered as one machine's, with one NUMA node.";
+    partial sched_getaffinity => schedule::getaffinity, "Always all the cluster's cores.";
+    partial sched_setaffinity => schedule::setaffinity, "Checked and then ignored: the runtime places threads.";
+    partial sched_getscheduler => schedule::getscheduler, "Always `SCHED_OTHER`.";
+    partial sched_setscheduler => schedule::setscheduler, "Ignored. Real-time policies give `EPERM`.";
+    full sched_getparam => schedule::getparam;
+    full sched_setparam => schedule::setparam;
+    full sched_get_priority_min => schedule::priority_min;
+    full sched_get_priority_max => schedule::priority_max;
+    partial getpriority => schedule::getpriority, "Always a niceness of zero.";
+    partial setpriority => schedule::setpriority, "Ignored.";
+
+    partial arch_prctl => settings::arch_prctl, "The FS and GS bases. No shadow stacks or AMX.";
+    partial prctl => settings::prctl, "Thread names, and hints that cannot change a result.";
+}

@@ -1,19 +1,100 @@
 //! Signals.
+//!
+//! Actions and pending signals are the origin's. Masks and alternate stacks are the thread's, so
+//! changing them costs no message. When a signal becomes pending the origin pokes a thread, which
+//! asks for one that its mask allows and is told which others are left. It asks again as soon as
+//! it unblocks any of those.
 
+mod delivery;
+mod frame;
+mod mask;
+mod send;
+mod stack;
+
+pub(crate) use delivery::{deliver_fault, deliver_pending};
+use serde::{Deserialize, Serialize};
+use stack::AltStack;
 use tessellate_types::Addr;
 
+use crate::Errno;
+use crate::calls::{LAST_SIGNAL, ProcessCall, SigAction, SigSet};
 use crate::context::{Context, SysResult};
 
-crate::table::syscall_table! {}
+crate::table::syscall_table! {
+    partial rt_sigaction => sigaction, "A signal whose action is to stop the process is named and has no effect.";
+    full rt_sigreturn => delivery::sigreturn;
+    full rt_sigprocmask => mask::sigprocmask;
+    full rt_sigpending => mask::sigpending;
+    full rt_sigsuspend => mask::sigsuspend;
+    full rt_sigtimedwait => mask::sigtimedwait;
+    full pause => mask::pause;
+    full sigaltstack => stack::sigaltstack;
+    partial kill => send::kill, "Other processes are those of the launching machine. Not for the program's own process group, nor for all processes.";
+    full tkill => send::tkill;
+    partial tgkill => send::tgkill, "Only for the program's own threads.";
+    partial rt_sigqueueinfo => send::sigqueueinfo, "Only for the program's own process.";
+    partial rt_tgsigqueueinfo => send::tgsigqueueinfo, "Only for the program's own threads.";
+}
 
-impl Context<'_> {
-    /// Sends the thread a signal, such as `SIGPIPE`. It is delivered before the call returns.
-    pub fn raise(&mut self, _signal: i32) {
-        self.machine.halt("signals are not written yet")
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ThreadSignals {
+    pub mask: SigSet,
+    /// The mask to go back to, while a call such as `ppoll` has a temporary one in force.
+    lasting_mask: Option<SigSet>,
+    /// Includes every signal that the origin is holding for this thread and has poked it about.
+    maybe_pending: SigSet,
+    stack: AltStack,
+}
+
+impl ThreadSignals {
+    /// What a new thread, or a new program, starts with.
+    pub fn inherited(&self) -> ThreadSignals {
+        ThreadSignals { mask: self.mask, ..ThreadSignals::default() }
     }
 
-    /// Puts the mask at `from`, if any, in force until this call ends, as `ppoll` does.
-    pub fn use_temporary_mask(&mut self, _from: Option<Addr>, _size: u64) -> SysResult<()> {
-        self.machine.halt("signals are not written yet")
+    /// Makes the thread ask the origin before it runs on.
+    pub fn recheck(&mut self) {
+        self.maybe_pending = SigSet::ALL;
     }
+
+    pub fn take_lasting_mask(&mut self) -> SigSet {
+        self.lasting_mask.take().unwrap_or(self.mask)
+    }
+
+    fn set_mask(&mut self, mask: SigSet) {
+        self.mask = mask - SigSet::UNCATCHABLE;
+    }
+
+    fn set_temporary_mask(&mut self, mask: SigSet) {
+        self.lasting_mask.get_or_insert(self.mask);
+        self.set_mask(mask);
+    }
+
+    fn should_ask(&self) -> bool {
+        !(self.maybe_pending - self.mask).is_empty()
+    }
+}
+
+fn sigaction(
+    cx: &mut Context,
+    signal: i32,
+    new: Option<Addr>,
+    old: Option<Addr>,
+    set_size: u64,
+) -> SysResult {
+    check_set_size(set_size)?;
+    let new = cx.machine.read_optional::<SigAction>(new)?;
+    if !(1..=LAST_SIGNAL).contains(&signal) || new.is_some() && SigSet::UNCATCHABLE.contains(signal)
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    let new = new.map(|action| SigAction { mask: action.mask - SigSet::UNCATCHABLE, ..action });
+    let blocked = cx.thread.signals.mask;
+    let previous: SigAction = cx.query(ProcessCall::SwapAction { signal, new, blocked })?;
+    cx.machine.write_optional(old, &previous)?;
+    Ok(0)
+}
+
+fn check_set_size(size: u64) -> Result<(), Errno> {
+    if size == size_of::<SigSet>() as u64 { Ok(()) } else { Err(Errno::EINVAL) }
 }

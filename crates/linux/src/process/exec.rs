@@ -1,0 +1,68 @@
+//! `execve`: a child becomes a real process, and the job's own process loads a new program.
+
+use tessellate_types::{Addr, VectorState, WINDOW};
+
+use super::Name;
+use crate::calls::{Command, ProcessCall};
+use crate::context::{Context, Stop, SysResult};
+use crate::{Errno, Machine, Thread, loader};
+
+// Linux's limits, with the usual 8 MiB stack.
+const MAX_STRING_BYTES: usize = 128 << 10;
+const MAX_TOTAL_BYTES: usize = 2 << 20;
+
+pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult {
+    let mut room = MAX_TOTAL_BYTES;
+    let command = Command {
+        path: cx.machine.read_path(path)?,
+        args: read_strings(cx.machine, args, &mut room)?,
+        env: read_strings(cx.machine, env, &mut room)?,
+    };
+    let Some(child) = &cx.thread.child else { return replace_program(cx, command) };
+    let (blocked, keep_id) = (cx.thread.signals.mask, child.knows_its_id);
+    cx.thread.pid = cx.query(ProcessCall::Spawn { command, blocked, keep_id })?;
+    Err(Stop::Exit)
+}
+
+fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> SysResult {
+    cx.hold_signals();
+    cx.query_blocking::<()>(ProcessCall::Exec(path.clone()))?;
+    cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
+    // There is no way back from here.
+    cx.machine.unmap(WINDOW);
+    let caller = cx.caller();
+    let registers = loader::load(cx.machine, caller, &path, &args, &env).unwrap_or_else(|errno| {
+        cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
+    });
+    cx.machine.set_vector_state(&VectorState::initial())?;
+    let signals = cx.thread.signals.inherited();
+    *cx.thread = Thread::new(caller, registers, Name::of_program(&path), signals);
+    cx.thread.is_main = true;
+    cx.thread.signals.recheck();
+    Ok(0)
+}
+
+/// Reads a null-terminated array of strings, taking their size out of `room`.
+fn read_strings(
+    machine: &mut dyn Machine,
+    array: Addr,
+    room: &mut usize,
+) -> Result<Vec<Vec<u8>>, Errno> {
+    let mut strings = Vec::new();
+    if array.is_null() {
+        return Ok(strings);
+    }
+    loop {
+        let pointer = Addr(machine.read_value(array + 8 * strings.len() as u64)?);
+        if pointer.is_null() {
+            return Ok(strings);
+        }
+        let string = machine.read_string(pointer, MAX_STRING_BYTES)?;
+        let size = string.len() + 1 + size_of::<u64>();
+        if string.len() == MAX_STRING_BYTES || size > *room {
+            return Err(Errno::E2BIG);
+        }
+        *room -= size;
+        strings.push(string);
+    }
+}

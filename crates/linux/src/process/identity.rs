@@ -1,0 +1,162 @@
+//! Who the process is. It has the launcher's user, group, session and host name.
+
+use tessellate_types::{Addr, Tid};
+
+use crate::Errno;
+use crate::calls::{Description, Detachment, ProcessCall};
+use crate::context::{Context, SysResult};
+
+/// As an id to set, this means "leave it".
+const UNCHANGED: u32 = u32::MAX;
+const SYSTEM_NAME_BYTES: usize = 65;
+
+pub fn describe(cx: &mut Context) -> SysResult<Box<Description>> {
+    Ok(cx.query(ProcessCall::Describe)?)
+}
+
+/// For calls that take a process id, where zero means the caller.
+pub fn check_is_own_process(cx: &mut Context, process: Tid) -> SysResult<()> {
+    if [Tid(0), cx.thread.pid].contains(&process) {
+        return Ok(());
+    }
+    cx.refuse("naming another process", Errno::EPERM)
+}
+
+fn reveal(cx: &mut Context, id: Tid) -> SysResult {
+    if let Some(child) = &mut cx.thread.child {
+        child.knows_its_id = true;
+    }
+    Ok(id.0 as u64)
+}
+
+pub fn getpid(cx: &mut Context) -> SysResult {
+    reveal(cx, cx.thread.pid)
+}
+
+pub fn gettid(cx: &mut Context) -> SysResult {
+    reveal(cx, cx.thread.guest_tid())
+}
+
+pub fn getppid(cx: &mut Context) -> SysResult {
+    Ok(describe(cx)?.parent.0 as u64)
+}
+
+pub fn getuid(cx: &mut Context) -> SysResult {
+    Ok(describe(cx)?.uids[0].into())
+}
+
+pub fn geteuid(cx: &mut Context) -> SysResult {
+    Ok(describe(cx)?.uids[1].into())
+}
+
+pub fn getgid(cx: &mut Context) -> SysResult {
+    Ok(describe(cx)?.gids[0].into())
+}
+
+pub fn getegid(cx: &mut Context) -> SysResult {
+    Ok(describe(cx)?.gids[1].into())
+}
+
+pub fn getresuid(cx: &mut Context, real: Addr, effective: Addr, saved: Addr) -> SysResult {
+    let ids = describe(cx)?.uids;
+    write_ids(cx, ids, [real, effective, saved])
+}
+
+pub fn getresgid(cx: &mut Context, real: Addr, effective: Addr, saved: Addr) -> SysResult {
+    let ids = describe(cx)?.gids;
+    write_ids(cx, ids, [real, effective, saved])
+}
+
+fn write_ids(cx: &mut Context, [real, effective]: [u32; 2], to: [Addr; 3]) -> SysResult {
+    for (to, id) in to.into_iter().zip([real, effective, effective]) {
+        cx.machine.write_value(to, &id)?;
+    }
+    Ok(0)
+}
+
+pub fn getgroups(cx: &mut Context, room: i32, to: Addr) -> SysResult {
+    let groups = describe(cx)?.groups;
+    if room != 0 {
+        if room < groups.len() as i32 {
+            return Err(Errno::EINVAL.into());
+        }
+        cx.machine.write_value(to, groups.as_slice())?;
+    }
+    Ok(groups.len() as u64)
+}
+
+pub fn setuid(cx: &mut Context, id: u32) -> SysResult {
+    setreuid(cx, id, id)
+}
+
+pub fn setgid(cx: &mut Context, id: u32) -> SysResult {
+    setregid(cx, id, id)
+}
+
+pub fn setreuid(cx: &mut Context, real: u32, effective: u32) -> SysResult {
+    setresuid(cx, real, effective, UNCHANGED)
+}
+
+pub fn setregid(cx: &mut Context, real: u32, effective: u32) -> SysResult {
+    setresgid(cx, real, effective, UNCHANGED)
+}
+
+pub fn setresuid(cx: &mut Context, real: u32, effective: u32, saved: u32) -> SysResult {
+    let ids = describe(cx)?.uids;
+    keep_ids(cx, ids, [real, effective, saved])
+}
+
+pub fn setresgid(cx: &mut Context, real: u32, effective: u32, saved: u32) -> SysResult {
+    let ids = describe(cx)?.gids;
+    keep_ids(cx, ids, [real, effective, saved])
+}
+
+fn keep_ids(cx: &mut Context, [real, effective]: [u32; 2], wanted: [u32; 3]) -> SysResult {
+    let mut pairs = wanted.into_iter().zip([real, effective, effective]);
+    if pairs.all(|(wanted, current)| wanted == UNCHANGED || wanted == current) {
+        return Ok(0);
+    }
+    cx.refuse("changing the user or group", Errno::EPERM)
+}
+
+pub fn getpgrp(cx: &mut Context) -> SysResult {
+    getpgid(cx, Tid(0))
+}
+
+pub fn getpgid(cx: &mut Context, process: Tid) -> SysResult {
+    check_is_own_process(cx, process)?;
+    Ok(describe(cx)?.group.0 as u64)
+}
+
+pub fn getsid(cx: &mut Context, process: Tid) -> SysResult {
+    check_is_own_process(cx, process)?;
+    Ok(describe(cx)?.session.0 as u64)
+}
+
+pub fn setpgid(cx: &mut Context, process: Tid, group: Tid) -> SysResult {
+    // A parent and its child often both set the group. Linux tells a late parent just this.
+    if ![Tid(0), cx.thread.pid].contains(&process) {
+        return Err(Errno::EACCES.into());
+    }
+    check_is_own_process(cx, group)?;
+    detach(cx, Detachment::Group).and(Ok(0))
+}
+
+pub fn setsid(cx: &mut Context) -> SysResult {
+    detach(cx, Detachment::Session)
+}
+
+fn detach(cx: &mut Context, how: Detachment) -> SysResult {
+    if cx.thread.child.is_none() {
+        return cx.refuse("leaving the launcher's process group", Errno::EPERM);
+    }
+    cx.query::<()>(ProcessCall::Detach(how))?;
+    Ok(cx.thread.pid.0 as u64)
+}
+
+pub fn uname(cx: &mut Context, to: Addr) -> SysResult {
+    let mut names = describe(cx)?.system_names;
+    names.iter_mut().for_each(|name| name.resize(SYSTEM_NAME_BYTES, 0));
+    cx.machine.write(to, &names.concat())?;
+    Ok(0)
+}

@@ -1,0 +1,92 @@
+//! Scheduling. Every thread may run on every core of the cluster, at one priority; a request for
+//! anything else is a hint about speed, and is answered as an unprivileged user's would be.
+
+use std::ops::RangeInclusive;
+
+use tessellate_types::{Addr, Tid};
+
+use crate::Errno;
+use crate::context::{Context, SysResult};
+
+/// `getpriority` returns 20 minus the niceness.
+const NORMAL_PRIORITY: u64 = 20;
+
+pub fn sched_yield(cx: &mut Context) -> SysResult {
+    cx.machine.yield_now();
+    Ok(0)
+}
+
+pub fn getcpu(cx: &mut Context, cpu_at: Option<Addr>, numa_node_at: Option<Addr>) -> SysResult {
+    cx.machine.write_optional(cpu_at, &cx.machine.current_cpu())?;
+    cx.machine.write_optional(numa_node_at, &0_u32)?;
+    Ok(0)
+}
+
+/// A bit for each core, in whole words.
+fn all_cores(cx: &Context) -> Vec<u8> {
+    let cores = cx.machine.cluster().cpus as usize;
+    let mut mask = vec![0; cores.next_multiple_of(64) / 8];
+    (0..cores).for_each(|core| mask[core / 8] |= 1 << (core % 8));
+    mask
+}
+
+pub fn getaffinity(cx: &mut Context, _thread: Tid, room: u32, to: Addr) -> SysResult {
+    let mask = all_cores(cx);
+    if (room as usize) < mask.len() || !room.is_multiple_of(8) {
+        return Err(Errno::EINVAL.into());
+    }
+    cx.machine.write(to, &mask)?;
+    Ok(mask.len() as u64)
+}
+
+pub fn setaffinity(cx: &mut Context, _thread: Tid, len: u32, from: Addr) -> SysResult {
+    let all = all_cores(cx);
+    let wanted = cx.machine.read_bytes(from, all.len().min(len as usize))?;
+    let names_a_core = wanted.iter().zip(all).any(|(wanted, present)| wanted & present != 0);
+    if names_a_core { Ok(0) } else { Err(Errno::EINVAL.into()) }
+}
+
+pub fn getscheduler(_: &mut Context) -> SysResult {
+    Ok(libc::SCHED_OTHER as u64)
+}
+
+pub fn setscheduler(cx: &mut Context, _thread: Tid, policy: i32, from: Addr) -> SysResult {
+    match cx.machine.read_value(from)? {
+        priority if !priorities(policy)?.contains(&priority) => Err(Errno::EINVAL.into()),
+        0 => Ok(0),
+        _ => cx.refuse("a real-time policy", Errno::EPERM),
+    }
+}
+
+pub fn getparam(cx: &mut Context, _thread: Tid, to: Addr) -> SysResult {
+    cx.machine.write_value(to, &0_u32)?;
+    Ok(0)
+}
+
+pub fn setparam(cx: &mut Context, thread: Tid, from: Addr) -> SysResult {
+    setscheduler(cx, thread, libc::SCHED_OTHER, from)
+}
+
+fn priorities(policy: i32) -> Result<RangeInclusive<u32>, Errno> {
+    match policy & !libc::SCHED_RESET_ON_FORK {
+        libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE => Ok(0..=0),
+        libc::SCHED_FIFO | libc::SCHED_RR => Ok(1..=99),
+        _ => Err(Errno::EINVAL),
+    }
+}
+
+pub fn priority_min(_: &mut Context, policy: i32) -> SysResult {
+    Ok((*priorities(policy)?.start()).into())
+}
+
+pub fn priority_max(_: &mut Context, policy: i32) -> SysResult {
+    Ok((*priorities(policy)?.end()).into())
+}
+
+pub fn getpriority(_: &mut Context) -> SysResult {
+    Ok(NORMAL_PRIORITY)
+}
+
+pub fn setpriority(_: &mut Context) -> SysResult {
+    Ok(0)
+}

@@ -1,0 +1,66 @@
+//! `arch_prctl` and `prctl`.
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::Addr;
+
+use crate::Errno;
+use crate::context::{Context, SysResult};
+
+const ARCH_SET_GS: i32 = 0x1001;
+const ARCH_SET_FS: i32 = 0x1002;
+const ARCH_GET_FS: i32 = 0x1003;
+const ARCH_GET_GS: i32 = 0x1004;
+/// A segment base must be a user address.
+const USER_ADDRESS_END: u64 = (1 << 47) - 4096;
+const NAME_BYTES: usize = 16;
+
+/// A thread's name, padded with at least one NUL.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Name([u8; NAME_BYTES]);
+
+impl Name {
+    fn new(text: &[u8]) -> Name {
+        let mut name = [0; NAME_BYTES];
+        let len = text.len().min(NAME_BYTES - 1);
+        name[..len].copy_from_slice(&text[..len]);
+        Name(name)
+    }
+
+    pub fn of_program(path: &[u8]) -> Name {
+        Name::new(path.rsplit(|&byte| byte == b'/').next().unwrap_or(path))
+    }
+}
+
+pub fn arch_prctl(cx: &mut Context, option: i32, value: u64) -> SysResult {
+    let registers = &mut cx.thread.registers;
+    match option {
+        ARCH_SET_FS | ARCH_SET_GS if value >= USER_ADDRESS_END => return Err(Errno::EPERM.into()),
+        ARCH_SET_FS => registers.fs_base = value,
+        ARCH_SET_GS => registers.gs_base = value,
+        ARCH_GET_FS => cx.machine.write_value(Addr(value), &registers.fs_base)?,
+        ARCH_GET_GS => cx.machine.write_value(Addr(value), &registers.gs_base)?,
+        // Probes for optional XSAVE components and for shadow stacks, which older kernels lack too.
+        0x1021..=0x1023 | 0x3001 | 0x5001..=0x5005 => return Err(Errno::EINVAL.into()),
+        _ => return cx.refuse(&format!("option {option:#x}"), Errno::EINVAL),
+    }
+    Ok(0)
+}
+
+pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
+    match option {
+        libc::PR_SET_NAME => {
+            cx.thread.name = Name::new(&cx.machine.read_string(value, NAME_BYTES - 1)?);
+        }
+        libc::PR_GET_NAME => cx.machine.write(value, &cx.thread.name.0)?,
+        libc::PR_SET_DUMPABLE
+        | libc::PR_SET_PTRACER
+        | libc::PR_SET_THP_DISABLE
+        | libc::PR_SET_TIMERSLACK => {}
+        // Children die with the job in any case.
+        libc::PR_SET_PDEATHSIG if cx.thread.child.is_some() => {}
+        // Probes, for names on mappings and for capabilities, that older kernels fail too.
+        libc::PR_SET_VMA | libc::PR_CAPBSET_READ => return Err(Errno::EINVAL.into()),
+        _ => return cx.refuse(&format!("option {option}"), Errno::EINVAL),
+    }
+    Ok(0)
+}

@@ -1,0 +1,104 @@
+//! `fork` and `vfork` without forking.
+//!
+//! The calling thread plays the child, under the child's id and with the child's own descriptors
+//! and signal actions at the origin, until the child calls `execve` or ends. Then the parent's
+//! registers come back, and it sees its call return. For `fork`, the machine also stops the other
+//! threads and afterwards undoes the child's stores.
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Addr, Span, Tid, VectorState};
+
+use super::clone::Request;
+use crate::calls::ProcessCall;
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
+use crate::table::{self, Sysno};
+use crate::{Errno, Thread};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    Shared,
+    Copied,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StandIn {
+    parent: Thread,
+    parent_vectors: VectorState,
+    id_in_parent: Option<Addr>,
+    memory: Memory,
+    /// What a forked child has mapped. The parent knows nothing of it.
+    own_mappings: Vec<Span>,
+    /// Whether the child has asked for its id, which its parent must then be given too.
+    pub knows_its_id: bool,
+}
+
+pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
+    if memory == Memory::Copied {
+        cx.machine.begin_fork().map_err(|_| Stop::Interrupted(Restart::Always))?;
+    }
+    let fork = ProcessCall::Fork { clear_handlers: request.clears_handlers() };
+    let child: Tid = cx.query(fork).expect("the origin can always make a child");
+    let stand_in = StandIn {
+        parent: cx.thread.clone(),
+        parent_vectors: cx.machine.vector_state(),
+        id_in_parent: request.id_in_parent(),
+        memory,
+        own_mappings: Vec::new(),
+        knows_its_id: false,
+    };
+    cx.thread.child = Some(Box::new(stand_in));
+    cx.thread.pid = child;
+    cx.thread.is_main = true;
+    cx.thread.registers = request.child_registers(cx.thread.registers);
+    // Linux ignores a bad address.
+    let _ = cx.machine.write_optional(request.id_in_child(), &child.0);
+    Ok(0)
+}
+
+impl StandIn {
+    pub fn is_forked(&self) -> bool {
+        self.memory == Memory::Copied
+    }
+
+    /// Returns from the parent's call, now that the child has gone its own way.
+    pub fn resume_parent(self, cx: &mut Context) {
+        if self.is_forked() {
+            cx.machine.end_fork();
+            self.own_mappings.into_iter().for_each(|span| cx.machine.unmap(span));
+        }
+        let child = cx.thread.pid;
+        *cx.thread = self.parent;
+        cx.thread.set_result(Ok(child.0 as u64));
+        cx.machine.set_vector_state(&self.parent_vectors).expect("it came from this job's CPUs");
+        let _ = cx.machine.write_optional(self.id_in_parent, &child.0);
+        // The child may have taken a poke that was meant for the parent.
+        cx.thread.signals.recheck();
+    }
+}
+
+/// Runs the thread's call, but keeps a forked child's hands off its parent's mappings, since
+/// changes to those cannot be undone. Allocators take each of these refusals in their stride.
+pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
+    let Some(child) = cx.thread.child.as_ref().filter(|child| child.is_forked()) else {
+        return table::dispatch(cx);
+    };
+    let [start, len, _, flags, ..] = cx.arguments();
+    let pages_at = |start| Span::at(Addr(start), len).page_aligned();
+    let is_own = child.own_mappings.iter().any(|own| own.covers(pages_at(start)));
+    let is_fixed = flags as i32 & libc::MAP_FIXED != 0;
+    match Sysno::new(cx.number() as usize) {
+        Some(Sysno::brk) => Ok(cx.machine.heap().end.0),
+        Some(Sysno::munmap) => Ok(0),
+        Some(Sysno::mremap) => Err(Errno::ENOMEM.into()),
+        Some(Sysno::mmap) if !is_fixed => {
+            let start = table::dispatch(cx)?;
+            cx.thread.child.iter_mut().for_each(|child| child.own_mappings.push(pages_at(start)));
+            Ok(start)
+        }
+        Some(Sysno::mmap | Sysno::mprotect | Sysno::pkey_mprotect | Sysno::madvise) if !is_own => {
+            cx.refuse("a forked child's change to an inherited mapping", Errno::ENOMEM)
+        }
+        _ => table::dispatch(cx),
+    }
+}

@@ -1,0 +1,73 @@
+//! Waiting for children.
+
+use tessellate_types::{Addr, Tid};
+
+use super::resources::usage_record;
+use crate::Errno;
+use crate::calls::{Children, ProcessCall, Reaped, SigInfo};
+use crate::context::{Context, SysResult};
+
+/// Options of both calls. Children are never seen to stop, and all signal `SIGCHLD`.
+const COMMON_OPTIONS: i32 =
+    libc::WNOHANG | libc::WUNTRACED | libc::WCONTINUED | libc::__WALL | libc::__WNOTHREAD;
+
+pub fn wait4(
+    cx: &mut Context,
+    pid: i32,
+    status_at: Option<Addr>,
+    options: i32,
+    usage_at: Option<Addr>,
+) -> SysResult {
+    if options & !COMMON_OPTIONS != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    let children = match pid {
+        -1 => Children::Any,
+        1.. => Children::One(Tid(pid)),
+        _ => Children::Group(Tid(pid.wrapping_neg())),
+    };
+    let Some(reaped) = wait(cx, children, options, usage_at)? else { return Ok(0) };
+    cx.machine.write_optional(status_at, &reaped.ending.wait_status())?;
+    Ok(reaped.child.0 as u64)
+}
+
+pub fn waitid(
+    cx: &mut Context,
+    kind: u32,
+    id: Tid,
+    info_at: Option<Addr>,
+    options: i32,
+    usage_at: Option<Addr>,
+) -> SysResult {
+    if options & !(COMMON_OPTIONS | libc::WEXITED | libc::WNOWAIT) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
+    if options & libc::WEXITED == 0 {
+        return cx.refuse("waiting for a child to stop or continue", Errno::EINVAL);
+    }
+    let children = match kind {
+        libc::P_ALL => Children::Any,
+        libc::P_PID => Children::One(id),
+        libc::P_PGID => Children::Group(id),
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    let reaped = wait(cx, children, options, usage_at)?;
+    let info = reaped.map(|reaped| SigInfo::from_child(reaped.child, reaped.uid, reaped.ending));
+    cx.machine.write_optional(info_at, &info.unwrap_or_default())?;
+    Ok(0)
+}
+
+fn wait(
+    cx: &mut Context,
+    children: Children,
+    options: i32,
+    usage_at: Option<Addr>,
+) -> SysResult<Option<Reaped>> {
+    let (block, reap) = (options & libc::WNOHANG == 0, options & libc::WNOWAIT == 0);
+    let call = ProcessCall::Wait { children, block, reap };
+    let reaped: Option<Reaped> = if block { cx.query_blocking(call)? } else { cx.query(call)? };
+    if let Some(reaped) = reaped {
+        cx.machine.write_optional(usage_at, &usage_record(reaped.cpu, 0))?;
+    }
+    Ok(reaped)
+}

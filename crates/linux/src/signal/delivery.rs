@@ -1,0 +1,81 @@
+//! Acting on a signal: running its handler, returning from that, or dying.
+
+use tessellate_types::{Addr, Exception};
+
+use super::frame;
+use crate::calls::{Ending, ProcessCall, SigAction, SigInfo, SigSet, Taken};
+use crate::context::{Context, Stop, SysResult};
+use crate::process::end_process;
+
+/// What Linux raises when it cannot write or read a signal frame.
+const BAD_FRAME: Exception = Exception {
+    signal: libc::SIGSEGV,
+    code: libc::SI_KERNEL,
+    addr: Addr::NULL,
+    trap_number: 0,
+    error_code: 0,
+};
+
+/// Stacks a frame for every pending signal that is not blocked. Fails only with `Stop::Exit`.
+pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
+    loop {
+        if cx.machine.take_poke() {
+            cx.thread.signals.recheck();
+        }
+        if !cx.thread.signals.should_ask() {
+            return Ok(());
+        }
+        let allowed = SigSet::ALL - cx.thread.signals.mask;
+        let Taken { signal, left } =
+            cx.query(ProcessCall::Take(allowed)).map_err(|_| Stop::Exit)?;
+        cx.thread.signals.maybe_pending = left;
+        if let Some((info, action)) = signal {
+            deliver(cx, info, action, None)?;
+        }
+    }
+}
+
+/// A fault cannot wait, so it is fatal if it is blocked or ignored.
+pub fn deliver_fault(cx: &mut Context, fault: Exception) -> SysResult<()> {
+    let action = if cx.thread.signals.mask.contains(fault.signal) {
+        SigAction::DEFAULT
+    } else {
+        cx.query(ProcessCall::UseAction(fault.signal))?
+    };
+    deliver(cx, SigInfo::from_fault(fault.signal, fault.code, fault.addr), action, Some(fault))
+}
+
+fn deliver(
+    cx: &mut Context,
+    info: SigInfo,
+    action: SigAction,
+    fault: Option<Exception>,
+) -> SysResult<()> {
+    let signal = info.signal;
+    if !action.is_handler() {
+        if SigSet::STOPPING.contains(signal) {
+            cx.machine.warn(&format!("stopping the program (signal {signal}) is not supported"));
+            return Ok(());
+        }
+        return end_process(cx, Ending::Killed(signal));
+    }
+    cx.end_unfinished_call(action.has_flag(libc::SA_RESTART));
+    let mut mask_in_handler = cx.thread.signals.mask | action.mask;
+    if !action.has_flag(libc::SA_NODEFER) {
+        mask_in_handler |= SigSet::of(&[signal]);
+    }
+    cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
+    match frame::push(cx, info, action, fault) {
+        Ok(()) => cx.thread.signals.set_mask(mask_in_handler),
+        Err(_) if signal == libc::SIGSEGV => return end_process(cx, Ending::Killed(signal)),
+        Err(_) => deliver_fault(cx, BAD_FRAME)?,
+    }
+    Ok(())
+}
+
+pub fn sigreturn(cx: &mut Context) -> SysResult {
+    if frame::pop(cx).is_err() {
+        deliver_fault(cx, BAD_FRAME)?;
+    }
+    Ok(cx.thread.registers.rax)
+}

@@ -1,0 +1,91 @@
+//! Sending signals.
+
+use tessellate_types::{Addr, Tid};
+
+use crate::Errno;
+use crate::calls::{LAST_SIGNAL, Message, ProcessCall, SigInfo, SigSet, Target};
+use crate::context::{Context, SysResult};
+
+impl Context<'_> {
+    /// Sends the thread a signal, such as `SIGPIPE`. It is delivered before the call returns.
+    pub fn raise(&mut self, signal: i32) {
+        let target = Target::Thread { process: None, thread: self.thread.guest_tid() };
+        let message = Message::Plain { signal, code: libc::SI_USER };
+        send(self, target, message).expect("a thread can signal itself");
+    }
+}
+
+pub fn kill(cx: &mut Context, process: Tid, signal: i32) -> SysResult {
+    send(cx, Target::Process(process), Message::Plain { signal, code: libc::SI_USER })
+}
+
+pub fn tkill(cx: &mut Context, thread: Tid, signal: i32) -> SysResult {
+    send(cx, thread_target(None, thread)?, Message::Plain { signal, code: libc::SI_TKILL })
+}
+
+pub fn tgkill(cx: &mut Context, process: Tid, thread: Tid, signal: i32) -> SysResult {
+    send(cx, thread_target(Some(process), thread)?, Message::Plain { signal, code: libc::SI_TKILL })
+}
+
+pub fn sigqueueinfo(cx: &mut Context, process: Tid, signal: i32, info: Addr) -> SysResult {
+    let message = read_message(cx, process, signal, info)?;
+    send(cx, Target::Process(process), message)
+}
+
+pub fn tgsigqueueinfo(
+    cx: &mut Context,
+    process: Tid,
+    thread: Tid,
+    signal: i32,
+    info: Addr,
+) -> SysResult {
+    let message = read_message(cx, thread, signal, info)?;
+    send(cx, thread_target(Some(process), thread)?, message)
+}
+
+fn thread_target(process: Option<Tid>, thread: Tid) -> Result<Target, Errno> {
+    if thread.0 <= 0 || process.is_some_and(|process| process.0 <= 0) {
+        return Err(Errno::EINVAL);
+    }
+    Ok(Target::Thread { process, thread })
+}
+
+fn read_message(cx: &mut Context, to: Tid, signal: i32, from: Addr) -> Result<Message, Errno> {
+    let mut info: SigInfo = cx.machine.read_value(from)?;
+    let poses_as_kernel = info.code >= 0 || info.code == libc::SI_TKILL;
+    if poses_as_kernel && to != cx.thread.guest_tid() {
+        return Err(Errno::EPERM);
+    }
+    info.signal = signal;
+    Ok(Message::Queued(info))
+}
+
+fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
+    let signal = message.signal();
+    if !(0..=LAST_SIGNAL).contains(&signal) {
+        return Err(Errno::EINVAL.into());
+    }
+    let (to_own_process, to_self) = match target {
+        Target::Process(process) => (process == cx.thread.pid, false),
+        Target::Thread { thread, .. } => (false, thread == cx.thread.guest_tid()),
+    };
+    // glibc's asynchronous I/O sends signal 0 after every request.
+    if to_own_process && signal == 0 {
+        return Ok(0);
+    }
+    let was_sent = to_own_process && cx.progress.done > 0;
+    if !was_sent {
+        cx.query::<()>(ProcessCall::Send(target, message))?;
+    }
+    // The main thread has first refusal. Once it has decided, the signal is either delivered or
+    // there for any thread that unblocks it, as it is when Linux returns from this call.
+    if to_own_process && !cx.thread.is_main {
+        cx.progress.done = 1;
+        cx.hold_signals();
+        cx.query_blocking::<()>(ProcessCall::AwaitMainThread(signal))?;
+    }
+    if signal != 0 && (to_own_process || to_self) {
+        cx.thread.signals.maybe_pending |= SigSet::of(&[signal]);
+    }
+    Ok(0)
+}

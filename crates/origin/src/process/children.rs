@@ -1,0 +1,116 @@
+//! Children, from the `fork` that a thread plays to the `wait` that collects them.
+
+use std::time::Duration;
+
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Caller, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo};
+use tessellate_types::{JobTime, Tid};
+
+use super::signals::{Actions, Pending};
+use super::table::{Notice, Process, Table};
+
+/// How long a child may keep its parent stopped. One that waits for its parent would do so for
+/// ever, and cannot be told from one that is merely slow.
+const STAND_IN_LIMIT: Duration = Duration::from_secs(20);
+const STATUS_OWN_FAILURE: u8 = 125;
+
+#[derive(Default)]
+pub struct Child {
+    /// The kernel's id for it, once it has called `execve`.
+    pub real_pid: Option<i32>,
+    pub leads_group: bool,
+    end: Option<(Ending, CpuTimes)>,
+}
+
+impl Child {
+    pub fn is_running(&self) -> bool {
+        self.end.is_none()
+    }
+}
+
+impl Table {
+    pub fn fork(&mut self, parent: Caller, clear_handlers: bool, now: JobTime) -> Tid {
+        let id = self.fresh_id();
+        let Process { actions, limits, .. } = self.process(parent.process);
+        let actions =
+            if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
+        let process = Process::new(parent.thread, actions, limits.clone(), now);
+        self.processes.insert(id, process);
+        self.children.insert(id, Child::default());
+        id
+    }
+
+    pub fn detach(&mut self, played: Tid, how: Detachment) {
+        self.process(played).detachment = Some(how);
+        self.children.get_mut(&played).expect("a played process is a child").leads_group = true;
+    }
+
+    /// The child `played` is now a real process. Returns the id that the guest will know it by:
+    /// the real one, which is what the child's own program will say, unless it is too late.
+    pub fn make_real(&mut self, played: Tid, real_pid: i32, keep_id: bool) -> Tid {
+        self.processes.remove(&played);
+        let child = self.children.remove(&played).expect("a played process is a child");
+        let id = if keep_id { played } else { Tid(real_pid) };
+        self.children.insert(id, Child { real_pid: Some(real_pid), ..child });
+        id
+    }
+
+    pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
+        self.children.get_mut(&id).expect("a child ends once").end = Some((ending, cpu));
+        let action = self.process(self.job).actions.get(libc::SIGCHLD);
+        if action.is_sig_ign() || action.has_flag(libc::SA_NOCLDWAIT) {
+            self.forget_child(id);
+        }
+        if !action.is_sig_ign() {
+            let signal = Pending::new(SigInfo::from_child(id, self.uid, ending), None);
+            self.post(self.job, None, signal).expect("a standard signal always finds room");
+        }
+    }
+
+    fn forget_child(&mut self, id: Tid) {
+        let real_pid = self.children.remove(&id).and_then(|child| child.real_pid);
+        self.outbox.extend(real_pid.map(Notice::Reap));
+    }
+
+    /// `None` if some of `which` exist, but none has ended.
+    pub fn try_wait(
+        &mut self,
+        caller: Caller,
+        which: Children,
+        reap: bool,
+    ) -> Result<Option<Reaped>, Errno> {
+        let is_meant = |&(&id, child): &(&Tid, &Child)| match which {
+            _ if caller.process != self.job => false,
+            Children::Any => true,
+            Children::One(wanted) => id == wanted,
+            Children::Group(Tid(0)) => !child.leads_group,
+            Children::Group(leader) => child.leads_group && id == leader,
+        };
+        let mut meant = self.children.iter().filter(is_meant).peekable();
+        meant.peek().ok_or(Errno::ECHILD)?;
+        let Some((child, (ending, cpu))) = meant.find_map(|(&id, child)| Some((id, child.end?)))
+        else {
+            return Ok(None);
+        };
+        if reap {
+            self.forget_child(child);
+            self.children_cpu.user += cpu.user;
+            self.children_cpu.system += cpu.system;
+        }
+        Ok(Some(Reaped { child, uid: self.uid, ending, cpu }))
+    }
+
+    /// Halts the job if a child has been played for too long. Returns when to look again.
+    pub fn watch_stand_ins(&mut self, now: JobTime) -> Option<JobTime> {
+        let played = self.processes.iter().filter(|&(&id, _)| id != self.job);
+        let deadline = played.map(|(_, process)| process.born + STAND_IN_LIMIT).min()?;
+        if deadline <= now {
+            self.warn(&format!(
+                "fork: a child has not called execve or exited within {STAND_IN_LIMIT:?}; \
+                 a child that runs beside its parent is not supported"
+            ));
+            self.finish(STATUS_OWN_FAILURE);
+        }
+        Some(deadline)
+    }
+}

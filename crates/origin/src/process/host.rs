@@ -1,0 +1,73 @@
+//! What the guest's process takes over from the launcher's.
+
+use std::{fs, io};
+
+use rustix::process;
+use rustix::rand::{GetRandomFlags, getrandom};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Caller, CpuTimes, Description, Detachment, SigSet};
+use tessellate_types::{Tid, Usage};
+
+use super::table::Table;
+
+pub fn first_table(job: Tid) -> Table {
+    Table::new(job, process::getuid().as_raw(), ignored_signals(), tessellate_sys::child::limits())
+}
+
+/// Those that the launcher was started with, as by `nohup`. Rust's start-up adds `SIGPIPE`.
+fn ignored_signals() -> SigSet {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let field = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let bits = field.and_then(|hex| u64::from_str_radix(hex.trim(), 16).ok());
+    SigSet(bits.unwrap_or(0)) - SigSet::of(&[libc::SIGPIPE])
+}
+
+/// The parent, process group and session. Each is zero if it is outside our pid namespace, which
+/// `rustix` cannot represent.
+fn relatives() -> [Tid; 3] {
+    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let after_name = stat.rsplit(')').next().unwrap_or_default();
+    let mut ids = after_name.split_whitespace().skip(1).map(str::parse);
+    [(); 3].map(|()| Tid(ids.next().and_then(Result::ok).unwrap_or(0)))
+}
+
+pub fn process_group() -> Tid {
+    relatives()[1]
+}
+
+pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description> {
+    let own = &table.processes[&caller.process];
+    let is_job = caller.process == table.job;
+    let [parent, group, session] = relatives();
+    let names = rustix::system::uname();
+    Box::new(Description {
+        uids: [process::getuid().as_raw(), process::geteuid().as_raw()],
+        gids: [process::getgid().as_raw(), process::getegid().as_raw()],
+        groups: process::getgroups().iter().flatten().map(|group| group.as_raw()).collect(),
+        parent: if is_job { parent } else { table.job },
+        group: if own.detachment.is_some() { caller.process } else { group },
+        session: if own.detachment == Some(Detachment::Session) { caller.process } else { session },
+        threads: own.threads.len() as u32,
+        resident_bytes: usage.resident_bytes,
+        children_cpu: if is_job { table.children_cpu } else { CpuTimes::default() },
+        system_names: [
+            names.sysname(),
+            names.nodename(),
+            names.release(),
+            names.version(),
+            names.machine(),
+            names.domainname(),
+        ]
+        .map(|name| name.to_bytes().to_vec()),
+    })
+}
+
+pub fn random(len: u32) -> Result<Vec<u8>, Errno> {
+    let mut bytes = vec![0; len as usize];
+    let mut filled = 0;
+    while filled < bytes.len() {
+        let fill = || getrandom(&mut bytes[filled..], GetRandomFlags::empty());
+        filled += rustix::io::retry_on_intr(fill).map_err(io::Error::from)?;
+    }
+    Ok(bytes)
+}

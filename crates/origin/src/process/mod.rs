@@ -1,0 +1,205 @@
+//! Threads, signals, timers and children.
+//!
+//! All of their state is one [`Table`] behind one lock. Nothing that takes another lock, the
+//! descriptor tables' included, is called while it is held, bar the launcher's [`crate::Events`].
+
+mod children;
+mod exec;
+mod host;
+mod send;
+mod signals;
+mod table;
+mod timers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use host::first_table;
+use signals::Pending;
+use table::Notice;
+pub(crate) use table::Table;
+use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SigInfo, TimerId};
+use tessellate_linux::{Errno, Interrupted};
+use tessellate_types::Tid;
+
+use crate::Job;
+use crate::cancel::Cancel;
+
+/// Timers that are due sooner than this expire together, so that a short period cannot hog the lock.
+const MIN_TICK: Duration = Duration::from_micros(100);
+
+const DONE: ProcessReply = ProcessReply::Done(());
+
+/// Whether a call may wait, or touch a file system.
+pub(crate) fn may_block(call: &ProcessCall) -> bool {
+    use ProcessCall::*;
+    matches!(
+        call,
+        ExitProcess(_)
+            | AwaitMainThread(_)
+            | Fork { .. }
+            | Spawn { .. }
+            | Exec(_)
+            | Wait { block: true, .. }
+    )
+}
+
+pub(crate) fn serve(
+    job: &Arc<Job>,
+    caller: Caller,
+    call: ProcessCall,
+    cancel: &Cancel,
+) -> Result<ProcessReply, Interrupted> {
+    let own = caller.process;
+    Ok(match call {
+        ProcessCall::Random(len) => reply(host::random(len)),
+        ProcessCall::SwapLimit { resource, new } => {
+            let old = job.update(|table| table.swap_limit(caller, resource, new));
+            if let (Ok(_), libc::RLIMIT_NOFILE, Some([soft, _])) = (old, resource, new) {
+                job.files.set_descriptor_limit(own, soft);
+            }
+            reply(old)
+        }
+        ProcessCall::AwaitMainThread(signal) => {
+            let has_looked = |table: &mut Table| !table.process(own).awaits_main(signal);
+            job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
+        }
+        ProcessCall::Fork { clear_handlers } => {
+            let child = job.update(|table| table.fork(caller, clear_handlers, job.events.now()));
+            job.files.fork(own, child);
+            child.into()
+        }
+        ProcessCall::Spawn { command, blocked, keep_id } => {
+            reply(exec::spawn(job, own, command, blocked, keep_id))
+        }
+        ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
+        ProcessCall::ExitProcess(ending) => {
+            // The job's descriptors stay, for its other threads, which run on until they hear.
+            if own != job.pid {
+                job.files.exit(own);
+            }
+            job.update(|table| table.exit_process(own, ending));
+            DONE
+        }
+        ProcessCall::Wait { children, block: true, reap } => {
+            let attempt = |table: &mut Table| table.try_wait(caller, children, reap).transpose();
+            reply(job.wait_until(cancel, attempt)?.map(Some))
+        }
+        call => job.update(|table| serve_from_table(job, table, caller, call)),
+    })
+}
+
+fn serve_from_table(
+    job: &Job,
+    table: &mut Table,
+    caller: Caller,
+    call: ProcessCall,
+) -> ProcessReply {
+    use ProcessCall::*;
+    let own = caller.process;
+    match call {
+        NewThread => table.new_thread().into(),
+        ExitThread(code) => {
+            table.exit_thread(caller.thread, code);
+            DONE
+        }
+        Describe => host::describe(table, caller, job.usage()).into(),
+        SwapAction { signal, new, blocked } => {
+            table.process(own).swap_action(signal, new, blocked).into()
+        }
+        UseAction(signal) => table.process(own).actions.consume(signal).into(),
+        Send(target, message) => reply(send::send(table, caller, target, message)),
+        Take(allowed) => reply(table.take(caller, allowed)),
+        Accept(wanted) => table.accept(caller, wanted).into(),
+        Pending => table.process(own).pending_for(caller.thread).into(),
+        NewTimer { realtime, notice } => reply(table.new_timer(own, realtime, notice)),
+        SwapTimer { timer, new } => {
+            reply(table.swap_timer(own, timer, new, job.events.now(), &job.cluster))
+        }
+        DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
+        Detach(how) => {
+            table.detach(own, how);
+            DONE
+        }
+        Wait { children, reap, .. } => reply(table.try_wait(caller, children, reap)),
+        call => unreachable!("`serve` answers {call:?}"),
+    }
+}
+
+fn reply(result: Result<impl Into<ProcessReply>, Errno>) -> ProcessReply {
+    result.map_or_else(ProcessReply::Failed, Into::into)
+}
+
+impl Job {
+    /// Changes the table, acts on its outbox, and wakes whatever waits on it.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
+        let mut table = self.table.lock();
+        let result = change(&mut table);
+        self.flush(&mut table);
+        self.table_changed.notify_all();
+        result
+    }
+
+    /// Tries `attempt` after every change. A result wins over a cancellation.
+    fn wait_until<T>(
+        &self,
+        cancel: &Cancel,
+        mut attempt: impl FnMut(&mut Table) -> Option<T>,
+    ) -> Result<T, Interrupted> {
+        let mut table = self.table.lock();
+        loop {
+            if let Some(result) = attempt(&mut table) {
+                self.flush(&mut table);
+                self.table_changed.notify_all();
+                return Ok(result);
+            }
+            cancel.check()?;
+            self.table_changed.wait(&mut table);
+        }
+    }
+
+    /// The lock is held, so a poke is on its way before any reply that could depend on it.
+    fn flush(&self, table: &mut Table) {
+        for notice in table.outbox.drain(..) {
+            match notice {
+                Notice::Poke(thread) => self.events.poke(thread),
+                Notice::ThreadExited(thread) => self.events.thread_exited(thread),
+                Notice::Warning(text) => self.events.warn(&text),
+                Notice::Finished(status) => self.events.finished(status),
+                Notice::Reap(pid) => tessellate_sys::child::reap(pid),
+            }
+        }
+    }
+
+    /// Acts on the passing of time, until the job ends.
+    pub(crate) fn keep_time(&self) {
+        let mut table = self.table.lock();
+        while !table.is_finished {
+            match self.tick(&mut table) {
+                Some(wait) => drop(self.table_changed.wait_for(&mut table, wait.max(MIN_TICK))),
+                None => self.table_changed.wait(&mut table),
+            }
+        }
+    }
+
+    /// Returns the time until the next tick is due.
+    fn tick(&self, table: &mut Table) -> Option<Duration> {
+        let now = self.events.now();
+        let deadlines = [table.run_timers(now), table.watch_stand_ins(now)];
+        self.flush(table);
+        deadlines.into_iter().flatten().min().map(|deadline| deadline.since(now))
+    }
+
+    pub(crate) fn signal_from_outside(&self, signal: i32) {
+        let info = SigInfo::from_process(signal, libc::SI_USER, Tid(0), self.table.lock().uid);
+        // A full queue loses it, as on Linux.
+        let _ = self.update(|table| table.post(self.pid, None, Pending::new(info, None)));
+    }
+
+    /// The job's threads, by the ids that the guest knows.
+    pub fn threads(&self) -> Vec<Tid> {
+        let table = self.table.lock();
+        let process = &table.processes[&self.pid];
+        process.threads.keys().map(|&id| if id == process.main { self.pid } else { id }).collect()
+    }
+}

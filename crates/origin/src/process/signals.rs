@@ -1,0 +1,239 @@
+//! Signal actions, and signals that wait to be taken.
+//!
+//! Masks are not known here. A signal for a process is therefore kept for its main thread, which
+//! Linux also prefers, until that thread shows that it blocks it. Then it is open to all.
+
+use std::collections::VecDeque;
+
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{
+    Caller, Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigAction, SigInfo, SigSet, Taken, TimerId,
+};
+use tessellate_types::Tid;
+
+use super::table::{Notice, Process, Table};
+
+/// For each queue. Beyond it a sender gets `EAGAIN`.
+const MAX_QUEUED: usize = 1 << 16;
+
+#[derive(Clone)]
+pub struct Actions(Vec<SigAction>);
+
+impl Actions {
+    pub fn ignoring(ignored: SigSet) -> Actions {
+        let action = |is_ignored| if is_ignored { SigAction::IGNORE } else { SigAction::DEFAULT };
+        Actions((1..=LAST_SIGNAL).map(|signal| action(ignored.contains(signal))).collect())
+    }
+
+    pub fn get(&self, signal: i32) -> SigAction {
+        self.0[signal as usize - 1]
+    }
+
+    fn set(&mut self, signal: i32, action: SigAction) {
+        self.0[signal as usize - 1] = action;
+    }
+
+    /// The signals that are set to `SIG_IGN`, which survives `execve`.
+    pub fn ignored(&self) -> SigSet {
+        (1..=LAST_SIGNAL).filter(|&signal| self.get(signal).is_sig_ign()).collect()
+    }
+
+    /// The action for a signal that is being delivered.
+    pub fn consume(&mut self, signal: i32) -> SigAction {
+        let action = self.get(signal);
+        if action.is_handler() && action.has_flag(libc::SA_RESETHAND) {
+            self.set(signal, SigAction { handler: SigAction::DEFAULT.handler, ..action });
+        }
+        action
+    }
+}
+
+pub struct Pending {
+    info: SigInfo,
+    timer: Option<TimerId>,
+    is_for_main: bool,
+}
+
+impl Pending {
+    pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
+        Pending { info, timer, is_for_main: false }
+    }
+}
+
+/// In order of arrival.
+#[derive(Default)]
+pub struct Queue(VecDeque<Pending>);
+
+impl Queue {
+    /// Whether it was added, and not merged with one that is there.
+    fn add(&mut self, new: Pending) -> Result<bool, Errno> {
+        let signal = new.info.signal;
+        if signal < FIRST_REALTIME_SIGNAL {
+            if self.signals(true).contains(signal) {
+                return Ok(false);
+            }
+        } else if self.0.len() >= MAX_QUEUED {
+            return Err(Errno::EAGAIN);
+        }
+        self.0.push_back(new);
+        Ok(true)
+    }
+
+    fn offered(&self, to_main: bool) -> impl Iterator<Item = (usize, i32)> {
+        let offered = self.0.iter().enumerate().filter(move |(_, it)| to_main || !it.is_for_main);
+        offered.map(|(index, pending)| (index, pending.info.signal))
+    }
+
+    fn signals(&self, to_main: bool) -> SigSet {
+        self.offered(to_main).map(|(_, signal)| signal).collect()
+    }
+
+    /// The oldest instance of the lowest signal.
+    fn take(&mut self, allowed: SigSet, to_main: bool) -> Option<Pending> {
+        let candidates = self.offered(to_main).filter(|&(_, signal)| allowed.contains(signal));
+        let (index, _) = candidates.min_by_key(|&(_, signal)| signal)?;
+        self.0.remove(index)
+    }
+}
+
+impl Process {
+    fn queues(&mut self) -> impl Iterator<Item = &mut Queue> {
+        self.threads.values_mut().chain([&mut self.pending])
+    }
+
+    /// The thread that the guest knows as `id`, in the process `own_id`.
+    pub fn find_thread(&self, own_id: Tid, id: Tid) -> Option<Tid> {
+        let thread = if id == own_id { self.main } else { id };
+        (self.threads.contains_key(&thread) && (thread != self.main || id == own_id))
+            .then_some(thread)
+    }
+
+    /// What `thread` could take if it blocked nothing.
+    pub fn offered_to(&self, thread: Tid) -> SigSet {
+        let Some(own) = self.threads.get(&thread) else { return SigSet::EMPTY };
+        // A doomed thread must keep asking until it is told.
+        let doom = if self.is_doomed(thread) { SigSet::UNCATCHABLE } else { SigSet::EMPTY };
+        own.signals(true) | self.pending.signals(thread == self.main) | doom
+    }
+
+    pub fn pending_for(&self, thread: Tid) -> SigSet {
+        self.threads[&thread].signals(true) | self.pending.signals(true)
+    }
+
+    pub fn awaits_main(&self, signal: i32) -> bool {
+        self.pending.0.iter().any(|pending| pending.is_for_main && pending.info.signal == signal)
+    }
+
+    pub fn has_signal_from(&self, timer: TimerId, thread: Option<Tid>) -> bool {
+        let queue = thread.map_or(Some(&self.pending), |thread| self.threads.get(&thread));
+        queue.is_some_and(|queue| queue.0.iter().any(|pending| pending.timer == Some(timer)))
+    }
+
+    pub fn withdraw_signals_from(&mut self, timer: TimerId) {
+        self.queues().for_each(|queue| queue.0.retain(|pending| pending.timer != Some(timer)));
+    }
+
+    pub fn swap_action(
+        &mut self,
+        signal: i32,
+        new: Option<SigAction>,
+        blocked: SigSet,
+    ) -> SigAction {
+        let old = self.actions.get(signal);
+        if let Some(new) = new {
+            self.actions.set(signal, new);
+            // Linux drops an ignored signal as it is sent, unless it is blocked. Here one may
+            // still be on its way to being dropped, and must not reach the new handler.
+            if new.ignores(signal) || old.ignores(signal) && !blocked.contains(signal) {
+                self.queues().for_each(|queue| queue.0.retain(|it| it.info.signal != signal));
+            }
+        }
+        old
+    }
+
+    fn dequeue(&mut self, thread: Tid, allowed: SigSet) -> Option<SigInfo> {
+        let own = self.threads.get_mut(&thread).expect("a caller's thread exists");
+        let pending =
+            own.take(allowed, true).or_else(|| self.pending.take(allowed, thread == self.main))?;
+        let timer = pending.timer.and_then(|id| self.timers.get_mut(&id));
+        Some(timer.map_or(pending.info, |timer| timer.on_taken(pending.info)))
+    }
+}
+
+impl Table {
+    /// Makes a signal pending for a thread, or with `None` for its whole process.
+    pub fn post(&mut self, id: Tid, thread: Option<Tid>, mut new: Pending) -> Result<(), Errno> {
+        if new.info.signal == libc::SIGKILL && id == self.job {
+            self.exit_process(id, Ending::Killed(libc::SIGKILL));
+            return Ok(());
+        }
+        let process = self.process(id);
+        let receiver = thread.unwrap_or(process.main);
+        new.is_for_main = thread.is_none();
+        let queue = match thread {
+            Some(thread) => process.threads.get_mut(&thread).ok_or(Errno::ESRCH)?,
+            None => &mut process.pending,
+        };
+        if queue.add(new)? {
+            if process.threads.contains_key(&receiver) {
+                self.outbox.push(Notice::Poke(receiver));
+            } else {
+                self.offer_to_all(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the signals that were kept for the main thread to every thread.
+    pub fn offer_to_all(&mut self, id: Tid) {
+        let process = self.processes.get_mut(&id).expect("the process exists");
+        if process.pending.0.iter().any(|pending| pending.is_for_main) {
+            process.pending.0.iter_mut().for_each(|pending| pending.is_for_main = false);
+            let others = process.threads.keys().filter(|&&thread| thread != process.main);
+            self.outbox.extend(others.copied().map(Notice::Poke));
+        }
+    }
+
+    /// Takes a signal for delivery, dropping any ignored ones that come before it.
+    pub fn take(&mut self, caller: Caller, allowed: SigSet) -> Result<Taken, Errno> {
+        if self.is_finished {
+            return Err(Errno::ESRCH);
+        }
+        let process = self.process(caller.process);
+        if process.is_doomed(caller.thread) {
+            self.exit_thread(caller.thread, 0);
+            return Err(Errno::ESRCH);
+        }
+        let signal = loop {
+            match process.dequeue(caller.thread, allowed) {
+                Some(info) if process.actions.get(info.signal).ignores(info.signal) => {}
+                info => break info.map(|info| (info, process.actions.consume(info.signal))),
+            }
+        };
+        // At once, so that whoever sent it cannot get in first with an exit status of its own.
+        if let Some((info, _)) = signal.filter(|(info, action)| action.is_fatal(info.signal))
+            && caller.process == self.job
+        {
+            self.exit_process(self.job, Ending::Killed(info.signal));
+        }
+        Ok(self.conclude_take(caller, signal))
+    }
+
+    /// Takes a signal for `sigtimedwait`, which leaves its action alone.
+    pub fn accept(&mut self, caller: Caller, wanted: SigSet) -> Taken {
+        let info = self.process(caller.process).dequeue(caller.thread, wanted);
+        self.conclude_take(caller, info.map(|info| (info, SigAction::DEFAULT)))
+    }
+
+    fn conclude_take(&mut self, caller: Caller, signal: Option<(SigInfo, SigAction)>) -> Taken {
+        // The main thread has had its pick. It may not come back for the rest, if it blocks them.
+        if caller.thread == self.process(caller.process).main {
+            self.offer_to_all(caller.process);
+        }
+        Taken { signal, left: self.process(caller.process).offered_to(caller.thread) }
+    }
+
+    pub fn has_pending(&self, thread: Tid) -> bool {
+        self.processes.values().any(|process| !process.offered_to(thread).is_empty())
+    }
+}

@@ -1,0 +1,192 @@
+//! Who exists: processes, their threads and their children.
+//!
+//! This is plain data and does no I/O. What must happen outside is left in the outbox.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{
+    Caller, CpuTimes, Detachment, Ending, Limit, NewThread, SigSet, TimerId,
+};
+use tessellate_types::{JobTime, Tid};
+
+use super::children::Child;
+use super::signals::{Actions, Queue};
+use super::timers::Timer;
+
+/// Above every real pid, and small enough for a futex's owner field and for a CPU clock's id.
+const OWN_IDS: Range<i32> = (1 << 22) + 1..1 << 28;
+
+pub enum Notice {
+    Poke(Tid),
+    ThreadExited(Tid),
+    Warning(String),
+    Finished(u8),
+    /// The guest is done with this real process, which has ended.
+    Reap(i32),
+}
+
+pub struct Table {
+    pub job: Tid,
+    pub uid: u32,
+    /// The job's process, and the children that its threads are playing.
+    pub processes: BTreeMap<Tid, Process>,
+    /// By the id that the guest knows, until they are waited for.
+    pub children: BTreeMap<Tid, Child>,
+    pub children_cpu: CpuTimes,
+    pub is_finished: bool,
+    pub outbox: Vec<Notice>,
+    last_id: i32,
+    threads_made: u64,
+}
+
+pub struct Process {
+    /// The thread that the guest knows by the process's id. It may have exited.
+    pub main: Tid,
+    /// Each thread, with the signals that are pending for it alone.
+    pub threads: BTreeMap<Tid, Queue>,
+    pub pending: Queue,
+    pub actions: Actions,
+    pub timers: BTreeMap<TimerId, Timer>,
+    pub limits: Vec<Limit>,
+    pub born: JobTime,
+    pub detachment: Option<Detachment>,
+    /// The thread that is in `execve`, and waits for all the others to go.
+    pub survivor: Option<Tid>,
+}
+
+impl Process {
+    pub fn new(main: Tid, actions: Actions, limits: Vec<Limit>, born: JobTime) -> Process {
+        Process {
+            main,
+            threads: BTreeMap::from([(main, Queue::default())]),
+            pending: Queue::default(),
+            actions,
+            timers: BTreeMap::new(),
+            limits,
+            born,
+            detachment: None,
+            survivor: None,
+        }
+    }
+
+    pub fn is_doomed(&self, thread: Tid) -> bool {
+        self.survivor.is_some_and(|survivor| survivor != thread)
+    }
+}
+
+impl Table {
+    pub fn new(job: Tid, uid: u32, ignored: SigSet, limits: Vec<Limit>) -> Table {
+        let process = Process::new(job, Actions::ignoring(ignored), limits, JobTime(0));
+        Table {
+            job,
+            uid,
+            processes: BTreeMap::from([(job, process)]),
+            children: BTreeMap::new(),
+            children_cpu: CpuTimes::default(),
+            is_finished: false,
+            outbox: Vec::new(),
+            last_id: OWN_IDS.start - 1,
+            threads_made: 0,
+        }
+    }
+
+    pub fn process(&mut self, id: Tid) -> &mut Process {
+        self.processes.get_mut(&id).expect("a caller's process exists")
+    }
+
+    pub fn fresh_id(&mut self) -> Tid {
+        loop {
+            self.last_id += 1;
+            if !OWN_IDS.contains(&self.last_id) {
+                self.last_id = OWN_IDS.start;
+            }
+            let id = Tid(self.last_id);
+            if !self.children.contains_key(&id) && !self.process(self.job).threads.contains_key(&id)
+            {
+                return id;
+            }
+        }
+    }
+
+    pub fn new_thread(&mut self) -> NewThread {
+        let tid = self.fresh_id();
+        self.process(self.job).threads.insert(tid, Queue::default());
+        self.threads_made += 1;
+        NewThread { tid, ordinal: self.threads_made }
+    }
+
+    pub fn exit_thread(&mut self, thread: Tid, code: u8) {
+        let process = self.process(self.job);
+        process.threads.remove(&thread).expect("a thread exits once");
+        let (was_last, was_main) = (process.threads.is_empty(), thread == process.main);
+        self.outbox.push(Notice::ThreadExited(thread));
+        if was_last {
+            self.finish(code);
+        } else if was_main {
+            self.offer_to_all(self.job);
+        }
+    }
+
+    pub fn exit_process(&mut self, process: Tid, ending: Ending) {
+        if process == self.job {
+            self.finish(ending.shell_status());
+        } else {
+            self.processes.remove(&process);
+            self.end_child(process, ending, CpuTimes::default());
+        }
+    }
+
+    /// The first status stands, since other threads run on until they hear.
+    pub fn finish(&mut self, status: u8) {
+        if std::mem::replace(&mut self.is_finished, true) {
+            return;
+        }
+        if self.children.values().any(Child::is_running) {
+            self.warn("children that outlive the program are not supported, and are killed");
+        }
+        self.outbox.push(Notice::Finished(status));
+    }
+
+    pub fn warn(&mut self, text: &str) {
+        self.outbox.push(Notice::Warning(text.to_owned()));
+    }
+
+    /// Tells the job's other threads to go, unless one of them has got there first.
+    pub fn begin_exec(&mut self, thread: Tid) {
+        let process = self.process(self.job);
+        if process.survivor.is_none() {
+            process.survivor = Some(thread);
+            let others: Vec<Tid> = process.threads.keys().copied().collect();
+            self.outbox.extend(others.into_iter().filter(|&id| id != thread).map(Notice::Poke));
+        }
+    }
+
+    /// Resets what `execve` resets, if the other threads have gone.
+    pub fn complete_exec(&mut self, thread: Tid) -> Option<()> {
+        let process = self.process(self.job);
+        (process.threads.len() == 1).then(|| {
+            process.survivor = None;
+            process.main = thread;
+            process.actions = Actions::ignoring(process.actions.ignored());
+            process.timers.retain(|&id, _| id == TimerId::Alarm);
+        })
+    }
+
+    pub fn swap_limit(
+        &mut self,
+        caller: Caller,
+        resource: u32,
+        new: Option<Limit>,
+    ) -> Result<Limit, Errno> {
+        let limits = &mut self.process(caller.process).limits;
+        let limit = limits.get_mut(resource as usize).ok_or(Errno::EINVAL)?;
+        match new {
+            None => Ok(*limit),
+            Some([soft, hard]) if soft > hard => Err(Errno::EINVAL),
+            Some([_, hard]) if hard > limit[1] => Err(Errno::EPERM),
+            Some(new) => Ok(std::mem::replace(limit, new)),
+        }
+    }
+}
