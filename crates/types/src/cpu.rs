@@ -70,8 +70,19 @@ pub struct CpuModel {
     pub leaves: Vec<(u32, Option<u32>, CpuidAnswer)>,
     /// The XSAVE components that the kernel has enabled.
     pub xcr0: u64,
-    /// Whether `CPUID` can be trapped, and so whether features can be hidden.
+    /// Whether `CPUID` can be trapped, and so whether features can be hidden. For a job, whether it
+    /// is: that slows every thread switch, so it is done only where there is something to hide.
     pub can_mask: bool,
     /// Whether `XSAVE` lays registers out in the same way on every node.
     pub uniform_xsave: bool,
+}
+
+impl CpuModel {
+    /// What `CPUID` gives. Leaves that are not listed are all zeroes.
+    pub fn answer(&self, leaf: u32, subleaf: u32) -> CpuidAnswer {
+        let mut leaves = self.leaves.iter();
+        let found =
+            leaves.find(|entry| entry.0 == leaf && entry.1.is_none_or(|sub| sub == subleaf));
+        found.map_or([0; 4], |entry| entry.2)
+    }
 }

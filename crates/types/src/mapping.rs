@@ -63,6 +63,16 @@ impl Mapping {
         Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
     }
 
+    /// The file that it shares, if any, and the position of its first byte.
+    pub fn shared_file(self) -> Option<(FileId, u64)> {
+        match self.backing {
+            Backing::File { file, offset } if self.sharing != Sharing::Private => {
+                Some((file, offset))
+            }
+            _ => None,
+        }
+    }
+
     /// The same mapping, seen from `bytes` further on.
     pub fn advanced(mut self, bytes: u64) -> Mapping {
         if let Backing::File { offset, .. } = &mut self.backing {

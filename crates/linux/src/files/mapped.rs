@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use serde_bytes::ByteBuf;
-use tessellate_types::{Backing, FileId, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{FileId, Prot, Region, Span, WINDOW};
 
 use super::ask::{answer, ask, ask_number, conclude};
 use crate::calls::{CHUNK, Call, Caller, Fd, FileCall, FileReply, Overlap, Reply};
@@ -56,6 +56,15 @@ pub fn write_back(machine: &mut dyn Machine, caller: Caller, span: Span) -> Resu
     views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller))
 }
 
+/// As [`write_back`], for a region as it was before it was made read-only.
+pub fn write_back_region(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    region: Region,
+) -> Result<(), Errno> {
+    View::of(region).map_or(Ok(()), |view| view.save(machine, caller))
+}
+
 /// Waits until the files of the shared mappings in `span` are on disk, as `MS_SYNC` does.
 pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Result<(), Errno> {
     for view in views(machine, span) {
@@ -92,16 +101,15 @@ struct View {
 }
 
 fn views(machine: &mut dyn Machine, span: Span) -> Vec<View> {
-    let view = |Region { span, mapping }| match mapping.backing {
-        Backing::File { file, offset } if mapping.sharing != Sharing::Private => {
-            Some(View { span, file, offset, writable: mapping.prot.covers(Prot::WRITE) })
-        }
-        _ => None,
-    };
-    machine.regions(span).into_iter().filter_map(|region| view(region.clip(span))).collect()
+    machine.regions(span).into_iter().filter_map(|region| View::of(region.clip(span))).collect()
 }
 
 impl View {
+    fn of(Region { span, mapping }: Region) -> Option<View> {
+        let (file, offset) = mapping.shared_file()?;
+        Some(View { span, file, offset, writable: mapping.prot.covers(Prot::WRITE) })
+    }
+
     fn clip(self, bytes: &Range<u64>) -> Option<View> {
         let start = bytes.start.max(self.offset);
         let end = bytes.end.min(self.offset.saturating_add(self.span.len()));

@@ -15,7 +15,9 @@ mod own_use;
 mod paths;
 mod wait;
 
-pub use mapped::{MappedFile, map, mapped_bytes, read_mapped, sync_mapped, write_back};
+pub use mapped::{
+    MappedFile, map, mapped_bytes, read_mapped, sync_mapped, write_back, write_back_region,
+};
 pub use own_use::{access, announce, close, open, pread, status};
 
 crate::table::syscall_table! {

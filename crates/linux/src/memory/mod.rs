@@ -1,3 +1,99 @@
 //! The `mmap` family.
+//!
+//! Asking the machine for regions is free where this node made the mapping, and otherwise costs a
+//! round trip. So a plain `mmap` and a growing `brk` never ask, and the other hot calls ask once.
 
-crate::table::syscall_table! {}
+mod advice;
+mod heap;
+pub mod layout;
+mod map;
+mod numa;
+mod protect;
+mod remap;
+mod shared_files;
+
+use tessellate_types::{Addr, PAGE_SIZE, Region, Span};
+
+use crate::context::{Context, SysResult};
+use crate::{Errno, Machine};
+
+crate::table::syscall_table! {
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable.";
+    full munmap => map::munmap;
+    partial mremap => remap::mremap, "A move copies the pages that have been touched. It cannot make a second view of a shared mapping.";
+    full mprotect => protect::mprotect;
+    partial pkey_mprotect => protect::pkey_mprotect, "Only without a key.";
+    declined pkey_alloc => ENOSPC, "As on a CPU without protection keys.";
+    declined pkey_free => EINVAL, "As on a CPU without protection keys.";
+    declined mseal => ENOSYS, "As before Linux 6.10.";
+    full brk => heap::brk;
+    partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_REMOVE` is refused for files.";
+    full msync => advice::msync;
+    partial mincore => advice::mincore, "Every mapped page counts as resident.";
+    partial mlock => advice::mlock, "Locked pages still move between nodes.";
+    partial mlock2 => advice::mlock2, "As `mlock`.";
+    full munlock => advice::mlock;
+    partial mlockall => advice::mlockall, "As `mlock`.";
+    full munlockall => advice::munlockall;
+    partial membarrier => advice::membarrier, "It reports that no command is supported, and refuses them all.";
+    partial get_mempolicy => numa::get_mempolicy, "The cluster is one NUMA node, with the default policy.";
+    partial set_mempolicy => numa::set_mempolicy, "Accepted and ignored.";
+    partial mbind => numa::mbind, "Accepted and ignored.";
+    declined move_pages => ENOSYS, "The runtime decides where pages live.";
+    declined migrate_pages => ENOSYS, "The runtime decides where pages live.";
+}
+
+/// Where a program's addresses end on Linux, which is beyond where they end here.
+const TOP_OF_USER_SPACE: Addr = Addr((1 << 47) - PAGE_SIZE);
+
+/// The whole pages that a call names. `too_far` is its error for running out of user space.
+fn pages(start: Addr, len: u64, too_far: Errno) -> Result<Span, Errno> {
+    let span = Span::at(start, len);
+    match () {
+        () if !start.is_page_aligned() => Err(Errno::EINVAL),
+        () if len > 0 && span.end > TOP_OF_USER_SPACE => Err(too_far),
+        () => Ok(span.page_aligned()),
+    }
+}
+
+/// What is mapped in a span.
+struct Contents {
+    span: Span,
+    regions: Vec<Region>,
+}
+
+impl Contents {
+    fn of(machine: &mut dyn Machine, span: Span) -> Contents {
+        let regions = if span.is_empty() { Vec::new() } else { machine.regions(span) };
+        Contents { span, regions: regions.into_iter().map(|region| region.clip(span)).collect() }
+    }
+
+    /// The regions before the first hole.
+    fn leading(&self) -> &[Region] {
+        let mut next = self.span.start;
+        let mut follows = |span: Span| std::mem::replace(&mut next, span.end) == span.start;
+        &self.regions[..self.regions.iter().take_while(|region| follows(region.span)).count()]
+    }
+
+    /// What most calls return, after acting on whatever is mapped.
+    fn verdict(&self) -> SysResult {
+        let mapped: u64 = self.regions.iter().map(|region| region.span.len()).sum();
+        if mapped == self.span.len() { Ok(0) } else { Err(Errno::ENOMEM.into()) }
+    }
+}
+
+/// Linux's rule of thumb: refuse only a single request that could never be met.
+fn commit(cx: &mut Context, len: u64) -> Result<(), Errno> {
+    let memory = cx.machine.cluster().memory_bytes;
+    if len <= memory {
+        return Ok(());
+    }
+    // A request that no machine could meet is a probe or a bug, and not for more nodes to cure.
+    if len < TOP_OF_USER_SPACE.0 {
+        let (asked, all) = (len.div_ceil(1 << 20), memory >> 20);
+        cx.machine.warn(&format!(
+            "the program was refused {asked} MiB of memory: all the nodes together have {all} MiB"
+        ));
+    }
+    Err(Errno::ENOMEM)
+}

@@ -4,10 +4,11 @@
 //! and those features from a list that every node has. A feature is listed if its state is in
 //! [`VectorState`] and it means the same on another machine. That leaves out AMX, APX, AVX10, MPX,
 //! protection keys, shadow stacks, transactions, the invariant TSC and whatever comes next.
+//!
+//! If the nodes are all alike, `CPUID` is left untrapped. Of the features that then show, only APX
+//! keeps state that a program can use without first asking the kernel, which we refuse.
 
 use tessellate_types::{CpuModel, CpuidAnswer, VectorState};
-
-use super::answer;
 
 const EAX: usize = 0;
 const EBX: usize = 1;
@@ -64,7 +65,7 @@ const FEATURES: [Features; 9] = [
 impl Features {
     fn of(&self, model: &CpuModel) -> u32 {
         let listed = self.bits.iter().fold(0, |mask, (bit, _)| mask | 1 << bit);
-        answer(model, self.leaf.0, self.leaf.1)[self.register] & listed
+        model.answer(self.leaf.0, self.leaf.1)[self.register] & listed
     }
 }
 
@@ -88,7 +89,10 @@ pub fn common(nodes: &[CpuModel]) -> Result<CpuModel, String> {
         }
     }
     let uniform_xsave = nodes.iter().all(|node| xsave_layout(node) == xsave_layout(first));
-    Ok(CpuModel { leaves, xcr0, can_mask: cannot_mask.is_none(), uniform_xsave })
+    let are_alike =
+        nodes.iter().all(|node| (&node.leaves, node.xcr0) == (&first.leaves, first.xcr0));
+    let can_mask = cannot_mask.is_none() && (!are_alike || first.xcr0 & APX != 0);
+    Ok(CpuModel { leaves, xcr0, can_mask, uniform_xsave })
 }
 
 /// A reason why the guest may not be shown each node's CPU as it is.
@@ -103,20 +107,27 @@ fn what_must_be_hidden(nodes: &[CpuModel]) -> Option<String> {
         });
         let differs = |view: fn(&CpuModel) -> Vec<u32>| view(node) != view(&nodes[0]);
         let what = feature
+            .or(differs(unlisted_instructions).then_some("their instruction sets"))
             .or(differs(vendor).then_some("their vendor"))
             .or(differs(xsave_layout).then_some("how they save registers"))
-            .or(differs(|node| vec![answer(node, XSAVE, 0)[EBX]]).then_some("their XSAVE size"))?;
+            .or(differs(|node| vec![node.answer(XSAVE, 0)[EBX]]).then_some("their XSAVE size"))?;
         Some(format!("the CPUs of node 0 and node {index} differ in {what}"))
     })
 }
 
+/// The words where vendors announce instructions. Unmasked, the guest sees every bit of them.
+fn unlisted_instructions(model: &CpuModel) -> Vec<u32> {
+    let words = [(7, 0, EBX), (7, 0, ECX), (7, 1, EAX), (7, 1, EDX), (0x8000_0001, 0, ECX)];
+    words.map(|(leaf, subleaf, register)| model.answer(leaf, subleaf)[register]).to_vec()
+}
+
 fn vendor(model: &CpuModel) -> Vec<u32> {
-    answer(model, 0, 0)[EBX..].to_vec()
+    model.answer(0, 0)[EBX..].to_vec()
 }
 
 /// The offset of each component that the C library saves, or zero if it is off.
 fn xsave_layout(model: &CpuModel) -> Vec<u32> {
-    let offset = |part: u32| answer(model, XSAVE, part)[EBX] * (model.xcr0 >> part & 1) as u32;
+    let offset = |part: u32| model.answer(XSAVE, part)[EBX] * (model.xcr0 >> part & 1) as u32;
     (2..8).map(offset).collect()
 }
 
@@ -141,7 +152,7 @@ fn description(leaf: u32, subleaf: Option<u32>, [eax, ebx, ecx, edx]: CpuidAnswe
 /// So a buffer that is sized from these leaves must be large enough for any node.
 fn xsave_leaves(nodes: &[CpuModel], xcr0: u64) -> Vec<(u32, Option<u32>, CpuidAnswer)> {
     let largest = |subleaf| {
-        let answers = nodes.iter().map(|node| answer(node, XSAVE, subleaf));
+        let answers = nodes.iter().map(|node| node.answer(XSAVE, subleaf));
         answers.fold([0; 4], |most, next| std::array::from_fn(|i| next[i].max(most[i])))
     };
     let leaves = (0..64).map(|subleaf| match (subleaf, largest(subleaf)) {

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW};
 
-use crate::cpu::{self, host};
+use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals};
 use decode::Instruction;
 use frame::Frame;
@@ -172,7 +172,7 @@ impl Vcpu {
         };
         match decode::at(rip) {
             Ok(Instruction::Cpuid { len }) => {
-                let answer = cpu::answer(model, registers.rax as u32, registers.rcx as u32);
+                let answer = model.answer(registers.rax as u32, registers.rcx as u32);
                 [registers.rax, registers.rbx, registers.rcx, registers.rdx] =
                     answer.map(u64::from);
                 registers.rip += len;

@@ -1,0 +1,31 @@
+//! `brk`.
+
+use tessellate_types::{Addr, Mapping, Prot, Span};
+
+use super::layout::STACK_AREA;
+use super::{Contents, commit, map};
+use crate::context::{Context, SysResult};
+use crate::{Errno, Place};
+
+/// It reports failure by returning the old break.
+pub fn brk(cx: &mut Context, wanted: Addr) -> SysResult {
+    let heap = cx.machine.heap();
+    let is_possible = heap.start <= wanted && wanted < STACK_AREA.start && wanted != heap.end;
+    if !is_possible || resize(cx, heap.end.page_ceil(), wanted.page_ceil()).is_err() {
+        return Ok(heap.end.0);
+    }
+    cx.machine.set_heap(Span { end: wanted, ..heap });
+    Ok(wanted.0)
+}
+
+fn resize(cx: &mut Context, old_end: Addr, new_end: Addr) -> Result<(), Errno> {
+    if new_end > old_end {
+        let len = new_end - old_end;
+        commit(cx, len)?;
+        cx.machine.map(Place::Vacant(old_end), len, Mapping::anonymous(Prot::READ_WRITE))?;
+    } else {
+        let freed = Contents::of(cx.machine, Span { start: new_end, end: old_end });
+        map::unmap(cx, &freed);
+    }
+    Ok(())
+}

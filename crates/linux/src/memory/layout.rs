@@ -1,0 +1,34 @@
+//! The few things that are at the same address in every guest. Nothing is randomised.
+
+use tessellate_types::{Addr, Mapping, Prot, Span};
+
+use crate::{Errno, Machine, Place};
+
+/// Where a position-independent program goes, with its `brk` heap after it.
+pub const PIE_BASE: Addr = Addr(1 << 32);
+
+/// Where Linux looks for room when asked for `MAP_32BIT`.
+pub const LOW_AREA: Span = Span { start: Addr(1 << 30), end: Addr(1 << 31) };
+
+/// The first thread's stack is at the top of this. The rest stays unmapped, and is its guard.
+pub const STACK_AREA: Span = Span { start: Addr((1 << 44) - (1 << 40)), end: Addr(1 << 44) };
+
+/// The first thread's stack under an `RLIMIT_STACK`. All of it is mapped at once, which is free.
+pub fn stack(limit: u64) -> Span {
+    // The least holds any arguments that Linux would accept with so small a limit.
+    let len = limit.clamp(256 << 10, 64 << 30);
+    Span { start: (STACK_AREA.end - len).page_ceil(), end: STACK_AREA.end }
+}
+
+/// Lets the first thread use a stack limit that has been raised while it runs.
+pub fn extend_stack(machine: &mut dyn Machine, limit: u64) -> Result<(), Errno> {
+    let wanted = stack(limit);
+    match machine.regions(wanted).first() {
+        Some(lowest) if wanted.start < lowest.span.start => {
+            let mapping = Mapping::anonymous(Prot(lowest.mapping.prot.0 | Prot::READ_WRITE.0));
+            let len = lowest.span.start - wanted.start;
+            machine.map(Place::Vacant(wanted.start), len, mapping).map(drop)
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,149 @@
+//! `mmap` and `munmap`.
+
+use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE};
+use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Sharing, Span, WINDOW};
+
+use super::layout::{LOW_AREA, STACK_AREA};
+use super::{Contents, commit, pages, shared_files};
+use crate::calls::Fd;
+use crate::context::{Context, SysResult};
+use crate::{Errno, Machine, Place, files};
+
+pub fn mmap(
+    cx: &mut Context,
+    addr: Addr,
+    len: u64,
+    prot: u32,
+    flags: i32,
+    fd: i32,
+    offset: u64,
+) -> SysResult {
+    let has = |flag: i32| flags & flag != 0;
+    if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
+        return Err(Errno::EINVAL.into());
+    }
+    let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
+    let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset)?;
+    let uses_memory = mapping.backing == Backing::Zeroes && mapping.prot.covers(Prot::WRITE);
+    if uses_memory && !has(libc::MAP_NORESERVE) {
+        commit(cx, len)?;
+    }
+    if mapping.backing != Backing::Zeroes && offset.saturating_add(len) > i64::MAX as u64 {
+        return Err(Errno::EOVERFLOW.into());
+    }
+    if has(libc::MAP_GROWSDOWN) {
+        cx.machine.warn("mmap: a MAP_GROWSDOWN mapping keeps the size that it was given");
+    }
+
+    let fixed =
+        has(MAP_FIXED | MAP_FIXED_NOREPLACE).then(|| fixed_span(cx, addr, len)).transpose()?;
+    shared_files::refuse_alias(cx, mapping, len, fixed)?;
+    let start = match fixed {
+        Some(_) if has(MAP_FIXED_NOREPLACE) => cx.machine.map(Place::Vacant(addr), len, mapping),
+        Some(span) => map_over(cx, span, mapping),
+        None => {
+            map_at_hint(cx.machine, addr, len, mapping).or_else(|_| match has(libc::MAP_32BIT) {
+                true => map_low(cx.machine, len, mapping),
+                false => cx.machine.map(Place::Anywhere, len, mapping),
+            })
+        }
+    };
+    Ok(start?.0)
+}
+
+fn describe(cx: &mut Context, prot: Prot, flags: i32, fd: Fd, offset: u64) -> SysResult<Mapping> {
+    let anonymous = flags & libc::MAP_ANONYMOUS != 0;
+    let shared = match flags & libc::MAP_TYPE {
+        MAP_PRIVATE => false,
+        MAP_SHARED => true,
+        MAP_SHARED_VALIDATE if anonymous => return Err(Errno::EINVAL.into()),
+        MAP_SHARED_VALIDATE if flags & libc::MAP_SYNC != 0 => return Err(Errno::EOPNOTSUPP.into()),
+        MAP_SHARED_VALIDATE => true,
+        _ => return Err(Errno::EINVAL.into()),
+    };
+    if flags & libc::MAP_HUGETLB != 0 {
+        // As on the usual machine, which has set none aside. Programs then ask for plain pages.
+        return Err(if anonymous { Errno::ENOMEM } else { Errno::EINVAL }.into());
+    }
+
+    let (mut backing, mut writable) = (Backing::Zeroes, true);
+    if !anonymous {
+        let caller = cx.caller();
+        let mapped = files::map(cx.machine, caller, fd, shared, prot.covers(Prot::WRITE))?;
+        backing = mapped.file.map_or(Backing::Zeroes, |file| Backing::File { file, offset });
+        writable = mapped.writable;
+    }
+    let sharing = match (shared, writable) {
+        (false, _) => Sharing::Private,
+        (true, true) => Sharing::Shared,
+        (true, false) => Sharing::SharedReadOnly,
+    };
+    Ok(Mapping { prot, backing, sharing })
+}
+
+/// Checks an address that the guest insists on.
+pub fn fixed_span(cx: &mut Context, start: Addr, len: u64) -> SysResult<Span> {
+    let span = pages(start, len, Errno::ENOMEM)?;
+    if span.start < WINDOW.start {
+        return Err(Errno::EPERM.into());
+    }
+    if span.end > WINDOW.end {
+        return cx.refuse("a fixed address above 64 TiB", Errno::ENOMEM);
+    }
+    Ok(span)
+}
+
+pub fn map_over(cx: &mut Context, span: Span, mapping: Mapping) -> Result<Addr, Errno> {
+    let old = Contents::of(cx.machine, span);
+    shared_files::retire(cx, &old.regions);
+    cx.machine.map(Place::Over(span.start), span.len(), mapping)
+}
+
+fn map_at_hint(
+    machine: &mut dyn Machine,
+    hint: Addr,
+    len: u64,
+    mapping: Mapping,
+) -> Result<Addr, Errno> {
+    let span = Span::at(hint.page_floor(), len);
+    if !WINDOW.covers(span) || span.overlaps(STACK_AREA) {
+        return Err(Errno::ENOMEM);
+    }
+    machine.map(Place::Vacant(span.start), len, mapping)
+}
+
+fn map_low(machine: &mut dyn Machine, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+    loop {
+        let mut room = Span::at(LOW_AREA.start, len);
+        for region in machine.regions(LOW_AREA) {
+            if region.span.overlaps(room) {
+                room = Span::at(region.span.end, len);
+            }
+        }
+        if !LOW_AREA.covers(room) {
+            return Err(Errno::ENOMEM);
+        }
+        match machine.map(Place::Vacant(room.start), len, mapping) {
+            // Another thread got there first.
+            Err(Errno::EEXIST) => {}
+            result => return result,
+        }
+    }
+}
+
+pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
+    let span = pages(start, len, Errno::EINVAL)?;
+    if span.is_empty() {
+        return Err(Errno::EINVAL.into());
+    }
+    let old = Contents::of(cx.machine, span);
+    unmap(cx, &old);
+    Ok(0)
+}
+
+pub fn unmap(cx: &mut Context, contents: &Contents) {
+    shared_files::retire(cx, &contents.regions);
+    if !contents.regions.is_empty() {
+        cx.machine.unmap(contents.span.intersect(WINDOW));
+    }
+}

@@ -1,0 +1,59 @@
+//! `mprotect`.
+
+use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
+
+use super::layout::STACK_AREA;
+use super::{Contents, pages, shared_files};
+use crate::Errno;
+use crate::context::{Context, SysResult};
+
+const PROT_SEM: u64 = 8;
+const GROWS_DOWN: u64 = libc::PROT_GROWSDOWN as u64;
+
+pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResult {
+    let mut span = pages(start, len, Errno::ENOMEM)?;
+    if span.is_empty() {
+        return Ok(0);
+    }
+    let prot = Prot(flags as u8 & 7);
+    match flags & !(7 | PROT_SEM) {
+        0 => {}
+        GROWS_DOWN => span.start = bottom_of_stack(cx, start)?,
+        _ => return Err(Errno::EINVAL.into()),
+    }
+
+    // As on Linux, what lies before a hole is changed although the call fails.
+    let contents = Contents::of(cx.machine, span);
+    let changing = contents.leading();
+    if prot.covers(Prot::WRITE) {
+        changing.iter().try_for_each(|&region| check_writable(cx, region))?;
+    } else {
+        shared_files::retire(cx, changing);
+    }
+    if let Some(last) = changing.last()
+        && changing.iter().any(|region| region.mapping.prot != prot)
+    {
+        cx.machine.protect(Span { end: last.span.end, ..span }, prot)?;
+    }
+    contents.verdict()
+}
+
+pub fn pkey_mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64, key: i32) -> SysResult {
+    if key == -1 { mprotect(cx, start, len, flags) } else { Err(Errno::EINVAL.into()) }
+}
+
+/// glibc asks for this when it loads a library that needs an executable stack.
+fn bottom_of_stack(cx: &mut Context, inside: Addr) -> Result<Addr, Errno> {
+    if !STACK_AREA.contains(inside) {
+        return Err(Errno::EINVAL);
+    }
+    let mut stack = cx.machine.regions(STACK_AREA).into_iter().map(|region| region.span);
+    stack.find(|part| part.contains(inside)).map(|part| part.start).ok_or(Errno::ENOMEM)
+}
+
+fn check_writable(cx: &mut Context, Region { span, mapping }: Region) -> SysResult<()> {
+    if mapping.sharing == Sharing::SharedReadOnly {
+        return Err(Errno::EACCES.into());
+    }
+    shared_files::refuse_alias(cx, Mapping { prot: Prot::WRITE, ..mapping }, span.len(), Some(span))
+}

@@ -1,0 +1,121 @@
+//! `mremap`.
+
+use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE};
+use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, WINDOW};
+
+use super::{Contents, commit, map, pages, shared_files};
+use crate::context::{Context, SysResult};
+use crate::{Errno, Place};
+
+pub fn mremap(
+    cx: &mut Context,
+    start: Addr,
+    old_len: u64,
+    new_len: u64,
+    flags: i32,
+    target: Addr,
+) -> SysResult {
+    let has = |flag: i32| flags & flag != 0;
+    let old = pages(start, old_len, Errno::EINVAL)?;
+    let new_len = pages(Addr::NULL, new_len, Errno::EINVAL)?.len();
+    let must_move = has(MREMAP_FIXED | MREMAP_DONTUNMAP);
+    if new_len == 0
+        || has(!(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP))
+        || (must_move && !has(MREMAP_MAYMOVE))
+        || (has(MREMAP_DONTUNMAP) && new_len != old.len())
+        || (has(MREMAP_FIXED) && Span::at(target, new_len).overlaps(old))
+    {
+        return Err(Errno::EINVAL.into());
+    }
+    let target = has(MREMAP_FIXED).then(|| map::fixed_span(cx, target, new_len)).transpose()?;
+
+    let is_shrinking_in_place = new_len <= old.len() && !must_move;
+    let kept = Span::at(start, old.len().min(new_len));
+    let source =
+        one_mapping(cx, if is_shrinking_in_place { Span::at(start, PAGE_SIZE) } else { kept })?;
+    let moved = if is_shrinking_in_place {
+        start
+    } else {
+        check_growth(cx, source, new_len - kept.len(), target)?;
+        match () {
+            () if !must_move && grow_in_place(cx, source, new_len) => start,
+            () if has(MREMAP_MAYMOVE) => {
+                relocate(cx, source, new_len, target, has(MREMAP_DONTUNMAP))?
+            }
+            () => return Err(Errno::ENOMEM.into()),
+        }
+    };
+    let tail = Contents::of(cx.machine, Span { start: kept.end, end: old.end });
+    map::unmap(cx, &tail);
+    Ok(moved.0)
+}
+
+/// The machine may report one mapping as several regions.
+fn one_mapping(cx: &mut Context, span: Span) -> SysResult<Region> {
+    let contents = Contents::of(cx.machine, Span::at(span.start, span.len().max(PAGE_SIZE)));
+    contents.verdict().or(Err(Errno::EFAULT))?;
+    let whole = Region { span, mapping: contents.regions[0].mapping };
+    match whole.mapping.sharing {
+        Sharing::Private if span.is_empty() => Err(Errno::EINVAL.into()),
+        _ if span.is_empty() => cx.refuse("a second view of a shared mapping", Errno::EINVAL),
+        _ if contents.regions.iter().all(|part| *part == whole.clip(part.span)) => Ok(whole),
+        _ => Err(Errno::EFAULT.into()),
+    }
+}
+
+fn check_growth(
+    cx: &mut Context,
+    source: Region,
+    more: u64,
+    target: Option<Span>,
+) -> SysResult<()> {
+    if more == 0 {
+        return Ok(());
+    }
+    if source.mapping.backing == Backing::Zeroes && source.mapping.prot.covers(Prot::WRITE) {
+        commit(cx, more)?;
+    }
+    shared_files::refuse_alias(cx, source.mapping.advanced(source.span.len()), more, target)
+}
+
+fn grow_in_place(cx: &mut Context, Region { span, mapping }: Region, new_len: u64) -> bool {
+    let more = Span::at(span.end, new_len - span.len());
+    let mapping = mapping.advanced(span.len());
+    WINDOW.covers(more) && cx.machine.map(Place::Vacant(more.start), more.len(), mapping).is_ok()
+}
+
+fn relocate(
+    cx: &mut Context,
+    source: Region,
+    new_len: u64,
+    target: Option<Span>,
+    keep_old_mapped: bool,
+) -> SysResult<Addr> {
+    let Region { span: old, mapping } = source;
+    if keep_old_mapped && mapping.sharing != Sharing::Private {
+        return cx.refuse("a second view of a shared mapping", Errno::EINVAL);
+    }
+    // A shared file's content travels by way of the file; anything else has to be copied in.
+    let is_copied = mapping.shared_file().is_none();
+    let prot = if is_copied { Prot(mapping.prot.0 | Prot::READ_WRITE.0) } else { mapping.prot };
+    let start = match target {
+        Some(span) => map::map_over(cx, span, Mapping { prot, ..mapping })?,
+        None => cx.machine.map(Place::Anywhere, new_len, Mapping { prot, ..mapping })?,
+    };
+
+    if is_copied {
+        if mapping.prot == Prot::NONE {
+            cx.machine.protect(old, Prot::READ)?;
+        }
+        cx.machine.copy_touched(old, start)?;
+    }
+    if prot != mapping.prot {
+        cx.machine.protect(Span::at(start, new_len), mapping.prot)?;
+    }
+    if keep_old_mapped {
+        cx.machine.map(Place::Over(old.start), old.len(), mapping)?;
+    } else {
+        map::unmap(cx, &Contents { span: old, regions: vec![source] });
+    }
+    Ok(start)
+}
