@@ -83,10 +83,18 @@ pub(super) fn settle(
     let of_file = views(machine, WINDOW).into_iter().filter(|view| view.file == overlap.file);
     let touched: Vec<View> = of_file.filter_map(|view| view.clip(&overlap.bytes)).collect();
     touched.iter().try_for_each(|view| view.save(machine, caller))?;
-    let changes = overlap.changes;
-    let reply = machine.call(caller, Call::File(FileCall::Settled(overlap, call)));
-    if changes && !matches!(reply, Reply::File(FileReply::Overlaps(..))) {
-        touched.iter().try_for_each(|view| view.refresh(machine, caller))?;
+    let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
+    let reply = machine.call(caller, Call::File(FileCall::Settled(overlap.clone(), call)));
+    for view in touched {
+        match reply {
+            Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => {}
+            // Not from the file, which another thread's `msync` may just have made stale again.
+            Reply::File(FileReply::Written { count, .. }) if view.writable => {
+                view.patch(machine, overlap.bytes.start, &data[..count as usize])?;
+            }
+            _ if overlap.changes => view.refresh(machine, caller)?,
+            _ => {}
+        }
     }
     conclude(machine, caller, reply)
 }
@@ -138,6 +146,13 @@ impl View {
             ask(machine, caller, FileCall::WriteMapped { file, offset, bytes })?;
         }
         Ok(())
+    }
+
+    /// Stores its share of `bytes`, which are at `offset` in the file.
+    fn patch(self, machine: &mut dyn Machine, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let Some(part) = self.clip(&(offset..offset + bytes.len() as u64)) else { return Ok(()) };
+        let bytes = &bytes[(part.offset - offset) as usize..];
+        machine.write(part.span.start, &bytes[..part.span.len() as usize])
     }
 
     /// Writable pages are patched, not dropped: other threads may be storing beside these bytes.

@@ -9,6 +9,7 @@ use rustix::net::{SendFlags, send};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
+use tessellate_types::PAGE_SIZE;
 
 use super::Description;
 use super::description::{Kind, reopen};
@@ -109,10 +110,13 @@ impl Request<'_> {
             }
             Change::Truncate { ref subject, len } => self.truncate(subject, len),
             Change::Allocate { fd, mode, offset, len } => {
-                let file = self.file(fd)?;
-                // Some modes shift all that follows.
-                self.settle(file.kind, true, || Ok(offset..u64::MAX))?;
-                done(fs::fallocate(file, FallocateFlags::from_bits_retain(mode), offset, len))
+                let (file, mode) = (self.file(fd)?, FallocateFlags::from_bits_retain(mode));
+                if mode.intersects(FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE) {
+                    self.settle(file.kind, true, || Ok(offset..offset.saturating_add(len)))?;
+                } else if !FallocateFlags::KEEP_SIZE.contains(mode) {
+                    self.settle(file.kind, true, || Ok(offset..u64::MAX))?;
+                }
+                done(fs::fallocate(file, mode, offset, len))
             }
         }
     }
@@ -120,7 +124,10 @@ impl Request<'_> {
     fn truncate(&self, subject: &Subject, len: u64) -> Outcome {
         let name = self.changeable(subject)?;
         let place = Description::new(locate(&name, OFlags::empty())?)?;
-        self.settle(place.kind, true, || Ok(len.min(place.len()?)..u64::MAX))?;
+        self.settle(place.kind, true, || {
+            let old_len = place.len()?;
+            Ok(len.min(old_len)..old_len.next_multiple_of(PAGE_SIZE))
+        })?;
         match (subject, place.kind) {
             (Subject::Open(_), _) => done(fs::ftruncate(name.from, len)),
             (_, Kind::Device | Kind::Stream) => Err(Errno::EINVAL.into()),

@@ -106,6 +106,12 @@ impl Request<'_> {
         Ok(FileReply::Number(fs::seek(file, to)?))
     }
 
+    pub fn sync(&self, fd: Fd, data_only: bool) -> Outcome {
+        let file = self.file(fd)?;
+        self.settle(file.kind, false, || Ok(0..u64::MAX))?;
+        done(if data_only { fs::fdatasync(file) } else { fs::fsync(file) })
+    }
+
     pub fn advise(&self, fd: Fd, offset: u64, len: u64, advice: i32) -> Outcome {
         let file = self.file(fd)?;
         let advice = match advice {

@@ -93,8 +93,7 @@ impl Request<'_> {
             WriteMore(ref bytes) => self.write_more(bytes),
             Seek { fd, offset, whence } => self.seek(fd, offset, whence),
             Copy { from, to, len, send } => self.copy(from, to, len, send),
-            Sync { fd, data_only: true } => done(rustix::fs::fdatasync(self.file(fd)?)),
-            Sync { fd, data_only: false } => done(rustix::fs::fsync(self.file(fd)?)),
+            Sync { fd, data_only } => self.sync(fd, data_only),
             Advise { fd, offset, len, advice } => self.advise(fd, offset, len, advice),
 
             Poll { ref watched, timeout } => self.poll(watched, timeout),

@@ -23,7 +23,8 @@ fn every_kind_of_wait_can_be_cancelled() {
     let watched = vec![(reader, libc::POLLIN as u16)];
     guest.assert_cancellable(FileCall::Poll { watched, timeout: None });
 
-    let room = guest.number(FileCall::Control { fd: writer, command: libc::F_GETPIPE_SZ, argument: 0 });
+    let room =
+        guest.number(FileCall::Control { fd: writer, command: libc::F_GETPIPE_SZ, argument: 0 });
     guest.number(write(writer, &vec![1; room.unwrap() as usize])).unwrap();
     guest.assert_cancellable(write(writer, b"never"));
     assert_eq!(guest.bytes(read(reader, 1 << 20)), vec![1; room.unwrap() as usize]);

@@ -32,6 +32,10 @@ fn cost_of_calls() {
         };
         let mut times: Vec<Duration> = (0..ROUNDS).map(time).collect();
         times.sort();
-        println!("{name:20} median {:>8.1?}  p99 {:>8.1?}", times[ROUNDS / 2], times[ROUNDS * 99 / 100]);
+        println!(
+            "{name:20} median {:>8.1?}  p99 {:>8.1?}",
+            times[ROUNDS / 2],
+            times[ROUNDS * 99 / 100]
+        );
     }
 }

@@ -50,7 +50,8 @@ fn a_long_write_is_one_run_of_the_file() {
 fn a_long_append_is_one_run_of_the_file() {
     let guest = Guest::new();
     guest.create("log", b"");
-    let [mine, theirs] = [(); 2].map(|()| guest.open("log", libc::O_WRONLY | libc::O_APPEND).unwrap());
+    let [mine, theirs] =
+        [(); 2].map(|()| guest.open("log", libc::O_WRONLY | libc::O_APPEND).unwrap());
     guest.begin_write(mine, CHUNK + 4);
     guest.other_thread(write(theirs, b"theirs"));
     assert_eq!(guest.number(FileCall::WriteMore(b"mine".to_vec().into())), Ok(CHUNK + 4));

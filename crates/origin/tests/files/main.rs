@@ -13,7 +13,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Path, Position, Reply, Subject};
+use tessellate_linux::calls::{
+    Call, Caller, Fd, FileCall, FileReply, Path, Position, Reply, Subject,
+};
 use tessellate_linux::{Cluster, Errno, Interrupted};
 use tessellate_origin::{CallKey, Events, Origin};
 use tessellate_types::{CpuModel, JobTime, NodeId, Tid};

@@ -39,7 +39,8 @@ fn every_road_to_proc_self_leads_to_the_guest() {
     guest.number(FileCall::DuplicateOnto { fd, onto: Fd(0), close_on_exec: false }).unwrap();
     symlink("/dev/fd", guest.home.path().join("link")).unwrap();
     let by_id = format!("/proc/{}/fd/0", guest.origin.pid().0);
-    let roads = ["/dev/stdin", "link/0", "link/../cwd/data", "/proc/sys/../thread-self/fd/0", &by_id];
+    let roads =
+        ["/dev/stdin", "link/0", "link/../cwd/data", "/proc/sys/../thread-self/fd/0", &by_id];
     for road in roads {
         assert_eq!(guest.text(road), "the guest's", "{road}");
     }
