@@ -71,7 +71,7 @@ impl Context<'_> {
     where
         T: TryFrom<ProcessReply, Error = Errno>,
     {
-        answer(self.call(Call::Process(call)))
+        query(self.machine, self.thread.caller(), call)
     }
 
     pub fn query_blocking<T>(&mut self, call: ProcessCall) -> SysResult<T>
@@ -101,4 +101,16 @@ impl Context<'_> {
 fn answer<T: TryFrom<ProcessReply, Error = Errno>>(reply: Reply) -> Result<T, Errno> {
     let Reply::Process(reply) = reply else { panic!("a process call was answered with {reply:?}") };
     reply.try_into()
+}
+
+/// As [`Context::query`], before there is a thread.
+pub(crate) fn query<T>(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    call: ProcessCall,
+) -> Result<T, Errno>
+where
+    T: TryFrom<ProcessReply, Error = Errno>,
+{
+    answer(machine.call(caller, Call::Process(call)))
 }

@@ -13,9 +13,10 @@ mod stack;
 pub use check::{HEAD_LEN, Unloadable, check};
 use tessellate_types::{Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
-use crate::calls::{Call, Caller, Description, Limit, ProcessCall, ProcessReply, Reply};
+use crate::calls::{self, Caller, Description, Limit, ProcessCall};
+use crate::context::query;
 use crate::memory::layout::{self, PIE_BASE};
-use crate::{Errno, Machine, Place};
+use crate::{Errno, Machine, Place, files};
 use image::{Image, Opened};
 use script::Script;
 use stack::Stack;
@@ -69,13 +70,13 @@ impl Executable {
             env.retain(|variable| !variable.starts_with(b"LD_BIND_NOW="));
             env.push(b"LD_BIND_NOW=1".to_vec());
         }
-        let query = ProcessCall::SwapLimit { resource: libc::RLIMIT_STACK, new: None };
-        let [stack_limit, _]: Limit = ask(machine, caller, query)?;
+        let call = ProcessCall::SwapLimit { resource: libc::RLIMIT_STACK, new: None };
+        let [stack_limit, _]: Limit = query(machine, caller, call)?;
         stack::check_size(args.iter().chain(&env), stack_limit)?;
         Ok(Executable { path: path.to_vec(), args, env, program, interpreter, stack_limit })
     }
 
-    pub fn load(&self, machine: &mut dyn Machine, caller: Caller) -> Result<Registers, Errno> {
+    pub fn load(self, machine: &mut dyn Machine, caller: Caller) -> Result<Registers, Errno> {
         let elf = &self.program.elf;
         let bias = self.program.map(machine, Place::Vacant(PIE_BASE + elf.extent.start.0))?;
         machine.set_heap(Span::at(elf.extent.end + bias, 0));
@@ -105,6 +106,8 @@ impl Executable {
         auxiliary.extend(describe_machine(machine, caller, &mut stack)?);
         let (pointer, bytes) = stack.finish(&args, &env, &auxiliary);
         machine.write(pointer, &bytes)?;
+        let (args, env) = (self.args, self.env);
+        files::announce(machine, caller, calls::Image { args, env, stack_pointer: pointer })?;
 
         const INTERRUPTS_ON: u64 = 0x202;
         Ok(Registers {
@@ -142,8 +145,8 @@ fn describe_machine(
     stack: &mut Stack,
 ) -> Result<[[u64; 2]; 13], Errno> {
     const SIGNAL_FRAME_LEN: u64 = VectorState::SIZE as u64 + 1024;
-    let process: Box<Description> = ask(machine, caller, ProcessCall::Describe)?;
-    let random: Vec<u8> = ask(machine, caller, ProcessCall::Random(16))?;
+    let process: Box<Description> = query(machine, caller, ProcessCall::Describe)?;
+    let random: Vec<u8> = query(machine, caller, ProcessCall::Random(16))?;
     let [_, _, _, features] = machine.cluster().cpu_model.answer(1, 0);
     Ok([
         [libc::AT_PLATFORM, stack.push_string(b"x86_64")],
@@ -160,15 +163,4 @@ fn describe_machine(
         [libc::AT_GID, process.gids[0].into()],
         [libc::AT_EGID, process.gids[1].into()],
     ])
-}
-
-fn ask<Answer: TryFrom<ProcessReply, Error = Errno>>(
-    machine: &mut dyn Machine,
-    caller: Caller,
-    call: ProcessCall,
-) -> Result<Answer, Errno> {
-    match machine.call(caller, Call::Process(call)) {
-        Reply::Process(reply) => reply.try_into(),
-        other => panic!("the origin answered {other:?} to a call on the process"),
-    }
 }

@@ -2,7 +2,7 @@
 
 use tessellate_types::{Addr, Mapping, Prot, Span};
 
-use crate::{Errno, Machine, Place};
+use crate::{Machine, Place};
 
 /// Where a position-independent program goes, with its `brk` heap after it.
 pub const PIE_BASE: Addr = Addr(1 << 32);
@@ -21,14 +21,13 @@ pub fn stack(limit: u64) -> Span {
 }
 
 /// Lets the first thread use a stack limit that has been raised while it runs.
-pub fn extend_stack(machine: &mut dyn Machine, limit: u64) -> Result<(), Errno> {
+pub fn extend_stack(machine: &mut dyn Machine, limit: u64) {
     let wanted = stack(limit);
-    match machine.regions(wanted).first() {
-        Some(lowest) if wanted.start < lowest.span.start => {
-            let mapping = Mapping::anonymous(Prot(lowest.mapping.prot.0 | Prot::READ_WRITE.0));
-            let len = lowest.span.start - wanted.start;
-            machine.map(Place::Vacant(wanted.start), len, mapping).map(drop)
-        }
-        _ => Ok(()),
+    if let Some(lowest) = machine.regions(wanted).first()
+        && wanted.start < lowest.span.start
+    {
+        let mapping = Mapping::anonymous(Prot(lowest.mapping.prot.0 | Prot::READ_WRITE.0));
+        // If something has been put in the way, the stack cannot grow, as on Linux.
+        let _ = machine.map(Place::Vacant(wanted.start), lowest.span.start - wanted.start, mapping);
     }
 }

@@ -12,6 +12,7 @@ mod protect;
 mod remap;
 mod shared_files;
 
+pub use shared_files::save_shared_files;
 use tessellate_types::{Addr, PAGE_SIZE, Region, Span};
 
 use crate::context::{Context, SysResult};

@@ -16,13 +16,26 @@ pub fn retire(cx: &mut Context, regions: &[Region]) {
         let read_only = Prot(mapping.prot.0 & Prot::EXEC.0 | Prot::READ.0);
         let caller = cx.caller();
         // If it has gone already, the thread that unmapped it has saved it.
-        if cx.machine.protect(span, read_only).is_ok()
-            && let Err(errno) = files::write_back_region(cx.machine, caller, region)
-        {
-            // The guest was never going to hear of it, and its file would be silently wrong.
-            let error = std::io::Error::from_raw_os_error(errno.0);
-            cx.machine.halt(&format!("cannot save a shared mapping to its file: {error}"));
+        if cx.machine.protect(span, read_only).is_ok() {
+            let saved = files::write_back_region(cx.machine, caller, region);
+            insist(cx, saved);
         }
+    }
+}
+
+/// For when the program ends, or starts a child that may read its files. Asks every node.
+pub fn save_shared_files(cx: &mut Context) {
+    let caller = cx.caller();
+    let saved = files::write_back(cx.machine, caller, WINDOW);
+    insist(cx, saved);
+}
+
+/// The guest has no way to hear of this failure, and its file would be silently wrong.
+fn insist(cx: &mut Context, saved: Result<(), Errno>) {
+    // `EFAULT` means that another thread has unmapped it meanwhile, and so has saved it.
+    if let Some(Errno(code)) = saved.err().filter(|&errno| errno != Errno::EFAULT) {
+        let error = std::io::Error::from_raw_os_error(code);
+        cx.machine.halt(&format!("cannot save a shared mapping to its file: {error}"));
     }
 }
 

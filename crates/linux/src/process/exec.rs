@@ -5,7 +5,8 @@ use tessellate_types::{Addr, VectorState, WINDOW};
 use super::Name;
 use crate::calls::{Command, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
-use crate::{Errno, Machine, Thread, loader};
+use crate::loader::Executable;
+use crate::{Errno, Machine, Thread, memory};
 
 // Linux's limits, with the usual 8 MiB stack.
 const MAX_STRING_BYTES: usize = 128 << 10;
@@ -20,18 +21,21 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     };
     let Some(child) = &cx.thread.child else { return replace_program(cx, command) };
     let (blocked, keep_id) = (cx.thread.signals.mask, child.knows_its_id);
+    memory::save_shared_files(cx);
     cx.thread.pid = cx.query(ProcessCall::Spawn { command, blocked, keep_id })?;
     Err(Stop::Exit)
 }
 
 fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> SysResult {
+    let caller = cx.caller();
+    let executable = Executable::prepare(cx.machine, caller, &path, &args, &env)?;
     cx.hold_signals();
     cx.query_blocking::<()>(ProcessCall::Exec(path.clone()))?;
     cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
     // There is no way back from here.
+    memory::save_shared_files(cx);
     cx.machine.unmap(WINDOW);
-    let caller = cx.caller();
-    let registers = loader::load(cx.machine, caller, &path, &args, &env).unwrap_or_else(|errno| {
+    let registers = executable.load(cx.machine, caller).unwrap_or_else(|errno| {
         cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
     });
     cx.machine.set_vector_state(&VectorState::initial())?;

@@ -24,6 +24,7 @@ struct RobustList {
 }
 
 pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
+    crate::memory::save_shared_files(cx);
     cx.query::<()>(ProcessCall::ExitProcess(ending))?;
     Err(Stop::Exit)
 }
@@ -39,6 +40,10 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
     // A bad address only ends the clean-up, here and below.
     if let Some(head) = cx.thread.robust_list {
         let _ = release_robust_locks(cx.machine, head, cx.thread.guest_tid());
+    }
+    // A C library ends its last thread with `exit_group`, but a program without one may end here.
+    if cx.thread.is_main {
+        crate::memory::save_shared_files(cx);
     }
     // The origin hears first, so that a thread which has been joined is gone for everyone.
     cx.query::<()>(ProcessCall::ExitThread(code as u8))?;

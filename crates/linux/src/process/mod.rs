@@ -29,7 +29,6 @@ crate::table::syscall_table! {
     full set_robust_list => exit::set_robust_list;
     partial get_robust_list => exit::get_robust_list, "Only the caller's.";
     partial futex => futex::futex, "Priority inheritance is refused. Futexes are not shared with other processes.";
-    declined membarrier => ENOSYS, "Its users fall back to fences or signals.";
 
     full getpid => identity::getpid;
     full gettid => identity::gettid;

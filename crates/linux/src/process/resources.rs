@@ -68,6 +68,9 @@ pub fn prlimit(
     check_is_own_process(cx, process)?;
     let new = cx.machine.read_optional(new)?;
     let previous: Limit = cx.query(ProcessCall::SwapLimit { resource, new })?;
+    if let Some([limit, _]) = new.filter(|_| resource == libc::RLIMIT_STACK) {
+        crate::memory::layout::extend_stack(cx.machine, limit);
+    }
     cx.machine.write_optional(old, &previous)?;
     Ok(0)
 }
