@@ -19,6 +19,8 @@ mod process;
 mod restart;
 mod signal;
 mod table;
+#[cfg(test)]
+mod tests;
 mod thread;
 mod time;
 

@@ -9,6 +9,8 @@ mod host;
 mod send;
 mod signals;
 mod table;
+#[cfg(test)]
+mod tests;
 mod timers;
 
 use std::sync::Arc;

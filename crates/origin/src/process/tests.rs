@@ -1,0 +1,143 @@
+//! The table, driven through orders of events that a real job meets only by chance.
+
+use std::time::Duration;
+
+use tessellate_linux::calls::{
+    Caller, Children, CpuTimes, Ending, SigAction, SigInfo, SigSet, TimerId, TimerNotice,
+    TimerSetting,
+};
+use tessellate_linux::{Cluster, Errno};
+use tessellate_types::{CpuModel, JobTime, Tid};
+
+use super::signals::Pending;
+use super::table::{Notice, Table};
+
+const JOB: Tid = Tid(100);
+const MAIN: Caller = Caller { process: JOB, thread: JOB };
+const HANDLED: SigAction = SigAction { handler: 0x1000, ..SigAction::DEFAULT };
+const USR1: i32 = libc::SIGUSR1;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A job with a main thread and one other, which handles `SIGUSR1`.
+fn two_threads() -> (Table, Caller) {
+    let mut table = Table::new(JOB, 0, SigSet::EMPTY, Vec::new());
+    table.process(JOB).swap_action(USR1, Some(HANDLED), SigSet::EMPTY);
+    let thread = table.new_thread().tid;
+    (table, Caller { process: JOB, thread })
+}
+
+fn post(table: &mut Table, signal: i32) {
+    table.post(JOB, None, Pending::new(SigInfo::from_kernel(signal), None)).unwrap();
+}
+
+fn take(table: &mut Table, caller: Caller, allowed: SigSet) -> Option<i32> {
+    table.take(caller, allowed).unwrap().signal.map(|(info, _)| info.signal)
+}
+
+fn pokes(table: &mut Table) -> Vec<Tid> {
+    let poked = |notice| if let Notice::Poke(thread) = notice { Some(thread) } else { None };
+    table.outbox.drain(..).filter_map(poked).collect()
+}
+
+fn statuses(table: &mut Table) -> Vec<u8> {
+    let status = |notice| if let Notice::Finished(status) = notice { Some(status) } else { None };
+    table.outbox.drain(..).filter_map(status).collect()
+}
+
+#[test]
+fn the_main_thread_has_first_refusal() {
+    let (mut table, other) = two_threads();
+    post(&mut table, USR1);
+    assert_eq!(pokes(&mut table), [JOB]);
+    assert!(!table.has_pending(other.thread));
+    assert_eq!(take(&mut table, other, SigSet::ALL), None);
+
+    assert_eq!(take(&mut table, MAIN, SigSet::EMPTY), None);
+    assert_eq!(pokes(&mut table), [other.thread]);
+    assert_eq!(take(&mut table, other, SigSet::ALL), Some(USR1));
+    assert_eq!(take(&mut table, MAIN, SigSet::ALL), None);
+}
+
+#[test]
+fn a_main_thread_that_exits_passes_its_signals_on() {
+    let (mut table, other) = two_threads();
+    post(&mut table, USR1);
+    table.exit_thread(JOB, 0);
+    assert_eq!(pokes(&mut table), [JOB, other.thread]);
+    assert_eq!(take(&mut table, other, SigSet::ALL), Some(USR1));
+    post(&mut table, USR1);
+    assert_eq!(pokes(&mut table), [other.thread]);
+}
+
+#[test]
+fn a_signal_sent_while_ignored_never_reaches_a_later_handler() {
+    let (mut table, _) = two_threads();
+    post(&mut table, libc::SIGCHLD);
+    table.process(JOB).swap_action(libc::SIGCHLD, Some(HANDLED), SigSet::EMPTY);
+    assert_eq!(take(&mut table, MAIN, SigSet::ALL), None);
+}
+
+#[test]
+fn a_fatal_signal_beats_its_sender_s_exit() {
+    let (mut table, _) = two_threads();
+    post(&mut table, libc::SIGTERM);
+    take(&mut table, MAIN, SigSet::ALL);
+    table.exit_process(JOB, Ending::Exited(0));
+    assert_eq!(statuses(&mut table), [143]);
+}
+
+#[test]
+fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
+    let (mut table, other) = two_threads();
+    table.begin_exec(other.thread);
+    let late = Caller { process: JOB, thread: table.new_thread().tid };
+    for doomed in [MAIN, late] {
+        assert!(table.complete_exec(other.thread).is_none() && table.has_pending(doomed.thread));
+        assert_eq!(table.take(doomed, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
+    }
+    assert!(table.complete_exec(other.thread).is_some());
+    assert_eq!(table.process(JOB).find_thread(JOB, JOB), Some(other.thread));
+    assert_eq!(table.process(JOB).actions.get(USR1), SigAction::DEFAULT);
+}
+
+#[test]
+fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
+    let (mut table, _) = two_threads();
+    let (cpu_model, realtime_at_zero) = (CpuModel::default(), Duration::ZERO);
+    let cluster = Cluster { cpus: 1, memory_bytes: 0, cpu_model, realtime_at_zero };
+    let notice = TimerNotice::Signal { signal: USR1, value: Some(9), thread: None };
+    let id = table.new_timer(JOB, false, notice).unwrap();
+    let setting = TimerSetting { first: SECOND, is_absolute: false, interval: SECOND };
+    table.swap_timer(JOB, TimerId::Posix(id), Some(setting), JobTime(0), &cluster).unwrap();
+
+    table.run_timers(JobTime(0) + SECOND / 2);
+    assert!(!table.has_pending(JOB));
+    table.run_timers(JobTime(0) + 2 * SECOND);
+    assert_eq!(table.run_timers(JobTime(1) + 5 * SECOND), Some(JobTime(0) + 6 * SECOND));
+    let (info, _) = table.take(MAIN, SigSet::ALL).unwrap().signal.unwrap();
+    assert_eq!(info, SigInfo::from_timer(USR1, id, 4, 9));
+    assert!(!table.has_pending(JOB));
+}
+
+#[test]
+fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
+    let (mut table, other) = two_threads();
+    let played = table.fork(other, false, JobTime(0));
+    let id = table.make_real(played, 555, false);
+    assert_eq!(id, Tid(555));
+    assert!(table.try_wait(MAIN, Children::One(id), true).unwrap().is_none());
+    table.end_child(id, Ending::Exited(3), CpuTimes::default());
+    let reaped = table.try_wait(MAIN, Children::Any, true).unwrap().unwrap();
+    assert_eq!((reaped.child, reaped.ending), (id, Ending::Exited(3)));
+    assert_eq!(table.try_wait(MAIN, Children::Any, true).unwrap_err(), Errno::ECHILD);
+}
+
+#[test]
+fn a_child_that_never_lets_its_parent_go_halts_the_job() {
+    let (mut table, other) = two_threads();
+    table.fork(other, false, JobTime(0));
+    let deadline = table.watch_stand_ins(JobTime(0)).unwrap();
+    assert_eq!(statuses(&mut table), []);
+    table.watch_stand_ins(deadline);
+    assert_eq!(statuses(&mut table), [125]);
+}
