@@ -1,0 +1,54 @@
+// No thread reads an earlier time than one that it has heard of from another.
+// linkages: pie static musl
+#include "guest.h"
+#include <sys/time.h>
+
+static clockid_t chosen;
+static atomic_long latest;
+
+// Through the vDSO or the kernel, it is the same clock.
+static long read_clock(bool by_syscall) {
+    struct timespec time;
+    if (!by_syscall) return now(chosen);
+    OK(syscall(SYS_clock_gettime, chosen, &time));
+    return nanoseconds(time);
+}
+
+static void compare_notes(long index) {
+    for (long round = 0; round < 100; round++) {
+        long heard = latest, own = read_clock((round + index) % 2);
+        CHECK(own >= heard);
+        latest = own;
+        sleep_ns(1);
+    }
+}
+
+static void never_runs_backwards(clockid_t clock) {
+    chosen = clock;
+    latest = 0;
+    in_parallel(compare_notes);
+}
+
+static void wall_clocks_agree(void) {
+    struct timeval day;
+    struct timespec resolution;
+    long before = now(CLOCK_REALTIME);
+    OK(gettimeofday(&day, NULL));
+    long seconds = time(NULL), after = now(CLOCK_REALTIME);
+    long microseconds = day.tv_sec * 1000000 + day.tv_usec;
+    CHECK(before / 1000 <= microseconds && microseconds <= after / 1000);
+    // time() may lag by a tick.
+    CHECK(before / (1000 * MS) - 1 <= seconds && seconds <= after / (1000 * MS));
+    OK(clock_getres(CLOCK_MONOTONIC, &resolution));
+    CHECK(nanoseconds(resolution) > 0);
+    CHECK_FAILS(clock_gettime(1000, &resolution), EINVAL);
+}
+
+int main(void) {
+    RUN(never_runs_backwards(CLOCK_MONOTONIC));
+    RUN(never_runs_backwards(CLOCK_REALTIME));
+    RUN(never_runs_backwards(CLOCK_BOOTTIME));
+    RUN(never_runs_backwards(CLOCK_MONOTONIC_RAW));
+    RUN(never_runs_backwards(CLOCK_MONOTONIC_COARSE));
+    RUN(everywhere(wall_clocks_agree));
+}

@@ -1,0 +1,25 @@
+// Makes, from a worker, one call that cannot be honoured across nodes, and says what came of it.
+// compare: no
+#include "guest.h"
+#include <linux/futex.h>
+#include <linux/io_uring.h>
+#include <linux/userfaultfd.h>
+
+static long attempt(const char *name) {
+    static int word;
+    static struct io_uring_params ring;
+    if (!strcmp(name, "futex")) return syscall(SYS_futex, &word, FUTEX_LOCK_PI_PRIVATE, 0, NULL);
+    if (!strcmp(name, "io_uring_setup")) return syscall(SYS_io_uring_setup, 1, &ring);
+    if (!strcmp(name, "userfaultfd")) return syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY);
+    FAIL("unknown call %s", name);
+}
+
+static void *report(void *name) {
+    puts(attempt(name) == -1 ? "failed" : "worked");
+    return NULL;
+}
+
+int main(int argc, char **argv) {
+    CHECK_EQ(argc, 2);
+    join(spawn(report, argv[1]));
+}

@@ -1,0 +1,72 @@
+//! Where Tessellate must differ from Linux, and proof that the modes do what they are named for.
+
+use anyhow::{Result, ensure};
+use libtest_mimic::Trial;
+use tessellate_harness::{Outcome, Stats};
+
+use crate::guest::Guest;
+use crate::mode::Mode;
+use crate::trial;
+
+pub fn trials() -> Vec<Trial> {
+    let mut trials = vec![
+        trial("cluster::looks_like_one_machine".into(), looks_like_one_machine),
+        trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
+        trial("cluster::churn_moves_threads".into(), churn_moves_threads),
+        trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
+    ];
+    for call in ["futex", "io_uring_setup", "userfaultfd"] {
+        trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
+    }
+    trials
+}
+
+fn succeed(guest: &Guest, options: &[&str], args: &[&str]) -> Result<Outcome> {
+    let outcome = guest.run()?.args(args).under_tessellate(options).finish()?;
+    ensure!(outcome.succeeded(), "{outcome}");
+    Ok(outcome)
+}
+
+fn stats_of(file: &str, mode: Mode) -> Result<Stats> {
+    let guest = Guest::named(file)?;
+    succeed(&guest, &mode.options(&guest), &[])?.stats()
+}
+
+fn looks_like_one_machine() -> Result<()> {
+    let options = "--nodes 3 --cores-per-node 2 --memory-per-node 100M --placement spread";
+    let outcome = succeed(&Guest::named("machine.c")?, &Vec::from_iter(options.split(' ')), &[])?;
+    let answers = |start| outcome.stdout.lines().filter(|line| line.starts_with(start)).count();
+    ensure!(answers("cpus 6 ") == 6, "not every source shows 6 CPUs: {outcome}");
+    ensure!(answers("mib 300 ") == 3, "not every source shows 300 MiB: {outcome}");
+    Ok(())
+}
+
+fn refuses_by_name(call: &str) -> Result<()> {
+    let guest = Guest::named("refused.c")?;
+    let outcome = succeed(&guest, &Mode::Spread.options(&guest), &[call])?;
+    ensure!(outcome.stdout == "failed\n", "the call was let through: {outcome}");
+    ensure!(outcome.stderr.contains(call), "the call was not named: {outcome}");
+    Ok(())
+}
+
+fn spread_uses_every_node() -> Result<()> {
+    let stats = stats_of("registers.c", Mode::Spread)?;
+    let busy = stats.nodes.iter().filter(|node| node.guest_cpu_s > 0.0).count();
+    ensure!(busy == 4 && stats.remote_faults > 0 && stats.migrations == 0, "{stats:#?}");
+    Ok(())
+}
+
+/// The guest sleeps for 375 ms alone, which is time for over 180 moves.
+fn churn_moves_threads() -> Result<()> {
+    let stats = stats_of("registers.c", Mode::Churn)?;
+    ensure!(stats.migrations >= 40, "{stats:#?}");
+    Ok(())
+}
+
+/// One thread of the guest reads 6 MiB.
+fn churn_keeps_to_the_budget() -> Result<()> {
+    let stats = stats_of("heap.c", Mode::Churn)?;
+    let fullest = stats.nodes.iter().map(|node| node.peak_guest_bytes).max();
+    ensure!(fullest.is_some_and(|bytes| (1 << 20..=4 << 20).contains(&bytes)), "{stats:#?}");
+    Ok(())
+}

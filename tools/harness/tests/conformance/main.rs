@@ -1,0 +1,59 @@
+//! Linux is the specification: each program in `tests/guests` runs natively and under Tessellate,
+//! and the two must agree. Tests are named `MODE::GUEST[::CASE][::LINKAGE]`.
+
+mod cluster;
+mod guest;
+mod mode;
+
+use anyhow::{Result, ensure};
+use libtest_mimic::{Arguments, Trial};
+use tessellate_harness::{Outcome, Status};
+
+use guest::Guest;
+use mode::Mode;
+
+/// One test is up to four nodes with several busy threads.
+const CORES_PER_TEST: usize = 4;
+
+fn main() -> Result<()> {
+    let mut trials = cluster::trials();
+    for guest in Guest::all()? {
+        let alone = guest.clone();
+        trials.push(trial(format!("native::{}", guest.name), move || on_linux(&alone).map(drop)));
+        for mode in Mode::ALL {
+            let guest = guest.clone();
+            let name = format!("{}::{}", mode.name(), guest.name);
+            trials.push(trial(name, move || agrees_with_linux(&guest, mode)));
+        }
+    }
+
+    let mut arguments = Arguments::from_args();
+    let cores = std::thread::available_parallelism()?.get();
+    arguments.test_threads.get_or_insert(cores.div_ceil(CORES_PER_TEST));
+    libtest_mimic::run(&arguments, trials).exit()
+}
+
+fn trial(name: String, check: impl FnOnce() -> Result<()> + Send + 'static) -> Trial {
+    Trial::test(name, || check().map_err(|error| format!("{error:#}").into()))
+}
+
+/// A guest that fails on Linux specifies nothing, even if it fails alike under Tessellate.
+fn on_linux(guest: &Guest) -> Result<Outcome> {
+    let native = guest.run()?.finish()?;
+    ensure!(native.status == Status::Exited(guest.status), "the guest is wrong on Linux: {native}");
+    Ok(native)
+}
+
+fn agrees_with_linux(guest: &Guest, mode: Mode) -> Result<()> {
+    let native = on_linux(guest)?;
+    let actual = guest.run()?.under_tessellate(mode.options(guest)).finish()?;
+    ensure!(
+        actual.status == native.status && actual.stdout == native.stdout,
+        "{actual}differs from {native}"
+    );
+    for name in &guest.outputs {
+        let file = |outcome: &Outcome| std::fs::read(outcome.directory().join(name));
+        ensure!(file(&actual)? == file(&native)?, "the file {name} differs after {actual}");
+    }
+    Ok(())
+}
