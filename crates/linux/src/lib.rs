@@ -5,8 +5,6 @@
 //! [`Thread`], which can be serialized and carried to another node. State that belongs to the
 //! whole process is kept by the *origin*, on the launching machine, and reached by [`calls`].
 
-#![allow(dead_code, unused_imports)] // Until every family is in.
-
 pub mod calls;
 mod context;
 mod errno;

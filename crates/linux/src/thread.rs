@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Exception, Registers, Tid};
 
-use crate::calls::Caller;
-use crate::context::{Context, Stop, SysResult};
+use crate::calls::{Caller, Ending, ProcessCall};
+use crate::context::{Context, Stop, SysResult, query};
 use crate::process::{self, Name, StandIn};
 use crate::restart::{Progress, Unfinished};
 use crate::signal::{self, ThreadSignals};
@@ -50,12 +50,19 @@ pub enum Flow {
 }
 
 impl Thread {
-    /// Loads the job's program and returns its first thread.
+    /// Loads the job's program and returns its first thread. If that fails, the job ends with the
+    /// status that a shell would give, and the thread faults at its first step.
     pub fn launch(program: &Program, machine: &mut dyn Machine) -> Thread {
         let Program { pid, path, args, env } = program;
         let caller = Caller { process: *pid, thread: *pid };
-        let registers = loader::load(machine, caller, path, args, env)
-            .unwrap_or_else(|errno| machine.halt(&format!("cannot load the program: {errno:?}")));
+        let registers = loader::load(machine, caller, path, args, env).unwrap_or_else(|errno| {
+            let error = std::io::Error::from_raw_os_error(errno.0);
+            let name = String::from_utf8_lossy(path);
+            machine.warn(&format!("{name}: cannot load it, or its interpreter: {error}"));
+            let status = Ending::Exited(if errno == Errno::ENOENT { 127 } else { 126 });
+            let _ = query::<()>(machine, caller, ProcessCall::ExitProcess(status));
+            Registers::default()
+        });
         Thread::new(caller, registers, Name::of_program(path), ThreadSignals::default())
     }
 

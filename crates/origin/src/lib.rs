@@ -2,8 +2,6 @@
 //!
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. It knows nothing of nodes.
 
-#![allow(dead_code)] // Until every family is in.
-
 mod cancel;
 mod files;
 mod pool;

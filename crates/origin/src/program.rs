@@ -1,11 +1,14 @@
 //! Finds the program that a job is to run.
 
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{env, fmt, io};
 
 use rustix::fs::Access;
+use tessellate_linux::loader;
 
 /// Why a program cannot be run, in one line, with the exit status that a shell would give.
 #[derive(Debug)]
@@ -30,7 +33,9 @@ pub fn resolve_program(name: &OsStr) -> Result<PathBuf, CannotRun> {
         message: format!("{}: {reason}", name.display()),
     };
     let path = search(name).ok_or_else(|| fail(127, &"not found"))?;
-    check_executable(&path).map_err(|error| fail(126, &error))?;
+    check_executable(&path)
+        .and_then(|()| check_format(&path))
+        .map_err(|error| fail(126, &error))?;
     Ok(path)
 }
 
@@ -44,9 +49,15 @@ fn search(name: &OsStr) -> Option<PathBuf> {
     candidates.filter(|path| path.is_file()).min_by_key(|path| check_executable(path).is_err())
 }
 
-pub(crate) fn check_executable(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        return Err(io::Error::from_raw_os_error(libc::EACCES));
+fn check_format(path: &Path) -> io::Result<()> {
+    let (file, mut head) = (File::open(path)?, Vec::new());
+    (&file).take(loader::HEAD_LEN as u64).read_to_end(&mut head)?;
+    loader::check(&head, file.metadata()?.len()).map_err(io::Error::other)
+}
+
+fn check_executable(path: &Path) -> io::Result<()> {
+    if !path.metadata()?.is_file() {
+        return Err(io::Error::other("not a regular file"));
     }
     Ok(rustix::fs::access(path, Access::EXEC_OK)?)
 }

@@ -13,7 +13,7 @@ use tessellate_types::Tid;
 
 use crate::cancel::Cancel;
 use crate::files::Description;
-use crate::{Job, program, start_thread};
+use crate::{Job, start_thread};
 
 pub fn spawn(
     job: &Arc<Job>,
@@ -80,14 +80,14 @@ fn real_path(job: &Job, path: &[u8]) -> PathBuf {
     if path == b"/proc/self/exe" { job.program() } else { OsStr::from_bytes(path).into() }
 }
 
-/// Checks that the program can be loaded, and only then clears the way for it.
+/// Clears the way for a program that the loader has already checked.
 pub fn replace(
     job: &Job,
     caller: Caller,
     path: &[u8],
     cancel: &Cancel,
 ) -> Result<Result<(), Errno>, Interrupted> {
-    let program = match find_loadable(job, path) {
+    let program = match locate(job, path) {
         Ok(program) => program,
         Err(errno) => return Ok(Err(errno)),
     };
@@ -98,10 +98,8 @@ pub fn replace(
     Ok(Ok(()))
 }
 
-fn find_loadable(job: &Job, path: &[u8]) -> Result<PathBuf, Errno> {
+fn locate(job: &Job, path: &[u8]) -> Result<PathBuf, Errno> {
     let cwd = job.files.inheritance(job.pid)?.cwd;
     let cwd_link = Path::new("/proc/self/fd").join(cwd.as_raw_fd().to_string());
-    let program = cwd_link.join(real_path(job, path)).canonicalize()?;
-    program::check_executable(&program)?;
-    Ok(program)
+    Ok(cwd_link.join(real_path(job, path)).canonicalize()?)
 }
