@@ -58,10 +58,6 @@ impl Context<'_> {
         self.thread.caller()
     }
 
-    pub fn call(&mut self, call: Call) -> Reply {
-        self.machine.call(self.thread.caller(), call)
-    }
-
     pub fn call_blocking(&mut self, call: Call) -> Result<Reply, Interrupted> {
         self.machine.call_blocking(self.thread.caller(), call)
     }

@@ -1,9 +1,6 @@
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use rustix::event::{EventfdFlags, eventfd};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_sys::Alarm;
 
@@ -11,15 +8,12 @@ use tessellate_sys::Alarm;
 #[derive(Default)]
 pub(crate) struct Cancel {
     requested: AtomicBool,
-    /// Made on demand, since most calls never wait.
-    event: OnceLock<OwnedFd>,
     alarm: Mutex<Option<Alarm>>,
 }
 
 impl Cancel {
     pub fn request(&self) {
         self.requested.store(true, SeqCst);
-        self.ring_if_requested();
         self.alarm.lock().iter().for_each(Alarm::ring);
     }
 
@@ -39,23 +33,5 @@ impl Cancel {
 
     pub fn check(&self) -> Result<(), Interrupted> {
         if self.requested.load(SeqCst) { Err(Interrupted) } else { Ok(()) }
-    }
-
-    /// A descriptor to `poll`: it is readable from the moment that the call is cancelled.
-    pub fn fd(&self) -> Result<BorrowedFd<'_>, Errno> {
-        if self.event.get().is_none() {
-            let event = eventfd(0, EventfdFlags::CLOEXEC).map_err(std::io::Error::from)?;
-            self.event.get_or_init(|| event);
-            self.ring_if_requested();
-        }
-        Ok(self.event.wait().as_fd())
-    }
-
-    fn ring_if_requested(&self) {
-        // Each side publishes its half and then looks for the other's, so one of them rings.
-        std::sync::atomic::fence(SeqCst);
-        if let (Some(event), Err(Interrupted)) = (self.event.get(), self.check()) {
-            rustix::io::write(event, &1_u64.to_ne_bytes()).expect("an eventfd takes a write");
-        }
     }
 }
