@@ -31,9 +31,12 @@ impl<C> Line<C> {
         assert!(self.has.owned.covers(recall.send), "asked to send a page that it does not own");
 
         let optional = (recall.pages - grant.need) & self.has.held;
+        // The home may never learn that an optional copy is gone, so one that a request of ours
+        // has claimed to have must stay.
+        let in_use = pinned | self.asked();
         let kept = match optional.is_empty() {
             true => optional,
-            false => optional & (pinned | site.host.withhold(site.extent, optional)),
+            false => optional & (in_use | site.host.withhold(site.extent, optional)),
         };
         let pages = recall.pages - kept;
 
