@@ -11,7 +11,7 @@ use super::{Asker, Reply, Request};
 const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
 
 /// The true mappings of one node's zones.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Authority {
     mine: RangeSet<Addr>,
     regions: Regions,
@@ -28,14 +28,14 @@ pub struct Authority {
 }
 
 /// Rights are being taken away, and the asker has not yet said `Finish`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Change {
     asker: Asker,
     span: Span,
     then: Then,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Then {
     Nothing,
     Vacate,

@@ -36,7 +36,7 @@ pub struct Asker {
 }
 
 /// A request about a span concerns only the part of it that the authority answers for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
     /// The region around an address, which the asker will cache.
     Rights(Addr),
@@ -57,7 +57,7 @@ pub enum Request {
     SetHeap(Span),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     /// The asker must cache these before it handles the authority's next message.
     Rights(Option<Region>),

@@ -4,7 +4,7 @@ use rangemap::RangeMap;
 use tessellate_types::{Addr, Mapping, Region, Span};
 
 /// Regions that do not overlap. Neighbours that continue each other are merged.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Regions(
     /// Each mapping is stored as seen from address zero, so that all its pieces are equal.
     RangeMap<Addr, Mapping>,

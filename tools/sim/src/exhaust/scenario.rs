@@ -1,0 +1,90 @@
+use tessellate_types::{Addr, NodeId, PageSet};
+
+use crate::coverage::Mark;
+use crate::model::program::Op;
+use crate::model::{Disturbance, Plan};
+
+/// A situation small enough to search. Threads are numbered in the order that they are added.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    /// Too slow for every test run.
+    pub large: bool,
+    pub(super) plan: Plan,
+    /// How many of the threads come first, each running alone until it ends or sleeps.
+    pub(super) setting_up: usize,
+    pub(super) disturbances: Vec<Disturbance>,
+    pub(super) rights_lent: bool,
+    /// What every request and fill wants besides.
+    pub(super) want: PageSet,
+    /// What a holder may choose to withhold, each time.
+    pub(super) withholdings: Vec<PageSet>,
+    pub(super) must_reach: Vec<Mark>,
+}
+
+impl Scenario {
+    /// The words' pages must be in ascending order.
+    pub(super) fn new(name: &'static str, nodes: usize, words: &[Addr]) -> Scenario {
+        let pages = words.iter().map(|word| word.page()).collect();
+        Scenario {
+            name,
+            large: false,
+            plan: Plan { budgets: vec![u32::MAX; nodes], pages, ..Plan::default() },
+            setting_up: 0,
+            disturbances: Vec::new(),
+            rights_lent: true,
+            want: PageSet::EMPTY,
+            withholdings: vec![PageSet::EMPTY],
+            must_reach: Vec::new(),
+        }
+    }
+
+    pub(super) fn first(mut self, node: u16, program: impl Into<Vec<Op>>) -> Scenario {
+        assert_eq!(self.setting_up, self.plan.threads.len());
+        self.setting_up += 1;
+        self.thread(node, program)
+    }
+
+    pub(super) fn thread(mut self, node: u16, program: impl Into<Vec<Op>>) -> Scenario {
+        self.plan.threads.push((NodeId(node), program.into()));
+        self
+    }
+
+    /// The thread that was added last may migrate.
+    pub(super) fn moving_to(self, node: u16) -> Scenario {
+        let id = self.plan.threads.len() - 1;
+        self.disturbed(Disturbance::Migrate(id, NodeId(node)))
+    }
+
+    pub(super) fn disturbed(mut self, disturbance: Disturbance) -> Scenario {
+        self.disturbances.push(disturbance);
+        self
+    }
+
+    pub(super) fn budget(mut self, node: usize, frames: u32) -> Scenario {
+        self.plan.budgets[node] = frames;
+        self
+    }
+
+    /// Every request wants these pages too, and every holder may keep them.
+    pub(super) fn wanting(self, want: PageSet) -> Scenario {
+        Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }
+    }
+
+    pub(super) fn without_rights(self) -> Scenario {
+        Scenario { rights_lent: false, ..self }
+    }
+
+    pub(super) fn total(mut self, word: Addr, total: u32) -> Scenario {
+        self.plan.totals.insert(word, total);
+        self
+    }
+
+    pub(super) fn reaching(self, marks: impl Into<Vec<Mark>>) -> Scenario {
+        Scenario { must_reach: marks.into(), ..self }
+    }
+
+    pub(super) fn large(self) -> Scenario {
+        Scenario { large: true, ..self }
+    }
+}

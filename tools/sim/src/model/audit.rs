@@ -1,0 +1,96 @@
+//! The checks that look inside the nodes, and across them.
+
+use tessellate_protocol::coherence::Holdings;
+use tessellate_types::{Access, Extent, NodeId, Page, PageSet};
+
+use super::node::Stage;
+use super::page::index_of;
+use super::thread::State;
+use super::{Cluster, Step};
+use crate::coverage::Mark;
+use crate::oracle::require;
+
+impl Step<'_> {
+    /// Blank copies have no frames, so only the protocol's own books show whether they conflict.
+    pub(super) fn check_holdings(&mut self, me: NodeId, extent: Extent, had: Holdings) {
+        let node = &self.nodes[me.index()];
+        let has = node.shard.holdings(extent);
+
+        let allowing = |access| -> PageSet {
+            let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
+            frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
+        };
+        let agree = allowing(Access::Read) == has.resident
+            && allowing(Access::Write) == has.resident & has.writable;
+        require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
+
+        for claim in node.claims.values().filter(|claim| claim.need.extent == extent) {
+            let met = has.meeting(claim.need.goal).covers(claim.need.pages);
+            require!(self.oracle, met || claim.stage != Stage::Pinned, "{me} lost a pinned page");
+        }
+
+        if had.held.covers(has.held)
+            && had.owned.covers(has.owned)
+            && had.writable.covers(has.writable)
+        {
+            return;
+        }
+        for other in NodeId::all(self.node_count()).filter(|other| *other != me) {
+            let its = self.nodes[other.index()].shard.holdings(extent);
+            let one_owner = !has.owned.overlaps(its.owned);
+            require!(self.oracle, one_owner, "{me} and {other} own the same page");
+            let one_writer = !has.writable.overlaps(its.held) && !its.writable.overlaps(has.held);
+            require!(self.oracle, one_writer, "{me} and {other} hold a page that one may write");
+        }
+    }
+
+    /// Only a discard may wake a thread that no wake has counted.
+    pub(super) fn check_stray_wakes(&mut self) {
+        for page in self.oracle.take_stray_wakes() {
+            let home = &self.nodes[page.extent().home(self.node_count()).index()];
+            let excused = home.claims.values().any(|claim| {
+                matches!(claim.stage, Stage::Sweeping(_))
+                    && claim.need.extent == page.extent()
+                    && claim.need.pages.contains(page.slot())
+            });
+            require!(self.oracle, excused, "a waiter on {page:?} was woken by nothing");
+            self.driver.note(Mark::WokenByDiscard);
+        }
+    }
+}
+
+impl Cluster {
+    /// What must hold once nothing is left to happen.
+    pub fn audit(&self) -> Result<(), String> {
+        if let Some(id) = self.threads.iter().position(|thread| thread.state != State::Finished) {
+            return Err(format!("thread {id} never finishes: {:?}", self.threads[id]));
+        }
+        for (index, node) in self.nodes.iter().enumerate() {
+            if !node.shard.is_settled() || !node.claims.is_empty() {
+                return Err(format!("a request at node {index} never finishes"));
+            }
+            if node.memory.reserved as usize != node.memory.frames.len() {
+                return Err(format!("node {index} has leaked frames"));
+            }
+        }
+        for (page, latest) in self.oracle.written() {
+            if self.owners_copy(page) != Some(latest) {
+                return Err(format!("the last copy of {page:?} was lost"));
+            }
+        }
+        for (&word, &total) in &self.plan.totals {
+            let found = self.owners_copy(word.page()).unwrap_or_default()[index_of(word)];
+            if found != total {
+                return Err(format!("{word:?} was incremented {total} times, and holds {found}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn owners_copy(&self, page: Page) -> Option<super::page::Words> {
+        let mut nodes = self.nodes.iter();
+        let owner =
+            nodes.find(|node| node.shard.holdings(page.extent()).owned.contains(page.slot()));
+        Some(owner?.memory.frames.get(&page)?.words)
+    }
+}

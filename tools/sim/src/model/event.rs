@@ -1,0 +1,83 @@
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Goal, Message};
+use tessellate_protocol::mapping::{Asker, Reply, Request};
+use tessellate_types::{Extent, NodeId, PageSet, Span};
+
+use super::page::Content;
+use crate::coverage::Mark;
+
+/// A thread's place in [`super::Plan::threads`].
+pub type ThreadId = usize;
+
+/// One indivisible step of the cluster.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum Event {
+    /// These may overtake each other.
+    Coherence {
+        from: NodeId,
+        to: NodeId,
+        message: Message<Content>,
+    },
+    /// These keep their order between each pair of nodes.
+    Mapping {
+        from: NodeId,
+        to: NodeId,
+        note: Note,
+    },
+    /// A node that is out of room asks another to take over a page.
+    Adopt {
+        from: NodeId,
+        to: NodeId,
+        extent: Extent,
+        pages: PageSet,
+    },
+    Run(ThreadId),
+    /// The end of a hold.
+    Unpin(NodeId, Ticket),
+    TimeOut(Ticket),
+    Disturb(Disturbance),
+}
+
+/// Something that a policy may do at any time, and that progress must never depend on.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Disturbance {
+    Migrate(ThreadId, NodeId),
+    Prefetch(NodeId, Goal, Extent, PageSet),
+    DropSpares(NodeId, Extent, PageSet),
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum Note {
+    Request(Asker, Request),
+    Reply(Ticket, Reply),
+    Revoke(Asker, Span),
+    Revoked(Ticket),
+    /// To an extent's home: discard these pages.
+    Sweep(Asker, Extent, PageSet),
+    Swept(Ticket),
+    Finish(Asker),
+}
+
+/// Whatever drives the cluster: it is told what can happen next, and makes the policy's choices.
+pub trait Driver {
+    /// The event must happen once, at some later time.
+    fn post(&mut self, event: Event);
+    fn note(&mut self, mark: Mark);
+
+    /// The pages to ask for, or to fill, besides those that are needed.
+    fn want(&mut self) -> PageSet;
+    fn withhold(&mut self) -> PageSet;
+    /// A number below `count`.
+    fn pick(&mut self, count: usize) -> usize;
+    fn adopter(&mut self) -> NodeId;
+    /// Whether another thread of the node stores just now, in the middle of a protocol step.
+    fn races(&mut self) -> bool;
+    /// Whether a hold may end before the thread has retried its instruction.
+    fn dawdles(&mut self) -> bool;
+
+    fn note_if(&mut self, happened: bool, mark: Mark) {
+        if happened {
+            self.note(mark);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Serving a fault: pinning an instruction's pages, filling blank ones, and making room.
+
+use std::collections::BTreeMap;
+
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_types::{Extent, NodeId, Page, PageSet};
+
+use super::node::{Claim, Stage};
+use super::page::{Content, first_content, pages_of};
+use super::program::Op;
+use super::thread::{State, owner_of, ticket};
+use super::{Event, Step, ThreadId};
+use crate::coverage::Mark;
+
+/// One for each extent, in ascending order.
+fn needs(op: &Op) -> Vec<Need> {
+    let mut needs = BTreeMap::new();
+    for (word, access) in op.words() {
+        let (extent, none) = (word.page().extent(), PageSet::EMPTY);
+        let need = Need { extent, goal: Goal::Read, pages: none, want: none };
+        let need = needs.entry(extent).or_insert(need);
+        need.pages |= word.page().as_set();
+        need.goal = need.goal.max(if op.is_futex() { Goal::Write } else { access.into() });
+    }
+    needs.into_values().collect()
+}
+
+impl Step<'_> {
+    /// Takes the next step towards having all of the instruction's pages. Says if it has them.
+    pub(super) fn pin_pages(&mut self, id: ThreadId) -> bool {
+        let (op, node) = (self.op(id), self.threads[id].node);
+        let needs = needs(op);
+        let (pinned, unpinned) = needs.split_at(self.threads[id].pins.len());
+
+        if let Some(&Need { extent, mut pages, .. }) = pinned.last() {
+            // A requeue does not look at its target, which may stay blank.
+            if let Op::Requeue(requeue, _) = op {
+                pages &= extent.pages_in(requeue.from.page().span());
+            }
+            if self.fill(node, extent, pages).is_err() {
+                self.driver.note(Mark::NoRoomToFill);
+                self.make_room(id);
+                return false;
+            }
+        }
+        let Some(&need) = unpinned.first() else { return true };
+        let need = Need { want: self.driver.want(), ..need };
+        let ticket = self.unused_ticket(node, id);
+        self.threads[id].pins.push(ticket);
+        self.threads[id].state = State::Faulting;
+        self.acquire(node, ticket, Claim { need, stage: Stage::Waiting });
+        false
+    }
+
+    pub(super) fn unused_ticket(&self, node: NodeId, id: ThreadId) -> Ticket {
+        let claims = &self.nodes[node.index()].claims;
+        let mut tickets = (0..u32::MAX).map(|serial| ticket(id, serial));
+        tickets.find(|ticket| !claims.contains_key(ticket)).expect("a thread has few claims")
+    }
+
+    pub(super) fn acquire(&mut self, node: NodeId, ticket: Ticket, claim: Claim) {
+        self.nodes[node.index()].claims.insert(ticket, claim);
+        let need = claim.need;
+        self.call(node, &[need.extent], |shard, host| shard.acquire(host, ticket, need));
+    }
+
+    pub(super) fn on_resolved(&mut self, node: NodeId, ticket: Ticket, outcome: Outcome) {
+        let (claims, id) = (&mut self.nodes[node.index()].claims, owner_of(ticket));
+        match (claims.remove(&ticket), outcome) {
+            (Some(Claim { need, stage: Stage::Waiting }), Outcome::Pinned) => {
+                claims.insert(ticket, Claim { need, stage: Stage::Pinned });
+                self.make_ready(id);
+            }
+            (Some(Claim { stage: Stage::Waiting, .. }), Outcome::NoRoom) => {
+                self.driver.note(Mark::NoRoomToAcquire);
+                self.threads[id].pins.pop();
+                self.make_room(id);
+            }
+            (Some(Claim { need, stage: Stage::Sweeping(asker) }), Outcome::Discarded) => {
+                self.driver.note(Mark::Discarded);
+                self.oracle.on_discarded(need.extent, need.pages);
+                self.end_sweep(node, asker, need.extent, need.pages);
+            }
+            _ => self.oracle.fail(format!("{node} ended a fault that was over: {outcome:?}")),
+        }
+    }
+
+    fn fill(&mut self, node: NodeId, extent: Extent, need: PageSet) -> Result<(), NoRoom> {
+        let rights = &self.nodes[node.index()].memory.rights;
+        let content: Content = pages_of(extent, need | self.driver.want())
+            .filter(|page| self.plan.pages.binary_search(page).is_ok())
+            .filter_map(|page| {
+                let mapping = rights.at(page.addr())?.clip(page.span()).mapping;
+                Some((page.slot(), first_content(mapping)))
+            })
+            .collect();
+        let want = content.iter().map(|(slot, _)| PageSet::single(*slot)).collect();
+        self.call(node, &[extent], |shard, host| shard.fill(host, extent, need, want, &content))
+    }
+
+    /// Lets go of everything, evicts a page, and starts the instruction again.
+    fn make_room(&mut self, id: ThreadId) {
+        self.release_pins(id);
+        self.make_ready(id);
+
+        let (from, words) = (self.threads[id].node, self.op(id).words());
+        let node = &self.nodes[from.index()];
+        let is_needed = |page: &Page| words.iter().any(|(word, _)| word.page() == *page);
+        let victims: Vec<Page> =
+            node.memory.frames.keys().copied().filter(|page| !is_needed(page)).collect();
+        if victims.is_empty() {
+            return;
+        }
+        let victim = victims[self.driver.pick(victims.len())];
+        let (extent, pages) = (victim.extent(), victim.as_set());
+        if node.shard.holdings(extent).owned.covers(pages) {
+            let to = self.driver.adopter();
+            self.driver.post(Event::Adopt { from, to, extent, pages });
+        } else {
+            self.drop_spares(from, extent, pages);
+        }
+    }
+
+    /// Leaves the thread's pins to be released later, whatever it does next.
+    pub(super) fn hold_pins(&mut self, id: ThreadId) {
+        let thread = &mut self.threads[id];
+        thread.pins.drain(..).for_each(|pin| self.driver.post(Event::Unpin(thread.node, pin)));
+    }
+
+    pub(super) fn release_pins(&mut self, id: ThreadId) {
+        // The awaited one goes first, so that releasing the others cannot resolve it.
+        while let Some(pin) = self.threads[id].pins.pop() {
+            self.release(self.threads[id].node, pin);
+        }
+    }
+
+    pub(super) fn release(&mut self, node: NodeId, ticket: Ticket) {
+        let claim = self.nodes[node.index()].claims.remove(&ticket);
+        let extent = claim.expect("a ticket is released once").need.extent;
+        self.call(node, &[extent], |shard, host| shard.release(host, extent, ticket));
+    }
+}

@@ -1,0 +1,245 @@
+//! A pretend node: frames with protections, a budget, and the protocol's [`Host`] on top of them.
+
+use std::collections::BTreeMap;
+
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{
+    Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
+};
+use tessellate_protocol::futex::{Answer, Queue};
+use tessellate_protocol::mapping::{Asker, Authority, Regions};
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
+
+use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
+use super::{Driver, Event, Memo};
+use crate::coverage::Mark;
+use crate::oracle::{Oracle, require};
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Node {
+    pub shard: Shard<Content>,
+    pub memory: Memory,
+    /// Every `acquire` that has not been released.
+    pub claims: BTreeMap<Ticket, Claim>,
+    /// Made on first use, since most nodes of a large cluster are never asked.
+    pub authority: Option<Memo<Authority>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Memory {
+    pub frames: BTreeMap<Page, Frame>,
+    pub reserved: u32,
+    pub budget: u32,
+    pub rights: Regions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Frame {
+    pub words: Words,
+    pub access: Access,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Claim {
+    pub need: Need,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Stage {
+    Waiting,
+    Pinned,
+    Sweeping(Asker),
+}
+
+impl Memory {
+    pub fn has_right(&self, word: Addr, access: Access) -> bool {
+        self.rights.at(word).is_some_and(|region| region.mapping.prot.allows(access))
+    }
+
+    /// Whether the page tables let a thread do this without a fault.
+    pub fn is_usable(&self, word: Addr, access: Access) -> bool {
+        self.frames.get(&word.page()).is_some_and(|frame| frame.access >= access)
+    }
+
+    /// Loads a word and, if `change` gives a value, stores that. Returns what it loaded.
+    pub fn access(
+        &mut self,
+        oracle: &mut Oracle,
+        word: Addr,
+        change: impl FnOnce(u32) -> Option<u32>,
+    ) -> u32 {
+        let frame = self.frames.get_mut(&word.page()).expect("the thread would have faulted");
+        let cell = &mut frame.words[index_of(word)];
+        let old = *cell;
+        oracle.on_load(word, old);
+        if let Some(new) = change(old) {
+            *cell = new;
+            oracle.on_store(word, new);
+        }
+        old
+    }
+}
+
+/// What the protocol told the host, to be acted on once its step is over.
+pub enum News {
+    Resolved(Ticket, Outcome),
+    Answered(Ticket, Answer),
+}
+
+pub struct ModelHost<'a> {
+    pub me: NodeId,
+    pub memory: &'a mut Memory,
+    pub oracle: &'a mut Oracle,
+    pub driver: &'a mut dyn Driver,
+    pub news: Vec<News>,
+}
+
+impl ModelHost<'_> {
+    /// Another thread of this node stores to each of these pages that it can.
+    fn race(&mut self, extent: Extent, pages: PageSet) {
+        for word in pages_of(extent, pages).map(|page| word(page, RACED_WORD)) {
+            let write = Access::Write;
+            if self.memory.is_usable(word, write) && self.memory.has_right(word, write) {
+                self.memory.access(self.oracle, word, |old| Some(old + 1));
+                self.driver.note(Mark::StoreBetweenHostCalls);
+            }
+        }
+    }
+
+    fn maybe_race(&mut self, extent: Extent) {
+        if self.driver.races() {
+            self.race(extent, PageSet::ALL);
+        }
+    }
+
+    /// Takes frames out of the page tables, and puts back what `change` makes of them.
+    fn remap(&mut self, extent: Extent, pages: PageSet, change: impl Fn(Frame) -> Option<Frame>) {
+        require!(self.oracle, !pages.is_empty(), "{} was given no pages", self.me);
+        self.maybe_race(extent);
+        for page in pages_of(extent, pages) {
+            let Some(old) = self.memory.frames.remove(&page) else {
+                return self.oracle.fail(format!("{} has no frame for {page:?}", self.me));
+            };
+            self.oracle.on_unmap(page, old.access);
+            change(old).into_iter().for_each(|new| self.map(page, new));
+        }
+        self.maybe_race(extent);
+    }
+
+    fn map(&mut self, page: Page, frame: Frame) {
+        let replaced = self.memory.frames.insert(page, frame);
+        require!(self.oracle, replaced.is_none(), "{} installed {page:?} twice", self.me);
+        self.oracle.on_map(page, frame.words, frame.access);
+    }
+
+    fn check_budget(&mut self) {
+        let Memory { frames, reserved, .. } = &*self.memory;
+        let paid_for = frames.len() <= *reserved as usize;
+        require!(self.oracle, paid_for, "{} uses frames that it has not reserved", self.me);
+    }
+}
+
+impl Host for ModelHost<'_> {
+    type Content = Content;
+
+    fn send(&mut self, to: NodeId, message: Message<Content>) {
+        if let Body::Answer(tickets, answer) = &message.body {
+            tickets.iter().for_each(|ticket| self.oracle.on_answer(*ticket, *answer));
+        }
+        let extent = message.extent;
+        self.driver.post(Event::Coherence { from: self.me, to, message });
+        self.maybe_race(extent);
+    }
+
+    fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.news.push(News::Resolved(ticket, outcome));
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.news.push(News::Answered(ticket, answer));
+    }
+
+    fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        let most = most.min(self.memory.budget - self.memory.reserved);
+        let extra = most.checked_sub(least).ok_or(NoRoom)?;
+        // Other shards draw on the same budget, so there may be less than there seems to be.
+        let frames = most - self.driver.pick(extra as usize + 1) as u32;
+        self.memory.reserved += frames;
+        Ok(frames)
+    }
+
+    fn unreserve(&mut self, frames: u32) {
+        let had = self.memory.reserved;
+        require!(self.oracle, frames <= had, "{} gave back frames that it never had", self.me);
+        self.memory.reserved = had.saturating_sub(frames);
+        self.check_budget();
+    }
+
+    fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
+        let mut missing = pages;
+        for &(slot, words) in content.iter().filter(|(slot, _)| pages.contains(*slot)) {
+            self.map(extent.page(slot), Frame { words, access });
+            missing -= PageSet::single(slot);
+        }
+        require!(self.oracle, missing.is_empty(), "{} has no content for {missing:?}", self.me);
+        self.check_budget();
+        self.maybe_race(extent);
+    }
+
+    fn protect(&mut self, extent: Extent, pages: PageSet) {
+        self.remap(extent, pages, |frame| Some(Frame { access: Access::Read, ..frame }));
+    }
+
+    fn unprotect(&mut self, extent: Extent, pages: PageSet) {
+        self.remap(extent, pages, |frame| Some(Frame { access: Access::Write, ..frame }));
+    }
+
+    fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
+        let frame = |slot| Some((slot, self.memory.frames.get(&extent.page(slot))?.words));
+        let content = pages.slots().filter_map(frame).collect();
+        // This is the worst moment for a store, so it is not left to chance.
+        self.race(extent, pages);
+        content
+    }
+
+    fn remove(&mut self, extent: Extent, pages: PageSet) {
+        self.remap(extent, pages, |_| None);
+    }
+
+    fn load(&mut self, word: Addr) -> u32 {
+        let frame = self.memory.frames.get(&word.page());
+        require!(self.oracle, frame.is_some(), "{} loaded {word:?} from no frame", self.me);
+        frame.map_or(0, |frame| frame.words[index_of(word)])
+    }
+
+    fn withhold(&mut self, _: Extent, wanted: PageSet) -> PageSet {
+        wanted & self.driver.withhold()
+    }
+}
+
+/// Notes the paths that a node holding `has` will take on receiving this.
+pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) {
+    match body {
+        Body::Recall(recall) => {
+            driver.note_if(!has.held.covers(recall.pages), Mark::RecallOfDroppedCopy);
+            driver.note_if(has.blank().overlaps(recall.send), Mark::BlankPageSent);
+        }
+        Body::Part(part) => {
+            let grant = part.grant;
+            let (write, adopt) = (grant.goal == Goal::Write, grant.goal == Goal::Adopt);
+            driver.note_if(grant.pages.count() > 32, Mark::FirstTouch);
+            driver.note_if(write && has.resident.covers(grant.need), Mark::UpgradeWithoutData);
+            driver.note_if(write && grant.parts >= 500, Mark::WriteRecalled500Copies);
+            driver.note_if(adopt, Mark::Adopted);
+            driver.note_if(adopt && !grant.still_shared.is_empty(), Mark::AdoptedWhileShared);
+            driver.note_if(!part.refused.is_empty(), Mark::OwnerWithheld);
+            driver.note_if(!part.still_shared.is_empty(), Mark::SharerWithheld);
+            driver.note_if(part.queue != Queue::default(), Mark::WaitersMovedWithPage);
+        }
+        Body::Visit(visit) => {
+            driver.note_if(!has.owned.contains(visit.slot()), Mark::VisitMissedOwner);
+        }
+        _ => {}
+    }
+}

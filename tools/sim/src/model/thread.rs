@@ -1,0 +1,174 @@
+//! Guest threads: running an instruction, and moving to another node.
+
+use tessellate_protocol::Ticket;
+use tessellate_protocol::futex::Sleeper;
+use tessellate_types::{Access, Addr, NodeId};
+
+use super::mapping::Change;
+use super::program::Op;
+use super::{Event, Step, ThreadId};
+use crate::coverage::Mark;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Thread {
+    pub node: NodeId,
+    pub state: State,
+    pub next: usize,
+    pub register: u32,
+    pub saved: u32,
+    /// One for each extent of the instruction so far. The last may still be awaited.
+    pub pins: Vec<Ticket>,
+    /// How many futex waits it has ended.
+    pub waits: u32,
+    /// Its last wait was answered `Blank`.
+    pub must_fill: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum State {
+    /// It has one `Run` coming.
+    Ready,
+    Faulting,
+    AwaitingRights(Addr, Access),
+    Sleeping {
+        sleeper: Sleeper,
+        timed_out: bool,
+        bound_for: Option<NodeId>,
+    },
+    Waking,
+    Changing(Change),
+    Finished,
+}
+
+impl Thread {
+    pub fn new(node: NodeId) -> Thread {
+        let (state, pins) = (State::Ready, Vec::new());
+        Thread { node, state, next: 0, register: 0, saved: 0, pins, waits: 0, must_fill: false }
+    }
+}
+
+/// Tickets are numbered by thread, so that the order in which threads ran leaves no trace in them.
+pub fn ticket(id: ThreadId, serial: u32) -> Ticket {
+    Ticket(((id as u64) << 32) | u64::from(serial))
+}
+
+pub fn owner_of(ticket: Ticket) -> ThreadId {
+    (ticket.0 >> 32) as ThreadId
+}
+
+impl<'a> Step<'a> {
+    pub(super) fn op(&self, id: ThreadId) -> &'a Op {
+        &self.plan.threads[id].1[self.threads[id].next]
+    }
+
+    pub(super) fn run(&mut self, id: ThreadId) {
+        let (op, thread) = (self.op(id), &self.threads[id]);
+        let memory = &self.nodes[thread.node.index()].memory;
+        let words = op.words();
+
+        if let Some(&(word, access)) = words.iter().find(|(at, how)| !memory.has_right(*at, *how)) {
+            self.driver.note_if(!thread.pins.is_empty(), Mark::RightsLostInFault);
+            // The authority may be waiting for a discard, and the discard for these pins.
+            self.release_pins(id);
+            return self.ask_for_rights(id, word, access);
+        }
+        let faults = match op {
+            Op::Requeue(..) => true,
+            Op::Wait { .. } | Op::Wake { .. } => thread.must_fill,
+            _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
+        };
+        if faults || !thread.pins.is_empty() {
+            if !self.pin_pages(id) {
+                return;
+            }
+            self.driver.note_if(self.threads[id].pins.len() > 1, Mark::InstructionAcrossExtents);
+            self.hold_pins(id);
+            if !op.is_futex() && self.driver.dawdles() {
+                self.driver.note(Mark::PinReleasedBeforeUse);
+                return self.make_ready(id);
+            }
+        }
+        self.execute(id, op, &words);
+    }
+
+    fn execute(&mut self, id: ThreadId, op: &Op, words: &[(Addr, Access)]) {
+        match *op {
+            Op::Wait { word, expected, bitset, timed } => {
+                let expected = expected.unwrap_or(self.threads[id].saved);
+                self.wait(id, word, expected, bitset, timed);
+            }
+            Op::Wake { word, count, bitset } => self.wake(id, word, count, bitset),
+            Op::Requeue(requeue, to) => self.requeue(id, requeue, to),
+            Op::Change(request) => self.begin_change(id, request),
+            _ => {
+                words.iter().for_each(|(word, access)| self.touch(id, op, *word, *access));
+                self.retire(id);
+            }
+        }
+    }
+
+    fn touch(&mut self, id: ThreadId, op: &Op, word: Addr, access: Access) {
+        let thread = &mut self.threads[id];
+        let memory = &mut self.nodes[thread.node.index()].memory;
+        if !memory.is_usable(word, access) {
+            return self.oracle.fail(format!("thread {id} faults on {word:?}, which it pinned"));
+        }
+        self.driver.note(if access == Access::Read { Mark::Load } else { Mark::Store });
+        thread.register = memory.access(self.oracle, word, |old| match *op {
+            _ if access == Access::Read => None,
+            Op::Swap(_, new) => Some(new),
+            Op::CompareSwap(_, expected, new) => Some(if old == expected { new } else { old }),
+            Op::StoreNext(_) => Some(thread.register + 1),
+            _ => Some(old + 1),
+        });
+    }
+
+    /// Goes on to the next instruction that another thread could notice.
+    pub(super) fn retire(&mut self, id: ThreadId) {
+        let (thread, program) = (&mut self.threads[id], &self.plan.threads[id].1);
+        thread.must_fill = false;
+        let mut distance = 1;
+        loop {
+            thread.next = thread.next.strict_add_signed(distance);
+            distance = 1;
+            match program.get(thread.next) {
+                Some(Op::Save) => thread.saved = thread.register,
+                Some(&Op::JumpIf(value, far)) if thread.register == value => distance = far,
+                Some(&Op::JumpUnless(value, far)) if thread.register != value => distance = far,
+                Some(Op::JumpIf(..) | Op::JumpUnless(..)) => {}
+                Some(_) => return self.make_ready(id),
+                None => break,
+            }
+        }
+        // Forgetting the rest lets the search merge runs that differ only in their past.
+        *thread = Thread { state: State::Finished, ..Thread::new(NodeId(0)) };
+    }
+
+    pub(super) fn make_ready(&mut self, id: ThreadId) {
+        self.threads[id].state = State::Ready;
+        self.driver.post(Event::Run(id));
+    }
+
+    /// A thread in any other system call finishes it where it is.
+    pub(super) fn migrate(&mut self, id: ThreadId, to: NodeId) {
+        let thread = &mut self.threads[id];
+        match &mut thread.state {
+            State::Ready => {
+                self.driver.note_if(!thread.pins.is_empty(), Mark::MigratedHoldingPins);
+                self.release_pins(id);
+                self.threads[id].node = to;
+            }
+            State::Faulting => {
+                self.driver.note(Mark::MigratedInFault);
+                self.release_pins(id);
+                self.threads[id].node = to;
+                self.make_ready(id);
+            }
+            State::Sleeping { bound_for, .. } => {
+                *bound_for = Some(to);
+                self.leave(id);
+            }
+            _ => {}
+        }
+    }
+}

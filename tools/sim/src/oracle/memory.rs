@@ -1,0 +1,62 @@
+//! One writer or many readers, and every copy holds the latest store.
+
+use tessellate_types::{Access, Addr, Extent, Page, PageSet};
+
+use super::{Oracle, require};
+use crate::model::page::{Words, first_content, index_of};
+
+impl Oracle {
+    /// A frame appears, or comes back with another protection.
+    pub fn on_map(&mut self, page: Page, words: Words, access: Access) {
+        let truth = self.truth(page);
+        truth.frames[access as usize] += 1;
+        truth.words = truth.words.or(truth.mapping.map(first_content));
+        let latest = truth.words;
+        let (readers, writers) = (truth.frames(Access::Read), truth.frames(Access::Write));
+
+        let exclusive = writers == 0 || readers + writers == 1;
+        require!(self, exclusive, "{page:?} has {writers} writers and {readers} readers");
+        require!(self, latest == Some(words), "a copy of {page:?} has {words:?}, not {latest:?}");
+    }
+
+    pub fn on_unmap(&mut self, page: Page, access: Access) {
+        self.truth(page).frames[access as usize] -= 1;
+    }
+
+    pub fn on_load(&mut self, word: Addr, value: u32) {
+        self.check_right(word, Access::Read);
+        let latest = self.latest(word);
+        require!(self, latest == Some(value), "a load of {word:?} saw {value}, not {latest:?}");
+    }
+
+    pub fn on_store(&mut self, word: Addr, value: u32) {
+        self.check_right(word, Access::Write);
+        self.truth(word.page()).words.get_or_insert_default()[index_of(word)] = value;
+    }
+
+    pub fn on_discarded(&mut self, extent: Extent, pages: PageSet) {
+        let is_discarded = |page: Page| page.extent() == extent && pages.contains(page.slot());
+        for (_, truth) in self.pages.iter_mut().filter(|(page, _)| is_discarded(**page)) {
+            truth.words = None;
+        }
+        let stranded = self.futexes.words().find(|word| is_discarded(word.page()));
+        require!(self, stranded.is_none(), "a discard stranded the waiters on {stranded:?}");
+    }
+
+    /// The pages whose content could not be made again from their mapping.
+    pub fn written(&self) -> impl Iterator<Item = (Page, Words)> {
+        let pages = self.pages.iter();
+        pages
+            .filter(|(_, truth)| truth.words != truth.mapping.map(first_content))
+            .filter_map(|(page, truth)| Some((*page, truth.words?)))
+    }
+
+    pub(super) fn latest(&self, word: Addr) -> Option<u32> {
+        Some(self.pages[&word.page()].words?[index_of(word)])
+    }
+
+    fn check_right(&mut self, word: Addr, access: Access) {
+        let allowed = self.truth(word.page()).mapping.is_some_and(|it| it.prot.allows(access));
+        require!(self, allowed, "{access:?} of {word:?} after its right was revoked");
+    }
+}
