@@ -1,0 +1,85 @@
+//! A lost node halts the job, a pause only stalls it, and no process is left behind.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::live::{DAEMON, LiveJob, WORKER, signal};
+use crate::support::is_alive;
+
+#[test]
+fn a_killed_worker_halts_the_job() {
+    for node in 0..3 {
+        let mut job = LiveJob::on_three_nodes();
+        signal(job.pids[node][WORKER], Signal::KILL);
+        job.assert_halts(&[&format!("lost node {node}"), "SIGKILL"]);
+        assert!(!job.pids.iter().flatten().copied().any(is_alive));
+    }
+}
+
+#[test]
+fn a_killed_daemon_halts_the_job() {
+    let mut job = LiveJob::on_three_nodes();
+    signal(job.pids[1][DAEMON], Signal::KILL);
+    job.assert_halts(&["lost node 1", "daemon"]);
+    job.await_no_process();
+}
+
+#[test]
+fn a_killed_launcher_takes_even_paused_nodes_with_it() {
+    let mut job = LiveJob::on_three_nodes();
+    job.pids[2].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    signal(job.launcher.0.id(), Signal::KILL);
+    assert_eq!(job.await_exit(), -9);
+    job.await_no_process();
+    assert_eq!(job.status()["state"], "halted");
+}
+
+#[test]
+fn a_short_pause_only_stalls_the_job() {
+    let mut job = LiveJob::start(&["--nodes", "3", "--migrate-every", "20ms"]);
+    for paused in [job.pids[1].to_vec(), vec![job.launcher.0.id()]] {
+        paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
+        sleep(Duration::from_secs(5));
+        paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    }
+    job.assert_finishes();
+}
+
+#[test]
+fn a_node_that_is_silent_for_thirty_seconds_is_lost() {
+    let mut job = LiveJob::on_three_nodes();
+    let paused = Instant::now();
+    job.pids[2].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    job.assert_halts(&["lost node 2", "silent"]);
+    assert!(paused.elapsed() > Duration::from_secs(28));
+    job.await_no_process();
+}
+
+#[test]
+fn the_launchers_own_long_pause_is_not_blamed_on_the_nodes() {
+    let mut job = LiveJob::on_three_nodes();
+    signal(job.launcher.0.id(), Signal::STOP);
+    sleep(Duration::from_secs(33));
+    signal(job.launcher.0.id(), Signal::CONT);
+    job.assert_finishes();
+}
+
+#[test]
+fn strangers_at_the_ports_do_not_disturb_a_job() {
+    let mut job = LiveJob::start(&["--nodes", "3", "--migrate-every", "20ms"]);
+    let mut strangers = Vec::new();
+    for address in job.of_each_node::<String>("address") {
+        assert!(address.starts_with("127.0.0.1:"));
+        for words in [&b""[..], b"TESSELL8", &[0xff; 4096], &b"TESSELL8".repeat(100)].repeat(50) {
+            let mut stranger = TcpStream::connect(&address).unwrap();
+            let _ = stranger.write_all(words);
+            strangers.push(stranger);
+        }
+    }
+    assert!(job.pids.iter().flatten().copied().all(is_alive));
+    job.assert_finishes();
+}
