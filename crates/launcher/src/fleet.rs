@@ -12,7 +12,7 @@ use crate::{Nodes, cores};
 
 const DIALS_AT_ONCE: usize = 64;
 /// How long to wait for a daemon's word that its worker is gone. It may be paused or cut off.
-const LAST_WORDS: Duration = Duration::from_secs(3);
+const DAEMON_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Dropping it ends them all. So does the death of this process.
 pub struct Fleet {
@@ -46,7 +46,7 @@ impl Fleet {
 
     /// Asks the daemon of a worker whose connection broke. `symptom` stands if it does not know.
     pub fn cause_of_loss(&mut self, node: NodeId, symptom: String) -> String {
-        match self.workers[node.index()].await_end(LAST_WORDS) {
+        match self.workers[node.index()].await_end(DAEMON_PATIENCE) {
             Ok(how) => format!("its worker ended ({how})"),
             Err(Error::Closed) => "its daemon is gone".into(),
             Err(_) => symptom,
@@ -57,7 +57,7 @@ impl Fleet {
 impl Drop for Fleet {
     fn drop(&mut self) {
         self.workers.iter().for_each(Tenancy::end);
-        let deadline = Instant::now() + LAST_WORDS;
+        let deadline = Instant::now() + DAEMON_PATIENCE;
         for worker in &mut self.workers {
             let _ = worker.await_end(deadline.saturating_duration_since(Instant::now()));
         }

@@ -128,6 +128,7 @@ impl Handler for Job {
                 self.usage.lock()[from.index()] = usage;
                 self.report(Event::Heartbeat(from));
             }
+            Ok(ToLauncher::Lost(peer, why)) => self.on_lost(peer, format!("for {from}, {why}")),
             Ok(ToLauncher::Hello(report)) => self.report(Event::Hello(from, report)),
             Ok(ToLauncher::Ready) => self.report(Event::Ready(from)),
             Ok(ToLauncher::Finished(stats)) => self.report(Event::Finished(from, stats)),

@@ -13,8 +13,9 @@ use crate::job::{Event, Job, Trouble};
 /// Counted in our own ticks, not read from a clock, so that a pause of the launcher itself is not
 /// held against the nodes.
 const MISSED_HEARTBEATS_ALLOWED: u32 = 30;
-/// One failure brings on others, and their reports race. They are gathered for this long.
-const INQUEST: Duration = Duration::from_millis(200);
+/// A worker that gives up says why on one connection and then closes them all, so the news of its
+/// loss can outrun the reason. This is how long the reason is waited for.
+const LAST_WORDS: Duration = Duration::from_millis(300);
 
 pub struct Supervisor<'a> {
     job: &'a Job,
@@ -82,15 +83,17 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Finds the one line that says why the job cannot go on.
-    fn inquest(&mut self, node: NodeId, trouble: Trouble) -> Error {
-        let mut reports = vec![(node, trouble)];
-        let deadline = Instant::now() + INQUEST;
-        while let Some(event) = self.event_before(deadline) {
-            if let Event::Trouble(node, trouble) = event {
-                reports.push((node, trouble));
+    fn inquest(&mut self, node: NodeId, mut trouble: Trouble) -> Error {
+        let deadline = Instant::now() + LAST_WORDS;
+        while let Trouble::Lost(_) = trouble {
+            match self.event_before(deadline) {
+                Some(Event::Trouble(from, reason @ Trouble::Failed(_))) if from == node => {
+                    trouble = reason;
+                }
+                Some(_) => {}
+                None => break,
             }
         }
-        let (node, trouble) = reports.swap_remove(first_cause(&reports));
         let name = self.fleet.name(node);
         match trouble {
             Trouble::Failed(why) => anyhow!("{name}: {why}"),
@@ -102,38 +105,6 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-/// A worker that loses a peer says so before it goes. So one that went without a word is the
-/// cause; and if there is none, the first to speak is.
-fn first_cause(reports: &[(NodeId, Trouble)]) -> usize {
-    let is_word = |(_, trouble): &(NodeId, Trouble)| matches!(trouble, Trouble::Failed(_));
-    let spoke: Vec<_> = reports.iter().filter(|it| is_word(it)).map(|&(node, _)| node).collect();
-    let wordless = reports.iter().position(|(node, _)| !spoke.contains(node));
-    wordless.or(reports.iter().position(is_word)).expect("there is a report")
-}
-
 fn out_of_turn() -> Error {
     anyhow!("a worker spoke out of turn")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn failed(node: u16) -> (NodeId, Trouble) {
-        (NodeId(node), Trouble::Failed(String::new()))
-    }
-
-    fn lost(node: u16) -> (NodeId, Trouble) {
-        (NodeId(node), Trouble::Lost(String::new()))
-    }
-
-    #[test]
-    fn a_killed_node_is_blamed_rather_than_those_who_miss_it() {
-        assert_eq!(first_cause(&[failed(0), lost(0), lost(2), failed(1)]), 2);
-    }
-
-    #[test]
-    fn a_reason_counts_even_if_the_other_lane_closed_first() {
-        assert_eq!(first_cause(&[lost(1), failed(1), failed(0), lost(0)]), 1);
-    }
 }

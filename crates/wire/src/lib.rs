@@ -46,6 +46,8 @@ pub enum ToLauncher {
     /// Sent every [`HEARTBEAT`].
     Heartbeat(Usage),
     Warning(String),
+    /// A connection to a peer broke. The worker stays, and whatever needs that peer stalls.
+    Lost(NodeId, String),
     /// The job cannot go on. The worker exits.
     Failed(String),
     Finished(NodeStats),

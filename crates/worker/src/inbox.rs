@@ -4,7 +4,7 @@ use std::process;
 use std::sync::OnceLock;
 
 use serde::de::DeserializeOwned;
-use tessellate_net::{Handler, Mesh};
+use tessellate_net::{Handler, Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Authority, Effect, Reply};
 use tessellate_sys::Window;
@@ -58,7 +58,7 @@ impl Handler for Inbox {
             // The job is over, one way or another, and there is nobody to tell.
             process::exit(0);
         }
-        crate::fail(&self.mesh, format!("lost {peer}: {why}"));
+        self.mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Lost(peer, why));
     }
 }
 

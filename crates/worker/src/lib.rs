@@ -9,6 +9,8 @@
 //!
 //! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
+#[cfg(test)]
+mod decode_fuzz;
 mod guest;
 mod inbox;
 mod mailbox;

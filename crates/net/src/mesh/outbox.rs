@@ -11,9 +11,9 @@ use tessellate_types::JobTime;
 use super::poller::Watch;
 use crate::secure::frame::{self, Cipher};
 
-/// An empty buffer keeps this much room: enough for a few extents, so that sending them does not
-/// allocate.
-const KEPT_CAPACITY: usize = 1 << 20;
+/// An empty buffer keeps this much room, so that a large read or a few extents can be sent without
+/// allocating.
+const KEPT_CAPACITY: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Outbox {
