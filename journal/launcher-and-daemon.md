@@ -40,6 +40,8 @@ minute would wake to find every node overdue.
 The launcher opens each local daemon's port itself and passes it down, so it never waits to hear a port number.
 `tessellate run --nodes N -- true`, from start to exit, median of five on a busy 32-core machine:
 
-STARTUP
+| Nodes | 1 | 4 | 32 | 200 | 1,000 |
+|---|--:|--:|--:|--:|--:|
+| Seconds | 0.01 | 0.04 | 0.18 | 0.72 | 3.1 |
 
 The launcher still talks to every node itself, and sends each the list of all addresses.

@@ -6,7 +6,7 @@ Every remote fault is two or three messages, and traffic must be authenticated a
 TCP request with a 4 KiB reply takes 62 us, nearly all of it spent waking idle cores. So the aim was to add no
 wake-up, no system call and no copy to that floor, and then to see what encryption costs.
 
-All figures are from one 32-core Intel virtual machine that was busy with other work (load average 20 to 30).
+All figures are from one 32-core Intel virtual machine that was busy with other work (load average 20 to 50).
 
 ## What a message costs
 
@@ -15,21 +15,25 @@ makes one `epoll_wait` and one `recv`, decrypts in place, and runs the handler o
 level-triggered, so there is no second `recv` to find the socket empty. That is one system call more than the floor,
 and one copy more: the serialization.
 
-`cargo bench -p tessellate-net`, against a C program that blocks in `recv` and does not encrypt. Medians:
+`cargo bench -p tessellate-net`, against a C program that blocks in `recv` and does not encrypt. Medians, in us:
 
-| Reply | Bare TCP | Mesh | Of which AES-GCM |
-|---|--:|--:|--:|
-| 4 KiB | 62 us | 79 us | 1.3 us |
-| 64 KiB | 78 us | 117 us | not measured |
-| 256 KiB (an extent) | 96 us | 196 us | 63 us |
-| 1 MiB | 247 us | ONEMIB us | not measured |
+| Reply | Two idle cores: bare | mesh | One core: bare | mesh | Of which AES-GCM |
+|---|--:|--:|--:|--:|--:|
+| 4 KiB | 62 | 79 | 6.4 | 8.5 | 1.3 |
+| 64 KiB | 78 | 117 | 13 | 33 | not measured |
+| 256 KiB (an extent) | 96 | 196 | 32 | 125 | 63 |
+| 1 MiB | 247 | 892 | 229 | 532 | not measured |
 
-With eight extents in flight, one connection carries 1.9 GB/s. Bare TCP carried 2.7 GB/s with one in flight.
+With eight extents in flight, one connection carried 1.9 GB/s. Bare TCP carried 2.7 GB/s with one in flight.
 
-For a page, encryption is not the cost. The other 16 us are not explained; the bare program was run a few seconds
-later, under whatever load there was then. For an extent, encryption and the copy do not overlap with the transfer, because a
-frame is sealed whole. Sealing in pieces would overlap them. It was not tried, since on real networks the wire is ten
-times slower than either.
+The first pair of columns suggested that the mesh adds 17 us to a page. A second run gave 8 us for the mesh and 51 us
+for bare TCP: the figure is decided by where the scheduler puts the two threads. So both were run again under `taskset`
+on one core (twice; the second is shown), where only the work counts. The mesh adds 2 us to a page, over half of it
+encryption. Waking a core costs many times more, so where the I/O threads run matters more than anything in this crate.
+
+The 892 us was measured when a send buffer shrank to 1 MiB after each message, so that this size reallocated every
+time. It now keeps 4 MiB. For an extent, encryption and the copy do not overlap with the transfer, because a frame is
+sealed whole. Sealing in pieces would overlap them; it was not tried.
 
 An async runtime, or a queue to a sending thread, was ruled out without being built: each hand-over to a sleeping
 thread costs about 30 us here, half of the bare round trip.
@@ -50,7 +54,7 @@ Noise's own transport was closer than expected: 25% slower on an extent. It stil
 stops at 64 KiB and cannot work in place, so large messages would be cut up and put together again. And its state cannot
 leave the process, while ours must pass from the daemon to the worker. So `snow` does the handshake (`NNpsk0`, 203 us
 of computing for both ends), and the frames use the two keys that it yields, with Noise's rule for nonces. The price
-is a framing of our own, which is 70 lines. AES-128 would save 0.2 us a page, which is not worth leaving the
+is a framing of our own, in one short file. AES-128 would save 0.2 us a page, which is not worth leaving the
 handshake's cipher suite. A key is replaced by its hash after 16 GiB.
 
 The first message of `NNpsk0` can be replayed by anyone who saw it. So the gate acts on nothing until the dialer has
