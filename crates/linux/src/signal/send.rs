@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, Tid};
 
 use crate::Errno;
-use crate::calls::{LAST_SIGNAL, Message, ProcessCall, SigInfo, SigSet, Target};
+use crate::calls::{LAST_SIGNAL, Message, ProcessCall, SigInfo, Target};
 use crate::context::{Context, SysResult};
 
 impl Context<'_> {
@@ -84,8 +84,9 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
         cx.hold_signals();
         cx.query_blocking::<()>(ProcessCall::AwaitMainThread(signal))?;
     }
+    // In place of a poke. Even a main thread that blocks the signal must ask, to pass it on.
     if signal != 0 && (to_own_process || to_self) {
-        cx.thread.signals.maybe_pending |= SigSet::of(&[signal]);
+        cx.thread.signals.recheck();
     }
     Ok(0)
 }
