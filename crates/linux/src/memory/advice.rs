@@ -27,6 +27,7 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
         _ if HINTS.contains(&advice) => |_, _| Ok(false),
         _ => return Err(Errno::EINVAL.into()),
     };
+    start.0.checked_add(len).ok_or(Errno::EINVAL)?;
     let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
     for &region in &contents.regions {
         if discards(cx, region)? {
