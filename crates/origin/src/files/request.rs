@@ -121,7 +121,14 @@ impl Request<'_> {
                 Ok(DONE)
             }
 
-            Map { fd, shared, write } => mapped.map(&self.file(fd)?, shared, write),
+            Map { fd, shared, write } => {
+                let file = self.file(fd)?;
+                // A private mapping starts as a copy of the file, stores so far included.
+                if !shared {
+                    self.settle(file.kind, false, || Ok(0..u64::MAX))?;
+                }
+                mapped.map(&file, shared, write)
+            }
             ReadMapped { file, offset, len } => mapped.read(file, offset, len),
             WriteMapped { file, offset, ref bytes } => mapped.write(file, offset, bytes),
             MappedLen(file) => Ok(FileReply::Number(mapped.reader(file).len()?)),
