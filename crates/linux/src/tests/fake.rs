@@ -151,13 +151,17 @@ impl Machine for Fake {
         })
     }
 
+    /// Asked at exit, for shared files to save.
+    fn regions(&mut self, _: Span) -> Vec<Region> {
+        Vec::new()
+    }
+
     unused! {
         halt(&str) -> !;
         map(Place, u64, Mapping) -> Result<Addr, Errno>;
         unmap(Span) -> ();
         protect(Span, Prot) -> Result<(), Errno>;
         discard(Span) -> ();
-        regions(Span) -> Vec<Region>;
         copy_touched(Span, Addr) -> Result<(), Errno>;
         heap() -> Span;
         set_heap(Span) -> ();
