@@ -9,6 +9,21 @@ static void system_shares_our_output(void) {
     CHECK_EQ(WTERMSIG(system("kill -TERM $$")), SIGTERM);
 }
 
+// musl's pclose closes the descriptor before it unlists the stream. Another thread's popen can get
+// that number, and then tells its child to close it. That fails on plain Linux too.
+#ifndef __GLIBC__
+static pthread_mutex_t streams = PTHREAD_MUTEX_INITIALIZER;
+#define ONE_AT_A_TIME(call)             \
+    ({                                  \
+        pthread_mutex_lock(&streams);   \
+        __auto_type result = call;      \
+        pthread_mutex_unlock(&streams); \
+        result;                         \
+    })
+#define popen(command, mode) ONE_AT_A_TIME(popen(command, mode))
+#define pclose(stream) ONE_AT_A_TIME(pclose(stream))
+#endif
+
 static void popen_goes_both_ways(long index) {
     char command[64];
     snprintf(command, sizeof command, "gzip > %ld.gz", index);

@@ -83,10 +83,12 @@ impl Contents {
     }
 }
 
-/// Linux's rule of thumb: refuse only a single request that could never be met.
+/// Linux's rule of thumb: refuse only a single request that could never be met. Budgets can be far
+/// smaller than any real machine, and untouched memory is free, so modest requests always succeed.
 fn commit(cx: &mut Context, len: u64) -> Result<(), Errno> {
+    const MODEST: u64 = 64 << 30;
     let memory = cx.machine.cluster().memory_bytes;
-    if len <= memory {
+    if len <= memory.max(MODEST) {
         return Ok(());
     }
     // A request that no machine could meet is a probe or a bug, and not for more nodes to cure.
