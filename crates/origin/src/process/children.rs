@@ -23,8 +23,8 @@ pub struct Child {
 }
 
 impl Child {
-    pub fn is_running(&self) -> bool {
-        self.end.is_none()
+    pub fn is_real_and_running(&self) -> bool {
+        self.real_pid.is_some() && self.end.is_none()
     }
 }
 

@@ -143,7 +143,7 @@ impl Table {
         if std::mem::replace(&mut self.is_finished, true) {
             return;
         }
-        if self.children.values().any(Child::is_running) {
+        if self.children.values().any(Child::is_real_and_running) {
             self.warn("children that outlive the program are not supported, and are killed");
         }
         self.outbox.push(Notice::Finished(status));
