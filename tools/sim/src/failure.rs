@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::fmt;
+use std::sync::Once;
 
 /// A broken promise, as seen from outside the protocol.
 #[derive(Debug)]
@@ -23,17 +24,21 @@ thread_local! {
     static REPLAY: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
-/// Records what this thread is about to check.
+/// Records what this thread is about to check, for a panic to report.
 pub(crate) fn checking(replay: &str) {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(explain_panics);
     REPLAY.with_borrow_mut(|current| replay.clone_into(current));
 }
 
 /// The protocols' own assertions abort, so there is no catching them.
-pub fn explain_panics() {
-    std::panic::set_hook(Box::new(|panic| {
-        let in_protocol = panic.location().is_some_and(|at| at.file().contains("crates/protocol"));
-        let kind = if in_protocol { "assertion" } else { "crash" };
-        REPLAY.with_borrow(|replay| eprintln!("{kind}: {panic}\nreplay: {COMMAND} {replay}"));
-        std::process::exit(1);
+fn explain_panics() {
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        usual(panic);
+        if panic.location().is_some_and(|at| at.file().contains("crates/protocol")) {
+            eprintln!("assertion: the protocol stopped itself");
+        }
+        REPLAY.with_borrow(|replay| eprintln!("was checking: {COMMAND} {replay}"));
     }));
 }

@@ -3,7 +3,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use clap::builder::PossibleValuesParser;
-use tessellate_sim::failure::{self, Failure};
+use tessellate_sim::failure::Failure;
 use tessellate_sim::{exhaust, simulate};
 
 /// Checks Tessellate's protocols against a model of a cluster.
@@ -31,7 +31,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    failure::explain_panics();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {

@@ -27,22 +27,24 @@ pub fn scenarios() -> Vec<Scenario> {
 
 fn transfers() -> Vec<Scenario> {
     vec![
-        shared("crossing-upgrades", 3)
+        shared("crossing-upgrades", 4)
             .thread(0, [Increment(P)])
             .thread(1, [Increment(P)])
             .thread(2, [Increment(P), Load(P)])
-            .total(P, 4)
+            .thread(3, [Increment(P), Load(P)])
+            .total(P, 5)
             .reaching([UpgradeWithoutData, UpgradeLostItsCopy, RecallHeldUpByPin]),
         Scenario::new("readers-and-writer", 4, &[P])
             .first(0, [Increment(P)])
             .thread(0, [Increment(P)])
-            .thread(1, [Load(P)])
+            .thread(1, [Load(P), Load(P)])
+            .thread(2, [Load(P)])
             .thread(2, [Load(P)])
             .thread(3, [Increment(P)])
             .total(P, 3),
         Scenario::new("first-touch", 3, &[P, Q])
-            .thread(0, [Load(P)])
-            .thread(1, [Increment(Q)])
+            .thread(0, [Load(P), Load(Q)])
+            .thread(1, [Increment(Q), Load(P)])
             .thread(2, [Load(Q), Increment(P)])
             .total(P, 1)
             .total(Q, 1)
@@ -52,7 +54,8 @@ fn transfers() -> Vec<Scenario> {
             .wanting(P_AND_Q)
             .thread(0, [Increment(Q)])
             .thread(1, [Load(P), Increment(Q)])
-            .thread(2, [Increment(P)])
+            .thread(2, [Increment(P), Load(Q)])
+            .disturbed(drop_spare(1))
             .total(P, 2)
             .total(Q, 3)
             .reaching([OwnerWithheld, SharerWithheld]),
@@ -72,9 +75,10 @@ fn evictions() -> Vec<Scenario> {
         shared("silent-drop", 3)
             .disturbed(drop_spare(1))
             .disturbed(drop_spare(2))
+            .thread(0, [Increment(P)])
             .thread(1, [Load(P), Increment(P)])
             .thread(2, [Load(P), Increment(P)])
-            .total(P, 3)
+            .total(P, 4)
             .reaching([SpareDropped, RecallOfDroppedCopy]),
         shared("adoption", 3)
             .disturbed(prefetch(1, Goal::Adopt))
@@ -82,13 +86,24 @@ fn evictions() -> Vec<Scenario> {
             .disturbed(drop_spare(1))
             .thread(0, [Load(P)])
             .thread(1, [Increment(P)])
+            .thread(2, [Load(P)])
             .total(P, 2)
             .reaching([Adopted, AdoptedWhileShared, SpareDropped]),
+        shared("adoption-of-optional-pages", 3)
+            .wanting(P_AND_Q)
+            .disturbed(Prefetch(NodeId(1), Goal::Adopt, P.page().extent(), P_AND_Q))
+            .disturbed(Prefetch(NodeId(2), Goal::Read, P.page().extent(), P_AND_Q))
+            .disturbed(drop_spare(2))
+            .thread(0, [Increment(Q)])
+            .thread(2, [Increment(P)])
+            .total(P, 2)
+            .total(Q, 1)
+            .reaching([Adopted, OwnerWithheld]),
         Scenario::new("out-of-room", 3, &[O, P])
             .budget(0, 1)
             .first(0, [Increment(P)])
             .thread(0, [Increment(O), Load(P)])
-            .thread(1, [Increment(P)])
+            .thread(1, [Increment(P), Load(O)])
             .total(O, 1)
             .total(P, 2)
             .reaching([NoRoomToAcquire, Adopted]),
@@ -103,8 +118,9 @@ fn instructions() -> Vec<Scenario> {
             .thread(1, [Increment(P)])
             .moving_to(2)
             .moving_to(1)
-            .thread(2, [Increment(P)])
+            .thread(2, [Load(P), Increment(P)])
             .moving_to(0)
+            .thread(0, [Load(P)])
             .total(P, 3)
             .reaching([MigratedInFault, MigratedHoldingPins]),
         Scenario::new("two-pages-one-extent", 3, &[P, Q])
@@ -113,8 +129,9 @@ fn instructions() -> Vec<Scenario> {
             .thread(0, both(P, Q))
             .thread(1, both(Q, P))
             .thread(2, [Wide(vec![(P, Read), (Q, Read)])])
+            .thread(0, [Increment(Q)])
             .total(P, 3)
-            .total(Q, 3),
+            .total(Q, 4),
         Scenario::new("two-pages-two-extents", 3, &[O, P])
             .first(0, [Increment(O)])
             .first(1, [Increment(P)])
@@ -148,6 +165,7 @@ fn mappings() -> Vec<Scenario> {
         Scenario::new("map-over", 3, &[P])
             .without_rights()
             .thread(0, [Change(Replace(span(P, P), file)), Load(P)])
+            .thread(1, [Load(P)])
             .thread(2, [Increment(P), Load(P)])
             .reaching([Discarded, RightsLostInFault]),
         Scenario::new("crossing-changes", 3, &[O, P])
@@ -211,7 +229,7 @@ fn futexes() -> Vec<Scenario> {
             .reaching([Woken])
             .large(),
         Scenario::new("condition-variable", 3, &[P])
-            .thread(0, barrier(P, condition, arrived, 3))
+            .first(0, barrier(P, condition, arrived, 3))
             .thread(1, barrier(P, condition, arrived, 3))
             .thread(2, barrier(P, condition, arrived, 3))
             .total(arrived, 3)

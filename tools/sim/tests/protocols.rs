@@ -1,0 +1,23 @@
+//! A share of the checks that takes seconds. `scripts/campaign-protocol` runs the rest.
+
+use tessellate_sim::{exhaust, simulate};
+
+#[test]
+fn simulated_clusters_keep_the_promises_and_take_every_rare_path() {
+    let coverage = simulate::run_all(0..5_000).unwrap_or_else(|failure| panic!("{failure}"));
+    assert_eq!(coverage.missed(), []);
+}
+
+#[test]
+fn a_seed_decides_everything() {
+    for seed in 0..50 {
+        assert_eq!(simulate::run(seed, false).ok(), simulate::run(seed, false).ok());
+    }
+}
+
+#[test]
+fn small_clusters_keep_the_promises_in_every_order() {
+    for scenario in exhaust::scenarios().iter().filter(|scenario| !scenario.large) {
+        exhaust::check(scenario).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
