@@ -55,9 +55,12 @@ fn run(command: Command) -> Result<(), Failure> {
             };
             for scenario in exhaust::scenarios().iter().filter(is_chosen) {
                 let (start, name) = (Instant::now(), scenario.name);
-                let exhaust::Report { states, transitions } = exhaust::check(scenario)?;
+                let exhaust::Report { states, transitions, missed } = exhaust::check(scenario)?;
                 let time = start.elapsed();
                 println!("{name:<32}{states:>11} states{transitions:>12} transitions {time:>8.1?}");
+                if !missed.is_empty() {
+                    println!("  but it never reaches {missed:?}");
+                }
             }
         }
     }

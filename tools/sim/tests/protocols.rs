@@ -18,6 +18,7 @@ fn a_seed_decides_everything() {
 #[test]
 fn small_clusters_keep_the_promises_in_every_order() {
     for scenario in exhaust::scenarios().iter().filter(|scenario| !scenario.large) {
-        exhaust::check(scenario).unwrap_or_else(|failure| panic!("{failure}"));
+        let report = exhaust::check(scenario).unwrap_or_else(|failure| panic!("{failure}"));
+        assert_eq!(report.missed, [], "in {}", scenario.name);
     }
 }

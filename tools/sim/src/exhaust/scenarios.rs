@@ -162,6 +162,12 @@ fn mappings() -> Vec<Scenario> {
             .thread(1, [Load(P)])
             .thread(2, [Increment(P)])
             .reaching([Discarded, RightsLostInFault, AccessRefused, MappingRequestHeldUp]),
+        Scenario::new("protect-and-back", 3, &[P])
+            .without_rights()
+            .thread(0, [Prot::NONE, Prot::READ_WRITE].map(|it| Change(Protect(span(P, P), it))))
+            .thread(1, [Load(P), Load(P)])
+            .thread(2, [Increment(P), Increment(P)])
+            .reaching([RightsRevoked, AccessRefused]),
         Scenario::new("map-over", 3, &[P])
             .without_rights()
             .thread(0, [Change(Replace(span(P, P), file)), Load(P)])
@@ -193,6 +199,11 @@ fn futexes() -> Vec<Scenario> {
             .thread(1, [wait(P, 0)])
             .thread(2, [wait(P, 0)])
             .reaching([Woken, WaitMismatched, WaitFoundBlankPage, WaitersMovedWithPage]),
+        shared("wait-on-a-shared-page", 3)
+            .thread(0, [Increment(P), wake(P, 1), wake(P, 1)])
+            .thread(1, [wait(P, 1)])
+            .thread(2, [wait(P, 1)])
+            .reaching([Woken, WaitMismatched]),
         Scenario::new("wake-and-time-out", 3, &[P])
             .first(0, [Swap(P, 0)])
             .disturbed(prefetch(1, Goal::Write))
@@ -208,7 +219,14 @@ fn futexes() -> Vec<Scenario> {
             .moving_to(0)
             .thread(2, announce(P))
             .reaching([MigratedInWait, WokenWhileLeaving, VisitMissedOwner]),
+        // No wake comes, which would hide a cancel that went astray.
         Scenario::new("requeue-and-time-out", 3, &[O, P])
+            .first(0, [Swap(P, 0)])
+            .disturbed(prefetch(0, Goal::Write))
+            .thread(1, [timed_wait(P, 0)])
+            .thread(2, [requeue(P, O)])
+            .reaching([Requeued, CancelFollowedRequeue, TimedOut]),
+        Scenario::new("requeue-there-and-back", 3, &[O, P])
             .first(0, [Swap(P, 0)])
             .disturbed(prefetch(0, Goal::Write))
             .thread(1, [timed_wait(P, 0)])

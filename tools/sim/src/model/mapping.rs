@@ -35,7 +35,8 @@ impl Cluster {
     pub(super) fn map_pages(&mut self) {
         let pages = &self.plan.pages;
         let span = Span { start: pages[0].addr(), end: pages[pages.len() - 1].span().end };
-        let request = Request::MapVacant(Region { span, mapping: first_mapping() });
+        let mapping = Mapping::anonymous(Prot::READ_WRITE);
+        let request = Request::MapVacant(Region { span, mapping });
         for authority in authorities(span, self.nodes.len() as u16) {
             self.ask_at_once(authority, authority, request);
         }
@@ -64,10 +65,6 @@ impl Cluster {
         self.oracle.on_reply((at, count), request, &reply);
         reply
     }
-}
-
-fn first_mapping() -> Mapping {
-    Mapping::anonymous(Prot::READ_WRITE)
 }
 
 impl Step<'_> {
@@ -109,8 +106,7 @@ impl Step<'_> {
             }
             Note::Sweep(asker, extent, pages) => self.sweep(me, asker, extent, pages),
             Note::Revoked(ticket) | Note::Swept(ticket) => {
-                self.change(owner_of(ticket)).awaited -= 1;
-                self.continue_change(owner_of(ticket));
+                self.on_acknowledged(owner_of(ticket));
             }
         }
         effects.into_iter().for_each(|effect| self.carry_out(me, effect));
@@ -164,6 +160,14 @@ impl Step<'_> {
             (Some(&next), request) => self.tell_for(id, next, |me| Note::Request(me, request)),
             (None, _) => self.continue_change(id),
         }
+    }
+
+    fn on_acknowledged(&mut self, id: ThreadId) {
+        let State::Changing(change) = &mut self.threads[id].state else {
+            return self.oracle.fail(format!("thread {id} ended a change before it was complete"));
+        };
+        change.awaited -= 1;
+        self.continue_change(id);
     }
 
     fn continue_change(&mut self, id: ThreadId) {

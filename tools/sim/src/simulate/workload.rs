@@ -64,6 +64,11 @@ pub fn mixed(random: &mut Random) -> Plan {
 
     let mut writer = Writer::new(random, nodes);
     writer.plan.budgets = budgets;
+    // Waits, requeues and time-outs seldom meet on one word when there is much else to do.
+    if writer.random.random_bool(0.2) {
+        writer.weights = [1, 0, 0, 0, 20, 0, 0];
+        writer.scratch.truncate(3);
+    }
     let barrier = writer.random.random_bool(0.4).then_some(threads as u32);
     for id in 0..threads {
         let node = NodeId(writer.random.random_range(0..nodes));
