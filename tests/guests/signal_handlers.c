@@ -77,7 +77,7 @@ static void every_signal_can_be_caught(void) {
         runs = 0;
         handle(signal, take_note, 0);
         OK(raise(signal));
-        CHECK_EQ(runs, 1);
+        if (runs != 1) FAIL("the handler of signal %d ran %d times", signal, runs);
         CHECK_EQ(latest.si_signo, signal);
     }
     CHECK_FAILS(sigaction(SIGKILL, &(struct sigaction){.sa_handler = SIG_IGN}, NULL), EINVAL);

@@ -15,12 +15,14 @@
 //! The harness knows the runtime only by its command line, as a user does.
 
 mod build;
+mod mode;
 mod outcome;
 mod paths;
 mod run;
 mod stats;
 
 pub use build::{Build, Linkage};
+pub use mode::Mode;
 pub use outcome::{Outcome, Status};
 pub use paths::{repository, tessellate_binary};
 pub use run::Run;

@@ -2,10 +2,9 @@
 
 use anyhow::{Result, ensure};
 use libtest_mimic::Trial;
-use tessellate_harness::{Outcome, Stats};
+use tessellate_harness::{Mode, Outcome, Stats};
 
 use crate::guest::Guest;
-use crate::mode::Mode;
 use crate::trial;
 
 pub fn trials() -> Vec<Trial> {
@@ -29,7 +28,7 @@ fn succeed(guest: &Guest, options: &[&str], args: &[&str]) -> Result<Outcome> {
 
 fn stats_of(file: &str, mode: Mode) -> Result<Stats> {
     let guest = Guest::named(file)?;
-    succeed(&guest, &mode.options(&guest), &[])?.stats()
+    succeed(&guest, &mode.options(&guest.memory), &[])?.stats()
 }
 
 fn looks_like_one_machine() -> Result<()> {
@@ -43,7 +42,7 @@ fn looks_like_one_machine() -> Result<()> {
 
 fn refuses_by_name(call: &str) -> Result<()> {
     let guest = Guest::named("refused.c")?;
-    let outcome = succeed(&guest, &Mode::Spread.options(&guest), &[call])?;
+    let outcome = succeed(&guest, &Mode::Spread.options(&guest.memory), &[call])?;
     ensure!(outcome.stdout == "failed\n", "the call was let through: {outcome}");
     ensure!(outcome.stderr.contains(call), "the call was not named: {outcome}");
     Ok(())

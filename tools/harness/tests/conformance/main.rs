@@ -3,14 +3,12 @@
 
 mod cluster;
 mod guest;
-mod mode;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Trial};
-use tessellate_harness::{Outcome, Status};
+use tessellate_harness::{Mode, Outcome, Status};
 
 use guest::Guest;
-use mode::Mode;
 
 /// One test is up to four nodes with several busy threads.
 const CORES_PER_TEST: usize = 4;
@@ -46,7 +44,7 @@ fn on_linux(guest: &Guest) -> Result<Outcome> {
 
 fn agrees_with_linux(guest: &Guest, mode: Mode) -> Result<()> {
     let native = on_linux(guest)?;
-    let actual = guest.run()?.under_tessellate(mode.options(guest)).finish()?;
+    let actual = guest.run()?.under_tessellate(mode.options(&guest.memory)).finish()?;
     ensure!(
         actual.status == native.status && actual.stdout == native.stdout,
         "{actual}differs from {native}"

@@ -1,8 +1,6 @@
-//! The clusters that every guest runs on.
+//! The clusters that programs are tested on.
 
-use crate::guest::Guest;
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Mode {
     OneNode,
     Spread,
@@ -21,9 +19,10 @@ impl Mode {
         }
     }
 
-    pub fn options(self, guest: &Guest) -> Vec<&str> {
+    /// The options of `tessellate run`. Only `Churn` limits a node's memory, to `tight_budget`.
+    pub fn options(self, tight_budget: &str) -> Vec<&str> {
         let spread = ["--nodes", "4", "--placement", "spread"];
-        let churn = ["--migrate-every", "2ms", "--memory-per-node", &guest.memory];
+        let churn = ["--migrate-every", "2ms", "--memory-per-node", tight_budget];
         match self {
             Self::OneNode => vec!["--nodes", "1"],
             Self::Spread => spread.to_vec(),
