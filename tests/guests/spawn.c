@@ -13,12 +13,12 @@ static void system_shares_our_output(void) {
 // that number, and then tells its child to close it. That fails on plain Linux too.
 #ifndef __GLIBC__
 static pthread_mutex_t streams = PTHREAD_MUTEX_INITIALIZER;
-#define ONE_AT_A_TIME(call)             \
-    ({                                  \
-        pthread_mutex_lock(&streams);   \
-        __auto_type result = call;      \
-        pthread_mutex_unlock(&streams); \
-        result;                         \
+#define ONE_AT_A_TIME(call)                                                                        \
+    ({                                                                                             \
+        pthread_mutex_lock(&streams);                                                              \
+        __auto_type result = call;                                                                 \
+        pthread_mutex_unlock(&streams);                                                            \
+        result;                                                                                    \
     })
 #define popen(command, mode) ONE_AT_A_TIME(popen(command, mode))
 #define pclose(stream) ONE_AT_A_TIME(pclose(stream))

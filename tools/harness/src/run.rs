@@ -3,7 +3,7 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,7 @@ pub struct Run {
     program: OsString,
     args: Vec<OsString>,
     env: Vec<(OsString, OsString)>,
+    files: Vec<(PathBuf, Vec<u8>)>,
     stdin: Vec<u8>,
     timeout: Duration,
 }
@@ -36,6 +37,7 @@ impl Run {
             program: program.as_ref().into(),
             args: Vec::new(),
             env: Vec::new(),
+            files: Vec::new(),
             stdin: Vec::new(),
             timeout: DEFAULT_TIMEOUT,
         }
@@ -55,7 +57,7 @@ impl Run {
         self
     }
 
-    /// Adds arguments for the program. It starts in an empty directory, so paths must be absolute.
+    /// Adds arguments for the program. It starts in a new directory, so paths must be absolute.
     pub fn args(mut self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Self {
         self.args.extend(args.into_iter().map(|arg| arg.as_ref().into()));
         self
@@ -63,6 +65,12 @@ impl Run {
 
     pub fn env(mut self, name: impl AsRef<OsStr>, value: impl AsRef<OsStr>) -> Self {
         self.env.push((name.as_ref().into(), value.as_ref().into()));
+        self
+    }
+
+    /// Puts a file in the directory where the program starts.
+    pub fn file(mut self, name: impl Into<PathBuf>, contents: impl Into<Vec<u8>>) -> Self {
+        self.files.push((name.into(), contents.into()));
         self
     }
 
@@ -82,6 +90,9 @@ impl Run {
         let scratch = tempfile::Builder::new().prefix("tessellate-test-").tempdir()?;
         let at = |name| scratch.path().join(name);
         fs::create_dir(at(WORKING_DIRECTORY))?;
+        for (name, contents) in &self.files {
+            fs::write(at(WORKING_DIRECTORY).join(name), contents)?;
+        }
         fs::write(at("stdin"), &self.stdin)?;
 
         let mut command = self.command(&at(STATS_FILE))?;
