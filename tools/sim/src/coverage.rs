@@ -32,6 +32,7 @@ pub enum Mark {
     AdoptedWhileShared,
     Prefetched,
     Discarded,
+    DiscardSkipped,
 
     MigratedInFault,
     MigratedHoldingPins,

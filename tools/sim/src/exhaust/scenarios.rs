@@ -155,6 +155,12 @@ fn mappings() -> Vec<Scenario> {
             .thread(1, [Increment(P)])
             .thread(2, [Load(P), Increment(P)])
             .reaching([Discarded]),
+        shared("crossing-discards", 3)
+            .wanting(P_AND_Q)
+            .thread(0, [Increment(Q)])
+            .thread(1, [Change(Exposed(span(P, P))), Load(P)])
+            .thread(2, [Change(Exposed(span(P, Q)))])
+            .reaching([Discarded, OwnerWithheld]),
         Scenario::new("unmap", 3, &[P])
             .without_rights()
             .first(0, [Increment(P)])

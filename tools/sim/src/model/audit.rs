@@ -1,10 +1,9 @@
 //! The checks that look inside the nodes, and across them.
 
-use tessellate_protocol::coherence::Holdings;
+use tessellate_protocol::coherence::{Goal, Holdings};
 use tessellate_types::{Access, Extent, NodeId, Page, PageSet};
 
-use super::node::Stage;
-use super::page::index_of;
+use super::page::{Words, index_of};
 use super::thread::State;
 use super::{Cluster, Step};
 use crate::coverage::Mark;
@@ -26,7 +25,7 @@ impl Step<'_> {
 
         for claim in node.claims.values().filter(|claim| claim.need.extent == extent) {
             let met = has.meeting(claim.need.goal).covers(claim.need.pages);
-            require!(self.oracle, met || claim.stage != Stage::Pinned, "{me} lost a pinned page");
+            require!(self.oracle, met || !claim.pinned, "{me} lost a pinned page");
         }
 
         if had.held.covers(has.held)
@@ -47,9 +46,8 @@ impl Step<'_> {
     /// Only a discard may wake a thread that no wake has counted.
     pub(super) fn check_stray_wakes(&mut self) {
         for page in self.oracle.take_stray_wakes() {
-            let home = &self.nodes[page.extent().home(self.node_count()).index()];
-            let excused = home.claims.values().any(|claim| {
-                matches!(claim.stage, Stage::Sweeping(_))
+            let excused = self.nodes.iter().flat_map(|node| node.claims.values()).any(|claim| {
+                claim.need.goal == Goal::Discard
                     && claim.need.extent == page.extent()
                     && claim.need.pages.contains(page.slot())
             });
@@ -87,7 +85,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn owners_copy(&self, page: Page) -> Option<super::page::Words> {
+    fn owners_copy(&self, page: Page) -> Option<Words> {
         let mut nodes = self.nodes.iter();
         let owner =
             nodes.find(|node| node.shard.holdings(page.extent()).owned.contains(page.slot()));

@@ -44,6 +44,7 @@ pub enum Disturbance {
     Migrate(ThreadId, NodeId),
     Prefetch(NodeId, Goal, Extent, PageSet),
     DropSpares(NodeId, Extent, PageSet),
+    ForgetRights(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -52,9 +53,9 @@ pub enum Note {
     Reply(Ticket, Reply),
     Revoke(Asker, Span),
     Revoked(Ticket),
-    /// To an extent's home: discard these pages.
-    Sweep(Asker, Extent, PageSet),
-    Swept(Ticket),
+    /// To an extent's home, before discarding these pages of it.
+    IsTouched(Asker, Extent, PageSet),
+    Touched(Ticket, Extent, PageSet, bool),
     Finish(Asker),
 }
 

@@ -6,7 +6,7 @@ use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_types::{Extent, NodeId, Page, PageSet};
 
-use super::node::{Claim, Stage};
+use super::node::Claim;
 use super::page::{Content, first_content, pages_of};
 use super::program::Op;
 use super::thread::{State, owner_of, ticket};
@@ -49,7 +49,7 @@ impl Step<'_> {
         let ticket = self.unused_ticket(node, id);
         self.threads[id].pins.push(ticket);
         self.threads[id].state = State::Faulting;
-        self.acquire(node, ticket, Claim { need, stage: Stage::Waiting });
+        self.acquire(node, ticket, need);
         false
     }
 
@@ -59,30 +59,27 @@ impl Step<'_> {
         tickets.find(|ticket| !claims.contains_key(ticket)).expect("a thread has few claims")
     }
 
-    pub(super) fn acquire(&mut self, node: NodeId, ticket: Ticket, claim: Claim) {
-        self.nodes[node.index()].claims.insert(ticket, claim);
-        let need = claim.need;
+    pub(super) fn acquire(&mut self, node: NodeId, ticket: Ticket, need: Need) {
+        self.nodes[node.index()].claims.insert(ticket, Claim { need, pinned: false });
         self.call(node, &[need.extent], |shard, host| shard.acquire(host, ticket, need));
     }
 
     pub(super) fn on_resolved(&mut self, node: NodeId, ticket: Ticket, outcome: Outcome) {
         let (claims, id) = (&mut self.nodes[node.index()].claims, owner_of(ticket));
-        match (claims.remove(&ticket), outcome) {
-            (Some(Claim { need, stage: Stage::Waiting }), Outcome::Pinned) => {
-                claims.insert(ticket, Claim { need, stage: Stage::Pinned });
+        let Some(Claim { need, pinned: false }) = claims.remove(&ticket) else {
+            return self.oracle.fail(format!("{node} ended a fault that was over: {outcome:?}"));
+        };
+        match outcome {
+            Outcome::Pinned => {
+                claims.insert(ticket, Claim { need, pinned: true });
                 self.make_ready(id);
             }
-            (Some(Claim { stage: Stage::Waiting, .. }), Outcome::NoRoom) => {
+            Outcome::NoRoom => {
                 self.driver.note(Mark::NoRoomToAcquire);
                 self.threads[id].pins.pop();
                 self.make_room(id);
             }
-            (Some(Claim { need, stage: Stage::Sweeping(asker) }), Outcome::Discarded) => {
-                self.driver.note(Mark::Discarded);
-                self.oracle.on_discarded(need.extent, need.pages);
-                self.end_sweep(node, asker, need.extent, need.pages);
-            }
-            _ => self.oracle.fail(format!("{node} ended a fault that was over: {outcome:?}")),
+            Outcome::Discarded => self.on_discarded(id, need.extent, need.pages),
         }
     }
 

@@ -4,7 +4,7 @@ use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply, Request, authorities};
 use tessellate_types::{Access, Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span};
 
-use super::node::{Claim, Node, Stage};
+use super::node::Node;
 use super::thread::{State, owner_of, ticket};
 use super::{Cluster, Event, Memo, Note, Step, ThreadId};
 use crate::coverage::Mark;
@@ -14,12 +14,12 @@ use crate::oracle::require;
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Change {
     request: Request,
-    /// The authorities that have not replied. They are asked one by one in ascending order, so
-    /// that two changes cannot each hold up the other.
-    to_ask: Vec<NodeId>,
-    /// Those that wait for `Finish`.
-    begun: Vec<NodeId>,
-    /// `Revoked` and `Swept` still to come. One can overtake the reply that announces it.
+    /// The authorities still to be dealt with, one after another. The first is the current one.
+    authorities: Vec<NodeId>,
+    replied: bool,
+    /// The authority waits for `Finish`.
+    begun: bool,
+    /// Revocations and discards under way. A `Revoked` can overtake the reply that announces it.
     awaited: i64,
     to_discard: Vec<Span>,
 }
@@ -75,16 +75,22 @@ impl Step<'_> {
     }
 
     pub(super) fn begin_change(&mut self, id: ThreadId, request: Request) {
-        let to_ask = match request {
+        let authorities = match request {
             Request::MapVacant(Region { span, .. })
             | Request::Replace(span, _)
             | Request::Protect(span, _)
             | Request::Exposed(span) => authorities(span, self.node_count()),
             _ => vec![self.threads[id].node],
         };
-        self.tell_for(id, to_ask[0], |asker| Note::Request(asker, request));
-        let (begun, to_discard) = (Vec::new(), Vec::new());
-        let change = Change { request, to_ask, begun, awaited: 0, to_discard };
+        self.driver.note_if(authorities.len() > 1, Mark::ChangeAtTwoAuthorities);
+        self.ask_first(id, request, authorities);
+    }
+
+    fn ask_first(&mut self, id: ThreadId, request: Request, authorities: Vec<NodeId>) {
+        let Some(&first) = authorities.first() else { return self.retire(id) };
+        self.tell_for(id, first, |asker| Note::Request(asker, request));
+        let (replied, begun, to_discard) = (false, false, Vec::new());
+        let change = Change { request, authorities, replied, begun, awaited: 0, to_discard };
         self.threads[id].state = State::Changing(change);
     }
 
@@ -104,10 +110,16 @@ impl Step<'_> {
                 self.driver.note(Mark::RightsRevoked);
                 self.tell(me, asker.node, Note::Revoked(asker.ticket));
             }
-            Note::Sweep(asker, extent, pages) => self.sweep(me, asker, extent, pages),
-            Note::Revoked(ticket) | Note::Swept(ticket) => {
-                self.on_acknowledged(owner_of(ticket));
+            Note::Revoked(ticket) => self.on_acknowledged(owner_of(ticket)),
+            Note::IsTouched(asker, extent, pages) => {
+                let touched = node.shard.touched(extent, extent).next().is_some();
+                self.driver.note_if(!touched, Mark::DiscardSkipped);
+                self.tell(me, asker.node, Note::Touched(asker.ticket, extent, pages, touched));
             }
+            Note::Touched(ticket, extent, pages, true) => {
+                self.discard(owner_of(ticket), extent, pages)
+            }
+            Note::Touched(ticket, ..) => self.on_acknowledged(owner_of(ticket)),
         }
         effects.into_iter().for_each(|effect| self.carry_out(me, effect));
     }
@@ -146,20 +158,17 @@ impl Step<'_> {
 
     fn on_reply(&mut self, id: ThreadId, reply: Reply) {
         let change = self.change(id);
-        let authority = change.to_ask.remove(0);
+        change.replied = true;
         match reply {
             Reply::Begun { revocations, discard } => {
-                change.begun.push(authority);
+                change.begun = true;
                 change.awaited += i64::from(revocations);
-                change.to_discard.extend(discard);
+                change.to_discard = discard;
             }
-            Reply::Spans(exposed) => change.to_discard.extend(exposed),
+            Reply::Spans(exposed) => change.to_discard = exposed,
             _ => {}
         }
-        match (change.to_ask.first(), change.request) {
-            (Some(&next), request) => self.tell_for(id, next, |me| Note::Request(me, request)),
-            (None, _) => self.continue_change(id),
-        }
+        self.continue_change(id);
     }
 
     fn on_acknowledged(&mut self, id: ThreadId) {
@@ -172,7 +181,7 @@ impl Step<'_> {
 
     fn continue_change(&mut self, id: ThreadId) {
         let change = self.change(id);
-        if !change.to_ask.is_empty() || change.awaited > 0 {
+        if !change.replied || change.awaited > 0 {
             return;
         }
         if change.to_discard.is_empty() {
@@ -181,35 +190,38 @@ impl Step<'_> {
         for span in std::mem::take(&mut change.to_discard) {
             for extent in Extent::covering(span) {
                 self.change(id).awaited += 1;
-                let home = extent.home(self.node_count());
-                self.tell_for(id, home, |asker| Note::Sweep(asker, extent, extent.pages_in(span)));
+                let (home, pages) = (extent.home(self.node_count()), extent.pages_in(span));
+                // The worker asks the homes first only if the span is large.
+                match self.driver.pick(2) {
+                    0 => self.discard(id, extent, pages),
+                    _ => self.tell_for(id, home, |asker| Note::IsTouched(asker, extent, pages)),
+                }
             }
         }
     }
 
     fn finish_change(&mut self, id: ThreadId) {
-        let Change { request, begun, .. } = self.change(id).clone();
-        self.driver.note_if(begun.len() > 1, Mark::ChangeAtTwoAuthorities);
-        for authority in begun {
+        let Change { request, mut authorities, begun, .. } = self.change(id).clone();
+        let authority = authorities.remove(0);
+        if begun {
             self.oracle.on_changed((authority, self.nodes.len() as u16), request);
             self.tell_for(id, authority, Note::Finish);
         }
-        self.retire(id);
+        self.ask_first(id, request, authorities);
     }
 
-    fn sweep(&mut self, home: NodeId, asker: Asker, extent: Extent, pages: PageSet) {
-        if self.nodes[home.index()].shard.touched(extent, extent).next().is_none() {
-            return self.end_sweep(home, asker, extent, pages);
-        }
+    fn discard(&mut self, id: ThreadId, extent: Extent, pages: PageSet) {
         let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
-        let ticket = self.unused_ticket(home, owner_of(asker.ticket));
-        self.acquire(home, ticket, Claim { need, stage: Stage::Sweeping(asker) });
+        let node = self.threads[id].node;
+        self.acquire(node, self.unused_ticket(node, id), need);
     }
 
-    pub(super) fn end_sweep(&mut self, home: NodeId, asker: Asker, extent: Extent, pages: PageSet) {
+    pub(super) fn on_discarded(&mut self, id: ThreadId, extent: Extent, pages: PageSet) {
         let held = self.nodes.iter().any(|node| node.shard.holdings(extent).held.overlaps(pages));
         require!(self.oracle, !held, "a copy of {pages:?} in {extent:?} outlived its discard");
-        self.tell(home, asker.node, Note::Swept(asker.ticket));
+        self.oracle.on_discarded(extent, pages);
+        self.driver.note(Mark::Discarded);
+        self.on_acknowledged(id);
     }
 
     fn change(&mut self, id: ThreadId) -> &mut Change {

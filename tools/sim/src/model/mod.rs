@@ -17,11 +17,11 @@ use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
 pub use memo::Memo;
-use node::{Memory, ModelHost, News, Node, Stage};
+use node::{Memory, ModelHost, News, Node};
 use page::Content;
 use program::Op;
 use tessellate_protocol::coherence::{Body, Goal, Message, Shard};
-use tessellate_types::{Addr, Extent, NodeId, Page, PageSet};
+use tessellate_types::{Addr, Extent, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
 use crate::coverage::Mark;
@@ -89,10 +89,11 @@ impl Cluster {
 
     /// The node on which this would happen now.
     pub fn scene(&self, event: &Event) -> NodeId {
-        use Disturbance::{DropSpares, Migrate, Prefetch};
+        use Disturbance::{DropSpares, ForgetRights, Migrate, Prefetch};
         match *event {
             Event::Coherence { to, .. } | Event::Mapping { to, .. } | Event::Adopt { to, .. } => to,
-            Event::Unpin(node, _) | Event::Disturb(Prefetch(node, ..) | DropSpares(node, ..)) => {
+            Event::Unpin(node, _)
+            | Event::Disturb(Prefetch(node, ..) | DropSpares(node, ..) | ForgetRights(node)) => {
                 node
             }
             Event::Run(id) | Event::Disturb(Migrate(id, _)) => self.threads[id].node,
@@ -117,6 +118,9 @@ impl Step<'_> {
             Event::Disturb(Disturbance::DropSpares(node, extent, pages)) => {
                 self.drop_spares(node, extent, pages);
             }
+            Event::Disturb(Disturbance::ForgetRights(node)) => {
+                self.nodes[node.index()].memory.rights.remove(WINDOW);
+            }
         }
     }
 
@@ -130,7 +134,8 @@ impl Step<'_> {
 
         let Node { shard, claims, .. } = &*self.nodes[to.index()];
         let lost = had.held - shard.holdings(extent).held;
-        let mut waiting = claims.values().filter(|claim| claim.stage == Stage::Waiting);
+        let mut waiting =
+            claims.values().filter(|claim| !claim.pinned && claim.need.goal == Goal::Write);
         let upgrading =
             waiting.any(|claim| claim.need.extent == extent && claim.need.pages.overlaps(lost));
         self.driver.note_if(upgrading, Mark::UpgradeLostItsCopy);

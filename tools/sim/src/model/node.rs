@@ -7,7 +7,7 @@ use tessellate_protocol::coherence::{
     Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
 };
 use tessellate_protocol::futex::{Answer, Queue};
-use tessellate_protocol::mapping::{Asker, Authority, Regions};
+use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
@@ -42,14 +42,7 @@ pub struct Frame {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Claim {
     pub need: Need,
-    pub stage: Stage,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
-pub enum Stage {
-    Waiting,
-    Pinned,
-    Sweeping(Asker),
+    pub pinned: bool,
 }
 
 impl Memory {

@@ -147,6 +147,10 @@ impl Weather {
             let pages = page.as_set() | self.some_pages(0.5);
             self.post(Event::Disturb(Disturbance::DropSpares(node, page.extent(), pages)));
         }
+        if self.random.random_bool(self.climate.evict / 10.0) {
+            let node = self.any_node();
+            self.post(Event::Disturb(Disturbance::ForgetRights(node)));
+        }
         if self.outages.len() < 4 && self.random.random_bool(self.climate.outage) {
             let (a, b) = (self.any_node(), self.any_node());
             let outage = [Outage::Pause(a), Outage::Link(a, b), Outage::Partition(a)][self.pick(3)];
