@@ -5,8 +5,8 @@
 /* Costs are on the Phred scale, like qualities. */
 enum {
     LEAVE_GRAPH = 24,
-    OFF_GRAPH = 4,   /* for each absent k-mer */
-    THIN_KMER = 12,  /* divided by the k-mer's coverage */
+    OFF_GRAPH = 12,  /* for each absent k-mer: well above the thinnest solid one */
+    THIN_KMER = 6,   /* divided by the k-mer's coverage */
     COST_RANGE = 512 /* paths this much worse than the best are dropped */
 };
 
