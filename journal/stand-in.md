@@ -27,7 +27,7 @@ barriers. It has no phase of random writes to a shared table. Most of the real a
 benchmark do, so a good result on the stand-in says nothing about them.
 
 The main thread's own CPU time with a 1 GB heap was 0.09 s with 32 threads and 0.20 s with 1,024,
-beside about 5,000 s for `larkspur` (25 ms for each of 240,000 reads). At 256 cores that is 1%. The
+beside about 6,000 s for `larkspur` (25 ms for each of 240,000 reads). At 256 cores that is 1%. The
 other serial part is the longest contig, which one thread walks: repeats keep it short, and a
 genome with none makes it the whole genome. We have not run it on more than 8 cores.
 
@@ -77,7 +77,7 @@ The reads keep improving, with sharply falling returns; the contigs' totals stop
 
 `larkspur` is **not yet calibrated**. It must give at least 300 misses for each CPU-second, and not
 far more, with 32 threads on 32 nodes, a 1 GB heap and no prefetch. Depth 1,000 is an estimate: two
-graphs of 94 MB copied to 31 nodes and two streams of 800 MB are about 1.9 million misses, over 6,000
+graphs of 94 MB copied to 31 nodes and two streams of 800 MB are about 1.9 million misses, in about 6,000
 CPU-seconds. Misses should hardly depend on depth, so a shallow run gives their number and a native
 run the CPU time.
 

@@ -39,7 +39,8 @@ struct aligner *aligner_new(const struct graph *graph, unsigned depth) {
 void aligner_free(struct aligner *aligner) { heap_free(aligner); }
 
 /* Records the step from a path to `base`, and returns its cost. */
-static uint32_t try_step(struct aligner *aligner, unsigned parent, unsigned base, unsigned penalty) {
+static uint32_t try_step(struct aligner *aligner, unsigned parent, unsigned base,
+                         unsigned penalty) {
     const struct path *path = &aligner->paths[parent];
     const struct node *node =
         graph_find(&aligner->graph, kmer_push(path->last, base, aligner->graph.k));

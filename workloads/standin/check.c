@@ -31,7 +31,8 @@ static bool read_fasta(FILE *file, const char *path, struct sequence *sequence) 
     for (sequence->length = 0; (c = getc_unlocked(file)) != EOF && c != '>';) {
         if (c == '\n') continue;
         if (!memchr("ACGT", c, 4)) die("%s: byte %d is not a base", path, c);
-        sequence->bases = heap_reserve(sequence->bases, &sequence->capacity, sequence->length + 1, 1);
+        sequence->bases =
+            heap_reserve(sequence->bases, &sequence->capacity, sequence->length + 1, 1);
         sequence->bases[sequence->length++] = c;
     }
     ungetc(c, file);
@@ -180,7 +181,8 @@ int main(int argc, char **argv) {
     }
     struct genome genome = load_genome(argv[1]);
     struct score score = score_contigs(&genome, argv[2]);
-    printf("contigs=%zu bases=%zu n50=%zu genome_covered=%.2f%% mismatches=%zu misplaced_bases=%zu\n",
+    printf("contigs=%zu bases=%zu n50=%zu genome_covered=%.2f%% "
+           "mismatches=%zu misplaced_bases=%zu\n",
            score.contigs, score.total, score.n50, 100.0 * score.covered / score.genome,
            score.mismatches, score.misplaced);
     fflush(stdout);

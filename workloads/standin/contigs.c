@@ -155,6 +155,7 @@ void contigs_write(struct assembly assembly, int fd) {
         if (written < 0 && errno == EINTR) continue;
         if (written < 0) die("cannot write the contigs: %s", strerror(errno));
         for (; part < end && (size_t)written >= part->iov_len; part++) written -= part->iov_len;
-        if (written) *part = (struct iovec){(char *)part->iov_base + written, part->iov_len - written};
+        if (written)
+            *part = (struct iovec){(char *)part->iov_base + written, part->iov_len - written};
     }
 }
