@@ -55,3 +55,11 @@ three runs of 50. Four local nodes on a shared machine (load average 34 on 32 co
 We expected `fork` to be the slow one. It is `posix_spawn`: glibc 2.36's child reads and resets the
 action of every signal, 122 round trips by `strace`. A child's actions are its own, so they could travel
 with the thread. That is not done: it would matter only to a program that starts thousands of children.
+
+## A failure that was not ours
+
+Under constant migration the `spawn` guest, built with musl 1.2.3, sometimes got a null stream from
+`popen`, with `EBADF`: 23 runs of 100. It looked like a descriptor lost by the stand-in. But the same
+binary failed in the same way on plain Linux, in 50 runs of 600. musl's `pclose` closes its
+descriptor before it unlists the stream, and another thread's `popen` that gets the number tells its
+child to close it. With musl the guest now makes those two calls one at a time; with glibc it does not.
