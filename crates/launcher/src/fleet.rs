@@ -1,5 +1,6 @@
 //! A job's processes: a worker on every node, and the daemons too if they are local.
 
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use tessellate_net::{Credentials, Error, Membership};
 use tessellate_node::{LocalDaemon, Tenancy};
 use tessellate_types::{Epoch, JobId, NodeId};
 
+use crate::scratch::{Scratch, store_of};
 use crate::{Nodes, cores};
 
 const DIALS_AT_ONCE: usize = 64;
@@ -19,16 +21,30 @@ pub struct Fleet {
     pub membership: Membership,
     pub workers: Vec<Tenancy>,
     _daemons: Vec<LocalDaemon>,
+    _scratch: Option<Scratch>,
 }
 
 impl Fleet {
     /// Local daemons last no longer than the calling thread.
-    pub fn start(nodes: &Nodes, credentials: &Credentials) -> Result<Fleet> {
+    pub fn start(
+        nodes: &Nodes,
+        credentials: &Credentials,
+        job_dir: Option<&Path>,
+    ) -> Result<Fleet> {
+        let mut scratch = None;
         let (daemons, addresses, slow_link) = match nodes {
             Nodes::Hosts(addresses) => (Vec::new(), addresses.clone(), None),
             Nodes::Local { count, cores_each, slow_link } => {
                 let shares = cores::share_out(count.get().into(), *cores_each)?;
-                let daemons = shares.iter().map(|cores| LocalDaemon::start(credentials, cores));
+                let stores = match job_dir {
+                    Some(job_dir) => job_dir,
+                    None => scratch
+                        .insert(Scratch::new().context("cannot make a temporary directory")?)
+                        .path(),
+                };
+                let daemons = NodeId::all(count.get()).zip(&shares).map(|(node, cores)| {
+                    LocalDaemon::start(credentials, cores, &store_of(stores, node))
+                });
                 let daemons = daemons.collect::<Result<Vec<_>>>()?;
                 let addresses = daemons.iter().map(|daemon| daemon.address.to_string()).collect();
                 (daemons, addresses, *slow_link)
@@ -37,7 +53,7 @@ impl Fleet {
         let job = JobId(rand::random());
         let membership = Membership { job, epoch: Epoch(0), addresses, slow_link };
         let workers = start_workers(&membership, credentials)?;
-        Ok(Fleet { membership, workers, _daemons: daemons })
+        Ok(Fleet { membership, workers, _daemons: daemons, _scratch: scratch })
     }
 
     pub fn name(&self, node: NodeId) -> String {

@@ -11,6 +11,7 @@ mod options;
 mod plan;
 mod roster;
 mod run;
+mod scratch;
 mod stats;
 mod supervisor;
 

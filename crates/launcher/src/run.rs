@@ -35,7 +35,7 @@ pub fn run(options: &Options) -> Result<u8> {
     let stats_file = options.stats.as_deref().map(StatsFile::create).transpose()?;
     let job_dir = options.job_dir.as_deref().map(JobDir::claim).transpose()?;
 
-    let mut fleet = Fleet::start(&options.nodes, &options.credentials)?;
+    let mut fleet = Fleet::start(&options.nodes, &options.credentials, options.job_dir.as_deref())?;
     let (events, event_queue) = mpsc::channel();
     let mesh = Mesh::for_launcher(fleet.membership.clone(), options.credentials.clone());
     let job = Arc::new(Job::new(mesh, events));

@@ -1,4 +1,4 @@
-//! The daemon: one thread at the port, and one for each worker.
+//! The daemon: one thread at the port, and one for each worker and each client of the store.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -14,6 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
+use tessellate_store::Store;
 
 use crate::child;
 use crate::tenancy::Started;
@@ -21,17 +22,27 @@ use crate::worker::Assignment;
 
 struct Daemon {
     credentials: Credentials,
+    store: Option<Store>,
     workers: Mutex<HashMap<Seat, Hatch>>,
 }
 
 /// Serves any number of jobs, one after another or at once, until the process is killed.
-pub fn serve(listener: TcpListener, credentials: Credentials) -> Result<Infallible> {
+pub fn serve(
+    listener: TcpListener,
+    credentials: Credentials,
+    store: Option<Store>,
+) -> Result<Infallible> {
     let mut gate = Gate::new(listener, credentials.clone())?;
-    let daemon = Arc::new(Daemon { credentials, workers: Mutex::default() });
+    let daemon = Arc::new(Daemon { credentials, store, workers: Mutex::default() });
     loop {
         match gate.admit().context("cannot listen")? {
             (Purpose::Mesh(call), session) => {
                 call.pass_on(session, daemon.workers.lock().get(&call.to));
+            }
+            (Purpose::Store, session) => {
+                let daemon = daemon.clone();
+                let serve = move || Store::serve(daemon.store.as_ref(), session);
+                let _ = thread::Builder::new().name("store".into()).spawn(serve);
             }
             (Purpose::Control, session) => {
                 let daemon = daemon.clone();
@@ -66,7 +77,8 @@ impl Daemon {
         };
         let mut command = child::command("worker");
         tessellate_sys::leave_room_for_window(&mut command);
-        let (worker, hatch) = child::spawn(command, &(assignment, &self.credentials), None)?;
+        let store = self.store.as_ref().map(|store| store.path().as_os_str());
+        let (worker, hatch) = child::spawn(command, &(assignment, &self.credentials, store), None)?;
         vacancy.insert(hatch);
         Ok(worker)
     }

@@ -1,13 +1,16 @@
 //! Daemons that a launcher starts on its own host, each standing in for a machine.
 
 use std::convert::Infallible;
+use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::process::Child;
 
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tessellate_net::Credentials;
+use tessellate_store::{Machine, Store};
 
 use crate::{child, serve};
 
@@ -19,13 +22,13 @@ pub struct LocalDaemon {
 
 impl LocalDaemon {
     /// Does not wait. The port is opened here, so it can be dialled while the daemon starts.
-    pub fn start(credentials: &Credentials, cores: &[usize]) -> Result<LocalDaemon> {
+    pub fn start(credentials: &Credentials, cores: &[usize], store: &Path) -> Result<LocalDaemon> {
         let listener =
             TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot listen on loopback")?;
         let address = listener.local_addr()?;
         let (process, _) = child::spawn(
             child::command("local-node"),
-            &(credentials, cores),
+            &(credentials, cores, store.as_os_str()),
             Some(listener.as_fd()),
         )?;
         Ok(LocalDaemon { process, address })
@@ -40,9 +43,13 @@ impl Drop for LocalDaemon {
 
 /// For `tessellate local-node`.
 pub fn serve_local() -> Result<Infallible> {
-    let ((credentials, cores), listener, _) = child::report_to_parent::<(_, Vec<usize>)>()?;
+    let ((credentials, cores, path), listener, _) =
+        child::report_to_parent::<(Credentials, Vec<usize>, OsString)>()?;
     let mut set = CpuSet::new();
     cores.into_iter().for_each(|core| set.set(core));
     sched_setaffinity(None, &set).context("cannot pin the node to its cores")?;
-    serve(listener.context("no port was handed over")?.into(), credentials)
+    let stand_in = Machine(format!("the stand-in at {}", path.display()));
+    let store = Store::open(path.as_ref(), stand_in, credentials.clone())
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    serve(listener.context("no port was handed over")?.into(), credentials, Some(store))
 }

@@ -1,8 +1,11 @@
 //! A worker's first moments.
 
+use std::ffi::OsString;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Membership, Mesh};
+use tessellate_store::{Client, Home};
 use tessellate_types::{JobTime, NodeId};
 
 use crate::child;
@@ -17,8 +20,15 @@ pub struct Assignment {
 }
 
 /// For `tessellate worker`: returns once the launcher has connected.
-pub fn join_mesh() -> Result<Mesh> {
-    let (orders, _, hatch) = child::report_to_parent::<(Assignment, Credentials)>()?;
-    let (Assignment { node, membership, launched }, credentials) = orders;
-    Ok(Mesh::for_worker(node, membership, credentials, launched, hatch)?)
+pub fn join_mesh() -> Result<(Mesh, Home)> {
+    let (orders, _, hatch) =
+        child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
+    let (Assignment { node, membership, launched }, credentials, directory) = orders;
+    let home = Home {
+        client: Client::new(credentials.clone(), membership.job, membership.epoch),
+        node,
+        stores: membership.addresses.clone(),
+        directory: directory.map(Into::into),
+    };
+    Ok((Mesh::for_worker(node, membership, credentials, launched, hatch)?, home))
 }

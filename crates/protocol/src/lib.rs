@@ -6,6 +6,7 @@
 //! those are arguments, and no value of them can break a promise.
 
 pub mod coherence;
+pub mod commit;
 pub mod futex;
 pub mod mapping;
 

@@ -27,9 +27,12 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         /// The cluster's key, from `tessellate keygen`
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
-        /// This node's private directory
+        /// Keep checkpoints in this private directory
         #[arg(long, value_name = "DIR")]
         store: Option<PathBuf>,
+        /// Count as this machine. A checkpoint is kept on two [default: the kernel's boot id]
+        #[arg(long, value_name = "NAME", requires = "store")]
+        machine: Option<String>,
     },
     /// Show a job's state, its nodes and where its threads are
     Status {

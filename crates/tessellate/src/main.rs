@@ -5,10 +5,8 @@ mod key_file;
 mod run;
 mod values;
 
-use std::fs::DirBuilder;
 use std::io::{self, Write};
 use std::net::TcpListener;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -18,6 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_launcher::{OWN_FAILURE, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
+use tessellate_store::{Machine, Store};
 use tessellate_types::{NodeId, Tid};
 
 use crate::cli::Command;
@@ -43,28 +42,35 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(arguments) => return run::run(arguments),
-        Command::Node { listen, key, store } => serve(&listen, &key, store.as_deref())?,
+        Command::Node { listen, key, store, machine } => {
+            serve(&listen, &key, store.as_deref(), machine)?
+        }
         Command::Status { job_dir, json } => show_status(&job_dir, json)?,
         Command::Migrate { job_dir, tid, node } => {
             tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
         }
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
-        Command::Worker => tessellate_worker::run(tessellate_node::join_mesh()?),
+        Command::Worker => {
+            let (mesh, store) = tessellate_node::join_mesh()?;
+            tessellate_worker::run(mesh, store)
+        }
     }
     Ok(0)
 }
 
-fn serve(address: &str, key: &Path, store: Option<&Path>) -> Result<()> {
+fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String>) -> Result<()> {
     let credentials = credentials(key_file::read(key)?);
-    if let Some(store) = store {
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(store);
-        made.with_context(|| format!("cannot use {}", store.display()))?;
-    }
+    let open = |path: &Path| {
+        let machine = machine.map(Machine).map_or_else(Machine::this, Ok)?;
+        Store::open(path, machine, credentials.clone())
+            .with_context(|| format!("cannot use {}", path.display()))
+    };
+    let store = store.map(open).transpose()?;
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     tell_user(format_args!("listening on {}", listener.local_addr()?));
-    match tessellate_node::serve(listener, credentials)? {}
+    match tessellate_node::serve(listener, credentials, store)? {}
 }
 
 fn show_status(job_dir: &Path, json: bool) -> Result<()> {

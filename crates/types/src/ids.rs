@@ -36,6 +36,10 @@ id! {
     Epoch(u32), "epoch"
 }
 id! {
+    /// A checkpoint's number. Within an epoch each attempt, even a failed one, has a higher one.
+    Checkpoint(u64), "checkpoint"
+}
+id! {
     /// Chosen at random when a job starts.
     JobId(u64), "job"
 }

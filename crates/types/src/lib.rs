@@ -5,13 +5,15 @@ mod cpu;
 mod ids;
 mod mapping;
 mod pages;
+mod segment;
 mod time;
 mod usage;
 
 pub use address::{Addr, PAGE_SIZE, Span};
 pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
-pub use ids::{Epoch, FileId, JobId, NodeId, Tid};
+pub use ids::{Checkpoint, Epoch, FileId, JobId, NodeId, Tid};
 pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
+pub use segment::{Author, Block, Segment};
 pub use time::JobTime;
 pub use usage::Usage;

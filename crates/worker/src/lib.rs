@@ -25,6 +25,7 @@ use std::time::Duration;
 use std::{fs, panic, process, thread};
 
 use tessellate_net::{IoThreads, Lane, Mesh};
+use tessellate_store::Home;
 use tessellate_sys::{self as sys, Window};
 use tessellate_types::NodeId;
 use tessellate_wire::{HEARTBEAT, NodeReport, ToLauncher};
@@ -34,7 +35,7 @@ use crate::inbox::Inbox;
 const OWN_FAILURE: i32 = 125;
 
 /// Takes part in a job until the launcher hangs up.
-pub fn run(mesh: Mesh) -> ! {
+pub fn run(mesh: Mesh, _store: Home) -> ! {
     report_panics(mesh.clone());
     let inbox = start(&mesh).unwrap_or_else(|reason| fail(&mesh, reason));
     loop {

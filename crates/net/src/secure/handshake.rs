@@ -41,6 +41,8 @@ pub enum Purpose {
     Control,
     /// To talk to one of its workers.
     Mesh(Introduction),
+    /// To use its store.
+    Store,
 }
 
 pub struct Ciphers {

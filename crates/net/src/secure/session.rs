@@ -83,9 +83,10 @@ impl Session {
         decode(self.opener.open(&mut buffer)?.1)
     }
 
-    /// Bounds each later wait for bytes.
+    /// Bounds each later wait for bytes, or for room to send them.
     pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        self.socket.set_read_timeout(Some(patience.max(Duration::from_millis(1))))
+        let patience = Some(patience.max(Duration::from_millis(1)));
+        self.socket.set_read_timeout(patience).and(self.socket.set_write_timeout(patience))
     }
 
     /// Has the kernel break the connection after two minutes without a sign of the other machine.

@@ -1,0 +1,53 @@
+//! Where local nodes keep their stores when the job has no directory.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::{env, io};
+
+use rustix::process::geteuid;
+use tempfile::TempDir;
+use tessellate_types::NodeId;
+
+const PREFIX: &str = "tessellate-stores-";
+
+/// A private directory. It is removed when this is dropped; or, if we are killed, by the next job.
+pub struct Scratch {
+    directory: TempDir,
+    _lock: File,
+}
+
+impl Scratch {
+    pub fn new() -> io::Result<Scratch> {
+        for entry in fs::read_dir(env::temp_dir())?.flatten() {
+            if entry.file_name().to_string_lossy().starts_with(PREFIX) {
+                // Another launcher may be at the same work.
+                let _ = remove_if_abandoned(&entry.path());
+            }
+        }
+        let private = Permissions::from_mode(0o700);
+        let directory = tempfile::Builder::new().prefix(PREFIX).permissions(private).tempdir()?;
+        let lock = File::open(directory.path())?;
+        // Where directories cannot be locked, none is ever taken for abandoned.
+        let _ = lock.lock();
+        Ok(Scratch { directory, _lock: lock })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+}
+
+/// A local node's store, in a job's directory or a scratch one.
+pub fn store_of(parent: &Path, node: NodeId) -> PathBuf {
+    parent.join(format!("node-{}", node.0))
+}
+
+/// Stores are made after the lock is taken, so a directory without one may just be new.
+fn remove_if_abandoned(path: &Path) -> io::Result<()> {
+    let is_ours = fs::symlink_metadata(path)?.uid() == geteuid().as_raw();
+    if is_ours && store_of(path, NodeId(0)).exists() && File::open(path)?.try_lock().is_ok() {
+        fs::remove_dir_all(path)?;
+    }
+    Ok(())
+}

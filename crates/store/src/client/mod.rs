@@ -1,0 +1,150 @@
+//! Calls to stores. Each has a connection of its own, so a dead store holds up only its callers.
+
+mod reader;
+mod upload;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tessellate_net::{Credentials, Purpose, Session};
+use tessellate_protocol::commit::{Ledger, Mark, Sweep};
+use tessellate_types::{Author, Block, Checkpoint, Epoch, JobId, Segment};
+
+pub use reader::{Catalog, Reader};
+pub use upload::{RemoteWriter, Upload};
+pub use writer::{Home, Writer};
+
+use crate::request::{Answer, Progress, Request, TRANSFER_PATIENCE};
+use crate::{Cause, Error, Inventory};
+
+/// A call whose connection drops is made this many times in all.
+const ATTEMPTS: usize = 3;
+
+/// Speaks for one epoch of one job. It holds no connection.
+#[derive(Clone)]
+pub struct Client {
+    credentials: Credentials,
+    pub job: JobId,
+    pub epoch: Epoch,
+    /// How long a store may be silent. One that is moving a segment gets longer.
+    pub patience: Duration,
+}
+
+impl Client {
+    pub fn new(credentials: Credentials, job: JobId, epoch: Epoch) -> Client {
+        Client { credentials, job, epoch, patience: Duration::from_secs(10) }
+    }
+
+    pub fn segment(&self, checkpoint: Checkpoint, author: Author) -> Segment {
+        Segment { job: self.job, epoch: self.epoch, checkpoint, author }
+    }
+
+    pub fn list(&self, store: &str) -> Result<Inventory, Error> {
+        self.call(store, &Request::List(self.job))
+    }
+
+    /// Durably shuts out older epochs. Returns the ledger as it was, with the newest mark.
+    pub fn fence(&self, store: &str) -> Result<Ledger, Error> {
+        self.call(store, &Request::Fence(self.job, self.epoch))
+    }
+
+    /// Durably records that `checkpoint` is committed. It fences too.
+    pub fn mark(&self, store: &str, checkpoint: Checkpoint, manifest: Block) -> Result<(), Error> {
+        self.call(store, &Request::Mark(self.job, Mark { epoch: self.epoch, checkpoint, manifest }))
+    }
+
+    /// Deletes the segments of older epochs, and this epoch's up to and including checkpoint
+    /// `through`, except those in `keep`. It fences too.
+    pub fn collect(
+        &self,
+        store: &str,
+        through: Checkpoint,
+        keep: &BTreeSet<Segment>,
+    ) -> Result<(), Error> {
+        let sweep = Sweep { epoch: self.epoch, through, keep: keep.clone() };
+        self.call(store, &Request::Collect(self.job, sweep))
+    }
+
+    /// Deletes all of the job's segments. If it had anything there, it can never write there again.
+    pub fn forget(&self, store: &str) -> Result<(), Error> {
+        self.call(store, &Request::Forget(self.job, self.epoch))
+    }
+
+    /// Has one store send a segment straight to another, and returns once that has synced it.
+    /// A damaged copy is never passed on, and one at `to` is replaced.
+    pub fn copy(&self, segment: Segment, from: &str, to: &str) -> Result<(), Error> {
+        let attempt = || -> Answer<Result<(), Error>> {
+            let mut session = self.dial(from)?;
+            // Longer than `from` waits for `to`, so that the right one is blamed.
+            wait_up_to(&session, TRANSFER_PATIENCE + self.patience)?;
+            session.send(&Request::Copy { segment, by: self.epoch, to: to.into() })?;
+            loop {
+                match answer(&mut session)? {
+                    Progress::Moving => {}
+                    Progress::Done => return Ok(Ok(())),
+                    Progress::FailedThere(cause) => return Ok(Err(cause.at(to))),
+                }
+            }
+        };
+        persist(|| attempt().map_err(|cause| cause.at(from))?)
+    }
+
+    /// Begins a segment at two stores, for a process that has none of its own.
+    pub fn writer(
+        &self,
+        checkpoint: Checkpoint,
+        author: Author,
+        stores: [&str; 2],
+    ) -> Result<RemoteWriter, Error> {
+        RemoteWriter::begin(self, self.segment(checkpoint, author), stores)
+    }
+
+    fn call<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
+        let attempt = || ask(&mut self.dial(store)?, request);
+        persist(|| attempt().map_err(|cause| cause.at(store)))
+    }
+
+    fn dial(&self, store: &str) -> Answer<Session> {
+        let (session, welcome): (_, Answer<()>) =
+            Session::dial(store, &self.credentials, Purpose::Store, self.patience)?;
+        wait_up_to(&session, self.patience)?;
+        welcome.map(|()| session)
+    }
+}
+
+/// Makes a call to all `stores` at once. The answers are in the same order.
+pub fn at_each<T: Send>(stores: &[impl AsRef<str>], call: impl Fn(&str) -> T + Sync) -> Vec<T> {
+    let call = &call;
+    thread::scope(|scope| {
+        let stores = stores.iter().map(AsRef::as_ref);
+        let calls: Vec<_> = stores.map(|store| scope.spawn(move || call(store))).collect();
+        calls.into_iter().map(|call| call.join().expect("a panic ends the process")).collect()
+    })
+}
+
+/// Every request can safely be repeated.
+fn persist<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 1..ATTEMPTS {
+        match attempt() {
+            Err(Error::At { cause: Cause::Dropped, .. }) => {}
+            outcome => return outcome,
+        }
+    }
+    attempt()
+}
+
+fn ask<T: DeserializeOwned>(session: &mut Session, request: &Request) -> Answer<T> {
+    session.send(request)?;
+    answer(session)
+}
+
+fn answer<T: DeserializeOwned>(session: &mut Session) -> Answer<T> {
+    session.receive()?
+}
+
+fn wait_up_to(session: &Session, patience: Duration) -> Answer<()> {
+    Ok(session.set_patience(patience).map_err(tessellate_net::Error::from)?)
+}

@@ -1,0 +1,144 @@
+//! Finds a sound copy of a block.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_net::Session;
+use tessellate_types::{Block, Segment};
+
+use super::{ATTEMPTS, Client, ask};
+use crate::disk::Directory;
+use crate::request::{Answer, Request};
+use crate::{Cause, Error, Inventory};
+
+/// For this long after a store failed to answer, it is asked last.
+const SUSPICION: Duration = Duration::from_secs(60);
+/// Copies share the reading, in stretches long enough for their disks to read ahead.
+const STRETCH_BYTES: u64 = 64 << 20;
+
+/// Which stores said that they have each segment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog(BTreeMap<Segment, Vec<String>>);
+
+impl Catalog {
+    pub fn add(&mut self, store: &str, inventory: &Inventory) {
+        for &segment in inventory.segments.keys() {
+            self.0.entry(segment).or_default().push(store.into());
+        }
+    }
+
+    pub fn holders(&self, segment: Segment) -> &[String] {
+        self.0.get(&segment).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// Each read takes one round trip, so load with many threads. They get a connection each.
+pub struct Reader {
+    client: Client,
+    catalog: Catalog,
+    own: Option<(String, Directory)>,
+    peers: Mutex<HashMap<String, Peer>>,
+    damaged: Mutex<BTreeSet<(Segment, String)>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    idle: Vec<Session>,
+    failed_at: Option<Instant>,
+}
+
+impl Reader {
+    /// For a process with no store of its own.
+    pub fn new(client: Client, catalog: Catalog) -> Reader {
+        Reader::with_own_store(client, catalog, None)
+    }
+
+    pub(super) fn with_own_store(
+        client: Client,
+        catalog: Catalog,
+        own: Option<(String, Directory)>,
+    ) -> Reader {
+        Reader { client, catalog, own, peers: Mutex::default(), damaged: Mutex::default() }
+    }
+
+    /// The very bytes that were appended, or an error that says what became of each copy.
+    pub fn read(&self, block: &Block) -> Result<Vec<u8>, Error> {
+        let mut attempts = Vec::new();
+        for store in self.sources(block) {
+            let cause = match self.fetch(store, block) {
+                Ok(bytes) if blake3::hash(&bytes) == block.blake3 => return Ok(bytes),
+                Ok(_) => Cause::Damaged,
+                Err(cause) => cause,
+            };
+            match cause {
+                Cause::Damaged | Cause::Missing | Cause::Disk(_) => {
+                    self.damaged.lock().insert((block.segment, store.into()));
+                }
+                _ => self.with_peer(store, |peer| peer.failed_at = Some(Instant::now())),
+            }
+            attempts.push((store.into(), cause));
+        }
+        Err(Error::NoCopy { segment: block.segment, attempts })
+    }
+
+    /// The copies that were found wanting, each with its store. [`Client::copy`] mends them.
+    pub fn damaged(&self) -> BTreeSet<(Segment, String)> {
+        self.damaged.lock().clone()
+    }
+
+    /// Best first.
+    fn sources(&self, block: &Block) -> Vec<&str> {
+        let mut stores: Vec<_> =
+            self.catalog.holders(block.segment).iter().map(|it| &**it).collect();
+        let turn = ((block.offset / STRETCH_BYTES) as usize).checked_rem(stores.len());
+        stores.rotate_left(turn.unwrap_or(0));
+        stores.sort_by_cached_key(|store| {
+            let failed_at = self.with_peer(store, |peer| peer.failed_at);
+            let is_suspect = failed_at.is_some_and(|time| time.elapsed() < SUSPICION);
+            (self.directory_of(store).is_none(), is_suspect)
+        });
+        stores
+    }
+
+    fn directory_of(&self, store: &str) -> Option<&Directory> {
+        self.own.as_ref().filter(|(own, _)| own == store).map(|(_, directory)| directory)
+    }
+
+    fn fetch(&self, store: &str, block: &Block) -> Answer<Vec<u8>> {
+        if let Some(directory) = self.directory_of(store) {
+            return Ok(directory.read(block.segment, block.offset, block.len)?);
+        }
+        let mut idle = self.with_peer(store, |peer| peer.idle.pop());
+        for _ in 0..ATTEMPTS {
+            let mut session = idle.take().map_or_else(|| self.client.dial(store), Ok)?;
+            match download(&mut session, block) {
+                Err(Cause::Dropped) => continue,
+                Ok(bytes) => {
+                    self.with_peer(store, |peer| peer.idle.push(session));
+                    return Ok(bytes);
+                }
+                failure => return failure,
+            }
+        }
+        Err(Cause::Dropped)
+    }
+
+    fn with_peer<T>(&self, store: &str, step: impl FnOnce(&mut Peer) -> T) -> T {
+        step(self.peers.lock().entry(store.into()).or_default())
+    }
+}
+
+fn download(session: &mut Session, block: &Block) -> Answer<Vec<u8>> {
+    let mut from = |done: usize| {
+        let (offset, len) = (block.offset + done as u64, block.len - done as u64);
+        ask::<ByteBuf>(session, &Request::Read { segment: block.segment, offset, len })
+    };
+    let mut bytes = from(0)?.into_vec();
+    while (bytes.len() as u64) < block.len {
+        bytes.extend_from_slice(&from(bytes.len())?);
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,171 @@
+//! One job's part of a store. The [`Ledger`] decides, and this makes its decisions durable.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use tempfile::NamedTempFile;
+use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
+use tessellate_types::{Epoch, JobId, Segment};
+
+use super::{Directory, format, make_private, names};
+use crate::Cause;
+
+const LEDGER: &str = "ledger";
+const LOCK: &str = "lock";
+
+pub struct JobShelf<'a> {
+    store: &'a Directory,
+    job: JobId,
+    path: PathBuf,
+}
+
+impl JobShelf<'_> {
+    pub(super) fn new(store: &Directory, job: JobId) -> JobShelf<'_> {
+        JobShelf { store, job, path: store.0.join(format!("{:016x}", job.0)) }
+    }
+
+    pub(super) fn path_of(&self, segment: Segment) -> PathBuf {
+        self.path.join(names::of(segment))
+    }
+
+    /// Under the lock, so that nothing is listed between its renaming and its sync.
+    pub fn list(&self) -> Result<(Ledger, BTreeMap<Segment, u64>), Cause> {
+        if !self.path.try_exists()? {
+            return Ok(Default::default());
+        }
+        let _lock = self.lock()?;
+        Ok((self.load()?.unwrap_or_default(), self.segments()?))
+    }
+
+    /// A damaged ledger is begun again, and the answer shows a store that remembers nothing.
+    pub fn fence(&self, epoch: Epoch) -> Result<Ledger, Cause> {
+        let _lock = self.lock()?;
+        self.step(self.load()?.unwrap_or_default(), |ledger| ledger.raise_fence(epoch))
+    }
+
+    pub fn mark(&self, mark: Mark) -> Result<(), Cause> {
+        let _lock = self.lock()?;
+        self.step(self.ledger()?, |ledger| ledger.record(mark))
+    }
+
+    pub fn collect(&self, sweep: &Sweep) -> Result<(), Cause> {
+        let lock = self.lock()?;
+        self.step(self.ledger()?, |ledger| ledger.raise_fence(sweep.epoch))?;
+        self.delete(lock, |segment| sweep.condemns(segment))
+    }
+
+    /// The ledger stays, to refuse whoever wakes up later.
+    pub fn forget(&self, epoch: Epoch) -> Result<(), Cause> {
+        if !self.path.try_exists()? {
+            return Ok(());
+        }
+        let lock = self.lock()?;
+        match self.step(self.load()?.unwrap_or_default(), |ledger| ledger.close(epoch)) {
+            // It was agreed to, and making room matters more than recording that.
+            Ok(()) | Err(Cause::Full) => self.delete(lock, |_| true),
+            failure => failure,
+        }
+    }
+
+    /// Whether [`JobShelf::publish`] would succeed now. A copy may replace a damaged one.
+    pub fn admit(&self, segment: Segment, by: Epoch, is_copy: bool) -> Result<(), Cause> {
+        self.ledger()?.admit(by)?;
+        if !is_copy && self.path_of(segment).try_exists()? {
+            return Err(Cause::Exists);
+        }
+        Ok(())
+    }
+
+    /// `draft` is complete and synced.
+    pub fn publish(
+        &self,
+        draft: NamedTempFile,
+        segment: Segment,
+        by: Epoch,
+        is_copy: bool,
+    ) -> Result<(), Cause> {
+        let _lock = self.lock()?;
+        self.admit(segment, by, is_copy)?;
+        Ok(self.install(draft, self.path_of(segment))?)
+    }
+
+    fn lock(&self) -> io::Result<File> {
+        make_private(&self.path)?;
+        let lock =
+            File::options().create(true).append(true).mode(0o600).open(self.path.join(LOCK))?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    /// `None` if it is damaged.
+    fn load(&self) -> io::Result<Option<Ledger>> {
+        match fs::read(self.path.join(LEDGER)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(Ledger::default())),
+            bytes => Ok(format::decode_ledger(&bytes?)),
+        }
+    }
+
+    fn ledger(&self) -> Result<Ledger, Cause> {
+        self.load()?.ok_or(Cause::DamagedLedger)
+    }
+
+    fn step<T>(
+        &self,
+        before: Ledger,
+        step: impl FnOnce(&mut Ledger) -> Result<T, Refusal>,
+    ) -> Result<T, Cause> {
+        let mut after = before;
+        let answer = step(&mut after)?;
+        if after == before {
+            // An earlier attempt may have died between renaming and syncing.
+            self.sync()?;
+        } else {
+            let mut draft = self.store.draft()?;
+            draft.write_all(&format::encode_ledger(&after))?;
+            draft.as_file().sync_all()?;
+            self.install(draft, self.path.join(LEDGER))?;
+        }
+        Ok(answer)
+    }
+
+    fn install(&self, draft: NamedTempFile, path: PathBuf) -> io::Result<()> {
+        draft.persist(path)?;
+        self.sync()
+    }
+
+    /// The directories above may be new as well. They cost nothing if they are not.
+    fn sync(&self) -> io::Result<()> {
+        for directory in self.path.ancestors().take(4) {
+            match File::open(directory) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+                directory => directory?.sync_all()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn segments(&self) -> io::Result<BTreeMap<Segment, u64>> {
+        let mut segments = BTreeMap::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(segment) = names::parse(self.job, &entry.file_name().to_string_lossy()) {
+                segments.insert(segment, entry.metadata()?.len());
+            }
+        }
+        Ok(segments)
+    }
+
+    /// Freeing a large file's blocks is slow. It happens at the last close, after the lock.
+    fn delete(&self, lock: File, condemned: impl Fn(&Segment) -> bool) -> Result<(), Cause> {
+        let mut unlinked = Vec::new();
+        for segment in self.segments()?.into_keys().filter(condemned) {
+            unlinked.push(File::open(self.path_of(segment)));
+            fs::remove_file(self.path_of(segment))?;
+        }
+        drop(lock);
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! A store's directory. Only its owner can read any of it.
+//!
+//! ```text
+//! drafts/XXXXXX                 a segment or ledger being written, locked by its maker
+//! JOB/lock                      held for each step of the ledger, and what follows from it
+//! JOB/ledger                    the fence and the commit mark
+//! JOB/EPOCH-CHECKPOINT-AUTHOR   a segment
+//! ```
+//!
+//! A file is synced as a draft, and then renamed. Nothing is cached in memory, so a restart loses
+//! nothing and a second daemon on the same directory obeys the same fence.
+
+pub mod format;
+mod job;
+mod names;
+mod spool;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Seek};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{self, Path, PathBuf};
+
+use rustix::fs::{Advice, fadvise};
+use tempfile::NamedTempFile;
+use tessellate_types::{JobId, Segment};
+
+pub use job::JobShelf;
+pub use spool::Spool;
+
+const DRAFTS: &str = "drafts";
+
+#[derive(Clone)]
+pub struct Directory(pub PathBuf);
+
+impl Directory {
+    /// Makes it if need be, and removes the drafts of any daemon that died.
+    pub fn prepare(path: &Path) -> io::Result<Directory> {
+        let directory = Directory(path::absolute(path)?);
+        make_private(&directory.0.join(DRAFTS))?;
+        for draft in fs::read_dir(directory.0.join(DRAFTS))? {
+            let path = draft?.path();
+            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+                // Its maker may just have removed it.
+                let _ = fs::remove_file(path);
+            }
+        }
+        Ok(directory)
+    }
+
+    /// It is removed when dropped.
+    pub fn draft(&self) -> io::Result<NamedTempFile> {
+        // The disk may have been emptied under us.
+        make_private(&self.0.join(DRAFTS))?;
+        let draft = NamedTempFile::new_in(self.0.join(DRAFTS))?;
+        draft.as_file().lock()?;
+        Ok(draft)
+    }
+
+    pub fn job(&self, job: JobId) -> JobShelf<'_> {
+        JobShelf::new(self, job)
+    }
+
+    pub fn open(&self, segment: Segment) -> io::Result<File> {
+        File::open(self.job(segment.job).path_of(segment))
+    }
+
+    pub fn read(&self, segment: Segment, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+        let file = self.open(segment)?;
+        let mut bytes = vec![0; len as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+}
+
+fn make_private(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Drops what has been read from the page cache.
+pub fn uncache_behind(mut file: &File) {
+    if let Some(read) = file.stream_position().ok().and_then(NonZeroU64::new) {
+        // It is only advice.
+        let _ = fadvise(file, 0, Some(read), Advice::DontNeed);
+    }
+}

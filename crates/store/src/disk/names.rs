@@ -1,0 +1,24 @@
+//! Segments' file names, such as `0-12-node3`.
+
+use tessellate_types::{Author, Checkpoint, Epoch, JobId, NodeId, Segment};
+
+pub fn of(Segment { epoch, checkpoint, author, .. }: Segment) -> String {
+    let author = match author {
+        Author::Node(node) => &format!("node{}", node.0),
+        Author::Files => "files",
+        Author::Manifest => "manifest",
+    };
+    format!("{}-{}-{author}", epoch.0, checkpoint.0)
+}
+
+pub fn parse(job: JobId, name: &str) -> Option<Segment> {
+    let mut parts = name.splitn(3, '-');
+    let epoch = Epoch(parts.next()?.parse().ok()?);
+    let checkpoint = Checkpoint(parts.next()?.parse().ok()?);
+    let author = match parts.next()? {
+        "files" => Author::Files,
+        "manifest" => Author::Manifest,
+        node => Author::Node(NodeId(node.strip_prefix("node")?.parse().ok()?)),
+    };
+    Some(Segment { job, epoch, checkpoint, author })
+}

@@ -1,0 +1,27 @@
+//! Where checkpoints are kept. This crate moves and guards bytes, and knows nothing of their meaning.
+//!
+//! Each node's daemon serves one [`Store`]: a directory of immutable [`Segment`]s, and for each job
+//! a [`Ledger`] that holds its fence and commit mark. A segment is visible only once it is complete
+//! and synced. Nothing records where a segment lives; a [`Catalog`] is made by asking.
+//!
+//! | Who | Uses | To |
+//! |---|---|---|
+//! | a worker | [`Home::writer`] | write to its own node's disk, then copy that to another |
+//! | the launcher | [`Client::writer`] | write to two stores at once |
+//! | either | [`Reader`] | get a [`Block`]'s bytes from whichever copy is sound |
+//! | the launcher | [`Client`] | list, fence, mark, copy, collect and forget |
+//!
+//! A store is named by its daemon's `HOST:PORT`.
+
+mod client;
+mod disk;
+mod error;
+mod request;
+mod server;
+
+pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Writer, at_each};
+pub use error::{Cause, Error};
+pub use request::Inventory;
+pub use server::{Machine, Store};
+pub use tessellate_protocol::commit::{Ledger, Mark, Refusal};
+pub use tessellate_types::{Author, Block, Checkpoint, Segment};

@@ -1,0 +1,71 @@
+//! What a client and a store say to each other.
+//!
+//! The store speaks first, to say that it exists. Then each request gets an [`Answer`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_protocol::commit::{Ledger, Mark, Sweep};
+use tessellate_types::{Epoch, JobId, Segment};
+
+use crate::{Cause, Machine};
+
+/// The most data in one message.
+pub const PIECE_BYTES: usize = 1 << 20;
+/// How long a transfer may make no progress. It covers a sync on a slow disk.
+pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
+
+pub type Answer<T> = Result<T, Cause>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with an [`Inventory`].
+    List(JobId),
+    /// Answered with the [`Ledger`] as it was.
+    Fence(JobId, Epoch),
+    Mark(JobId, Mark),
+    Collect(JobId, Sweep),
+    Forget(JobId, Epoch),
+    /// Answered with the bytes, at most [`PIECE_BYTES`] of them.
+    Read {
+        segment: Segment,
+        offset: u64,
+        len: u64,
+    },
+    /// Answered with the path of a draft, for a client on this machine to write and sync. It then
+    /// sends `()`, which is answered once the draft is the segment.
+    Draft(Segment),
+    /// Answered at once. [`Piece`]s follow, which are answered when they end or fail.
+    Put {
+        segment: Segment,
+        by: Epoch,
+        is_copy: bool,
+    },
+    /// Answered with a series of [`Progress`].
+    Copy {
+        segment: Segment,
+        by: Epoch,
+        to: String,
+    },
+}
+
+/// The next bytes of a segment, or `None` after the last.
+pub type Piece = Option<ByteBuf>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Progress {
+    Moving,
+    Done,
+    FailedThere(Cause),
+}
+
+/// What one store has of one job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub machine: Machine,
+    pub ledger: Ledger,
+    /// With the size of each.
+    pub segments: BTreeMap<Segment, u64>,
+}

@@ -1,0 +1,169 @@
+//! The daemon's side: one thread for each client.
+
+use std::io::{self, BufReader};
+use std::path::Path;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use rustix::fs::{Advice, fadvise};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_net::{Credentials, Session};
+use tessellate_types::{Epoch, JobId, Segment};
+
+use crate::client::Upload;
+use crate::disk::{Directory, Spool, format, uncache_behind};
+use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request};
+use crate::{Cause, Client, Inventory};
+
+/// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
+/// draft for ever.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(3600);
+
+/// What fails as one. Two copies count only if their machines differ.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Machine(pub String);
+
+impl Machine {
+    /// The running kernel, which containers share.
+    pub fn this() -> io::Result<Machine> {
+        Ok(Machine(fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().into()))
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+pub struct Store {
+    directory: Directory,
+    machine: Machine,
+    /// For copying to other stores.
+    credentials: Credentials,
+}
+
+/// Why a copy stopped.
+enum Stop {
+    Here(Cause),
+    There(Cause),
+}
+
+impl From<Cause> for Stop {
+    fn from(cause: Cause) -> Stop {
+        Stop::Here(cause)
+    }
+}
+
+impl Store {
+    /// Makes the directory if need be.
+    pub fn open(path: &Path, machine: Machine, credentials: Credentials) -> io::Result<Store> {
+        Ok(Store { directory: Directory::prepare(path)?, machine, credentials })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.directory.0
+    }
+
+    /// Answers one client until it hangs up. A node that has no store says so.
+    pub fn serve(store: Option<&Store>, mut session: Session) -> Result<(), tessellate_net::Error> {
+        session.keep_alive()?;
+        session.set_patience(CLIENT_PATIENCE)?;
+        session.send(&store.map(drop).ok_or(Cause::NoStore))?;
+        let Some(store) = store else { return Ok(()) };
+        loop {
+            store.answer(&mut session)?;
+        }
+    }
+
+    fn answer(&self, session: &mut Session) -> Result<(), tessellate_net::Error> {
+        let shelf = |job| self.directory.job(job);
+        match session.receive()? {
+            Request::List(job) => session.send(&self.list(job)),
+            Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
+            Request::Mark(job, mark) => session.send(&shelf(job).mark(mark)),
+            Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
+            Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
+            Request::Read { segment, offset, len } => {
+                let bytes = self.directory.read(segment, offset, len.min(PIECE_BYTES as u64));
+                session.send(&bytes.map(ByteBuf::from).map_err(Cause::from))
+            }
+            Request::Draft(segment) => {
+                let outcome = self.lend_draft(session, segment);
+                session.send(&outcome)
+            }
+            Request::Put { segment, by, is_copy } => {
+                let outcome = self.take_in(session, segment, by, is_copy);
+                session.send(&outcome)?;
+                // Hanging up on unread pieces would reset the connection, and lose the reason.
+                while outcome.is_err() {
+                    session.receive::<Piece>()?;
+                }
+                Ok(())
+            }
+            Request::Copy { segment, by, to } => {
+                let outcome = match self.copy(session, segment, by, &to) {
+                    Ok(()) => Ok(Progress::Done),
+                    Err(Stop::There(cause)) => Ok(Progress::FailedThere(cause)),
+                    Err(Stop::Here(cause)) => Err(cause),
+                };
+                session.send(&outcome)
+            }
+        }
+    }
+
+    fn list(&self, job: JobId) -> Answer<Inventory> {
+        let (ledger, segments) = self.directory.job(job).list()?;
+        Ok(Inventory { machine: self.machine.clone(), ledger, segments })
+    }
+
+    /// The draft is ours, so it goes when its writer does, however that dies.
+    fn lend_draft(&self, session: &mut Session, segment: Segment) -> Answer<()> {
+        let shelf = self.directory.job(segment.job);
+        shelf.admit(segment, segment.epoch, false)?;
+        let draft = self.directory.draft()?;
+        session.send(&Answer::Ok(draft.path().as_os_str()))?;
+        session.receive::<()>()?;
+        shelf.publish(draft, segment, segment.epoch, false)
+    }
+
+    fn take_in(
+        &self,
+        session: &mut Session,
+        segment: Segment,
+        by: Epoch,
+        is_copy: bool,
+    ) -> Answer<()> {
+        let shelf = self.directory.job(segment.job);
+        shelf.admit(segment, by, is_copy)?;
+        let draft = self.directory.draft()?;
+        let spool = Spool::new(draft.reopen()?)?;
+        session.send(&Answer::Ok(()))?;
+        while let Some(piece) = session.receive::<Piece>()? {
+            spool.append(&piece)?;
+            spool.pace();
+        }
+        spool.finish()?;
+        shelf.publish(draft, segment, by, is_copy)
+    }
+
+    fn copy(&self, asker: &mut Session, segment: Segment, by: Epoch, to: &str) -> Result<(), Stop> {
+        let file = self.directory.open(segment).map_err(Cause::from)?;
+        let client = Client::new(self.credentials.clone(), segment.job, by);
+        let mut upload = Upload::begin(&client, to, segment, true).map_err(Stop::There)?;
+        let _ = fadvise(&file, 0, None, Advice::Sequential);
+        let mut unreported = 0;
+        format::check_while_copying(BufReader::new(&file), |bytes| {
+            upload.write(bytes).map_err(Stop::There)?;
+            unreported += bytes.len();
+            if unreported >= 4 * PIECE_BYTES {
+                unreported = 0;
+                asker.send(&Answer::Ok(Progress::Moving)).map_err(Cause::from)?;
+                uncache_behind(&file);
+            }
+            Ok::<(), Stop>(())
+        })?;
+        upload.end().and_then(|()| upload.confirm()).map_err(Stop::There)
+    }
+}

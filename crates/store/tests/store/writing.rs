@@ -1,0 +1,97 @@
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+
+use tessellate_store::{Author, Cause, Checkpoint, Error, Reader};
+
+use crate::site::{Site, client, data, everything_under, failure, serve};
+
+#[test]
+fn blocks_from_many_threads_reach_both_stores() {
+    let site = Site::of(3);
+    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    let content = |seed: u64| data(seed, (seed as usize * 4099) % (256 << 10));
+    let append = |seed| {
+        writer.pace();
+        (seed, writer.append(&content(seed)).unwrap())
+    };
+    let blocks: Vec<_> = thread::scope(|scope| {
+        let some = |part: u64| (part * 100..part * 100 + 100).map(append).collect::<Vec<_>>();
+        let threads: Vec<_> = (0..4).map(|part| scope.spawn(move || some(part))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert_eq!(site.segments(0), []);
+    writer.finish(&site.stores[1]).unwrap();
+
+    assert_eq!(site.catalog().holders(writer.segment()), &site.stores[..2]);
+    for node in 0..3 {
+        let reader = site.home(node, 1).reader(site.catalog());
+        assert!(blocks.iter().all(|(seed, block)| reader.read(block).unwrap() == content(*seed)));
+        assert!(reader.damaged().is_empty());
+    }
+}
+
+#[test]
+fn a_block_may_be_empty_or_larger_than_any_message() {
+    let site = Site::of(2);
+    for (checkpoint, content) in [(1, data(1, 0)), (2, data(2, (20 << 20) + 1))] {
+        let block = site.put(0, checkpoint, &content).unwrap();
+        assert!(Reader::new(client(0), site.catalog()).read(&block).unwrap() == content);
+    }
+}
+
+#[test]
+fn a_name_is_written_once() {
+    let site = Site::of(2);
+    site.put(0, 1, b"first").unwrap();
+    assert_eq!(site.put(0, 1, b"second"), failure(&site.stores[0], Cause::Exists));
+}
+
+#[test]
+fn an_abandoned_writer_leaves_nothing() {
+    let site = Site::of(2);
+    let stores = [&*site.stores[0], &site.stores[1]];
+    let local = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    let mut remote = client(0).writer(Checkpoint(1), Author::Files, stores).unwrap();
+    local.append(&data(1, 3 << 20)).unwrap();
+    remote.append(&data(2, 3 << 20)).unwrap();
+    drop((local, remote));
+    site.assert_tidy();
+    assert_eq!([site.segments(0), site.segments(1)], [[], []]);
+}
+
+#[test]
+fn a_new_daemon_removes_dead_drafts_and_spares_live_ones() {
+    let site = Site::of(2);
+    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    fs::write(site.path(0).join("drafts/left-by-a-crash"), "half").unwrap();
+    serve(&site.path(0));
+    writer.finish(&site.stores[1]).unwrap();
+    site.assert_tidy();
+}
+
+#[test]
+fn another_replica_can_take_the_place_of_a_dead_one() {
+    let site = Site::of(2);
+    let dead = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    writer.append(b"GATTACA").unwrap();
+    assert!(matches!(writer.finish(&dead), Err(Error::At { store, .. }) if store == dead));
+    writer.finish(&site.stores[1]).unwrap();
+    assert_eq!(site.segments(1), [writer.segment()]);
+}
+
+#[test]
+fn only_the_owner_can_read_anything() {
+    let site = Site::of(2);
+    let block = site.put(0, 1, b"GATTACA").unwrap();
+    client(0).mark(&site.stores[0], Checkpoint(1), block).unwrap();
+    site.home(0, 0).writer(Checkpoint(1)).unwrap().finish(&site.stores[1]).unwrap();
+    let _unfinished = site.home(0, 0).writer(Checkpoint(2)).unwrap();
+    let paths = everything_under(&site.path(0));
+    assert_eq!(paths.len(), 8, "{paths:?}");
+    for path in paths {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}

@@ -1,0 +1,45 @@
+//! Names for the pieces of a checkpoint. None says where a piece is kept.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, Epoch, JobId, NodeId};
+
+/// An immutable file of blocks. A name is written once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Segment {
+    pub job: JobId,
+    pub epoch: Epoch,
+    pub checkpoint: Checkpoint,
+    pub author: Author,
+}
+
+/// Who writes a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Author {
+    Node(NodeId),
+    /// The origin, saving the files that the job wrote.
+    Files,
+    Manifest,
+}
+
+/// Some bytes in a segment. Whoever holds this can tell them from any others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Block {
+    pub segment: Segment,
+    pub offset: u64,
+    pub len: u64,
+    pub blake3: [u8; 32],
+}
+
+impl fmt::Display for Segment {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.author {
+            Author::Node(node) => write!(f, "{node}'s part")?,
+            Author::Files => f.write_str("the files")?,
+            Author::Manifest => f.write_str("the manifest")?,
+        }
+        write!(f, " of {} ({})", self.checkpoint, self.epoch)
+    }
+}
