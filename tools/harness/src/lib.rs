@@ -15,6 +15,7 @@
 //! The harness knows the runtime only by its command line, as a user does.
 
 mod build;
+mod etcd;
 mod mode;
 mod outcome;
 mod paths;
@@ -22,6 +23,7 @@ mod run;
 mod stats;
 
 pub use build::{Build, Linkage};
+pub use etcd::EtcdCluster;
 pub use mode::Mode;
 pub use outcome::{Outcome, Status};
 pub use paths::{repository, tessellate_binary};

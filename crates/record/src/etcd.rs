@@ -1,0 +1,146 @@
+//! The record as one key in etcd, through the v3 JSON gateway. Its version is the key's.
+//!
+//! A request that gets no answer is sent to the next endpoint. Repeating a swap is safe, as only
+//! one attempt can find the expected version; and once one is answered, no other can succeed.
+
+use std::str::FromStr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use serde_json::{Value, json};
+use ureq::Agent;
+
+use crate::{Entry, Error, Record, Version, seal};
+
+const DEFAULT_PORT: u16 = 2379;
+/// An election takes a second or two, and a request made just before it is never answered.
+const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Made from `etcd://HOST[:PORT],.../KEY`. The key must never be deleted while a launcher lives.
+pub struct Etcd {
+    endpoints: Vec<String>,
+    /// In base 64.
+    key: String,
+    /// How long to go on trying the endpoints in turn.
+    pub patience: Duration,
+    /// The endpoint to try first.
+    favourite: AtomicUsize,
+    agent: Agent,
+}
+
+/// The key at some moment.
+struct Found {
+    version: Version,
+    /// When, in the whole of etcd's history, it took this value.
+    revision: u64,
+    sealed: Vec<u8>,
+}
+
+impl FromStr for Etcd {
+    type Err = Error;
+
+    fn from_str(url: &str) -> Result<Etcd, Error> {
+        let (hosts, key) = (url.strip_prefix("etcd://").and_then(|rest| rest.split_once('/')))
+            .filter(|(hosts, key)| !key.is_empty() && !hosts.split(',').any(str::is_empty))
+            .ok_or_else(|| Error::Etcd(format!("{url} is not etcd://HOST[:PORT],.../KEY")))?;
+        let with_port = |host: &str| match host.contains(':') && !host.ends_with(']') {
+            true => host.into(),
+            false => format!("{host}:{DEFAULT_PORT}"),
+        };
+        // The cluster's own network is not behind whatever proxy the environment names.
+        let settings = Agent::config_builder().proxy(None).http_status_as_error(false);
+        Ok(Etcd {
+            endpoints: hosts.split(',').map(with_port).collect(),
+            key: BASE64.encode(key),
+            patience: Duration::from_secs(10),
+            favourite: AtomicUsize::new(0),
+            agent: settings.timeout_global(Some(ATTEMPT_PATIENCE)).build().into(),
+        })
+    }
+}
+
+impl Etcd {
+    /// Returns the answer, and whether an attempt before it went unanswered.
+    fn call(&self, method: &str, request: &Value) -> Result<(Value, bool), Error> {
+        let (started, mut attempts) = (Instant::now(), 0);
+        loop {
+            let place = self.favourite.load(Ordering::Relaxed);
+            let endpoint = &self.endpoints[place];
+            let why = match self.post(endpoint, method, request) {
+                Ok(answer) => return Ok((answer, attempts > 0)),
+                Err(why) => why,
+            };
+            attempts += 1;
+            self.favourite.store((place + 1) % self.endpoints.len(), Ordering::Relaxed);
+            if started.elapsed() >= self.patience {
+                return Err(Error::Etcd(format!("{endpoint}: {why}")));
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    fn post(&self, endpoint: &str, method: &str, request: &Value) -> Result<Value, String> {
+        let url = format!("http://{endpoint}/v3/kv/{method}");
+        let response = self.agent.post(url).send(request.to_string());
+        let body = response.and_then(|mut response| response.body_mut().read_to_vec());
+        let answer: Value =
+            serde_json::from_slice(&body.map_err(|error| error.to_string())?).unwrap_or_default();
+        if answer["header"].is_object() {
+            return Ok(answer);
+        }
+        Err(answer["message"].as_str().unwrap_or("it does not answer as etcd does").into())
+    }
+
+    /// Revision 0 is now.
+    fn get(&self, revision: u64) -> Result<Option<Found>, Error> {
+        found_in(&self.call("range", &json!({ "key": self.key, "revision": revision }))?.0)
+    }
+
+    /// Reads back through the key's history, to see who wrote `version`.
+    fn holds(&self, version: Version, sealed: &[u8], now: Option<Found>) -> Result<bool, Error> {
+        let mut found = now;
+        while let Some(later) = found.as_ref().filter(|found| found.version > version) {
+            found = self.get(later.revision - 1)?;
+        }
+        Ok(found.is_some_and(|found| found.sealed == sealed))
+    }
+}
+
+impl Record for Etcd {
+    fn read(&self) -> Result<Option<Entry>, Error> {
+        self.get(0)?.map(|found| seal::open(found.version, &found.sealed)).transpose()
+    }
+
+    fn swap(&self, expected: Version, bytes: &[u8]) -> Result<Version, Error> {
+        let (key, version) = (&self.key, expected.next());
+        let sealed = seal::seal(version, bytes);
+        let transaction = json!({
+            "compare": [{ "key": key, "target": "VERSION", "result": "EQUAL", "version": expected.0 }],
+            "success": [{ "request_put": { "key": key, "value": BASE64.encode(&sealed) } }],
+            "failure": [{ "request_range": { "key": key } }],
+        });
+        let (answer, was_repeated) = self.call("txn", &transaction)?;
+        let now = found_in(&answer["responses"][0]["response_range"])?;
+        if answer["succeeded"] == true || (was_repeated && self.holds(version, &sealed, now)?) {
+            return Ok(version);
+        }
+        Err(Error::Conflict)
+    }
+}
+
+/// The gateway leaves out whatever is empty, and writes 64-bit numbers as strings.
+fn found_in(range: &Value) -> Result<Option<Found>, Error> {
+    let parse = |pair: &Value| {
+        let number = |field: &str| pair[field].as_str()?.parse().ok();
+        let sealed = BASE64.decode(pair["value"].as_str()?).ok()?;
+        Some(Found {
+            version: Version(number("version")?),
+            revision: number("mod_revision")?,
+            sealed,
+        })
+    };
+    range["kvs"].get(0).map(|pair| parse(pair).ok_or(Error::Damaged)).transpose()
+}

@@ -1,0 +1,93 @@
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use tessellate_harness::EtcdCluster;
+use tessellate_record::{Error, Etcd, Record, Version};
+
+use crate::{check_basics, check_race};
+
+fn open(endpoints: &[String], key: &str) -> Etcd {
+    let mut record: Etcd = format!("etcd://{}/{key}", endpoints.join(",")).parse().unwrap();
+    record.patience = Duration::from_secs(60);
+    record
+}
+
+#[test]
+fn only_the_expected_version_is_replaced() {
+    check_basics(&open(&EtcdCluster::start(1).endpoints, "job"));
+}
+
+#[test]
+fn each_version_has_one_winner_while_a_member_dies() {
+    let mut cluster = EtcdCluster::start(3);
+    let (endpoints, victim) = (cluster.endpoints.clone(), &mut cluster.members[0]);
+    let from_own_member = |me: u8| {
+        let mut endpoints = endpoints.clone();
+        endpoints.rotate_left(usize::from(me) % 3);
+        open(&endpoints, "job")
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let record = from_own_member(1);
+            while record.read().unwrap().is_none_or(|entry| entry.version < Version(30)) {}
+            victim.kill().unwrap();
+        });
+        check_race(from_own_member, 6, 150);
+    });
+}
+
+/// Passes one request on, waits for its answer, runs `meanwhile`, and hangs up without a word.
+fn swallow_answer(listener: TcpListener, etcd: &str, meanwhile: impl FnOnce()) {
+    let (client, server) = (listener.accept().unwrap().0, TcpStream::connect(etcd).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| io::copy(&mut &client, &mut &server));
+        (&server).read_exact(&mut [0]).unwrap();
+        meanwhile();
+        client.shutdown(Shutdown::Both).unwrap();
+    });
+}
+
+#[test]
+fn a_swap_whose_answer_is_lost_learns_its_fate() {
+    let cluster = EtcdCluster::start(1);
+    let etcd = &cluster.endpoints[0];
+    for (rival_first, rivals_after) in [(false, 0), (false, 3), (true, 0), (true, 3)] {
+        let key = format!("job-{rival_first}-{rivals_after}");
+        let rival = open(&cluster.endpoints, &key);
+        assert_eq!(rival.read().unwrap(), None);
+        if rival_first {
+            rival.swap(Version::NONE, b"the same").unwrap();
+        }
+        let overtake = || {
+            for version in 1..=rivals_after {
+                rival.swap(Version(version), b"later").unwrap();
+            }
+        };
+        let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+        let record = open(&[proxy.local_addr().unwrap().to_string(), etcd.clone()], &key);
+        let outcome = thread::scope(|scope| {
+            scope.spawn(|| swallow_answer(proxy, etcd, overtake));
+            record.swap(Version::NONE, b"the same")
+        });
+        match outcome {
+            Ok(Version(1)) if !rival_first => {}
+            Err(Error::Conflict) if rival_first => {}
+            outcome => panic!("{key}: {outcome:?}"),
+        }
+    }
+}
+
+#[test]
+fn without_a_majority_nothing_is_read_or_decided() {
+    let mut cluster = EtcdCluster::start(3);
+    let mut record = open(&cluster.endpoints, "job");
+    record.swap(Version::NONE, b"one").unwrap();
+    for member in &mut cluster.members[1..] {
+        member.kill().and_then(|()| member.wait()).unwrap();
+    }
+    record.patience = Duration::from_secs(1);
+    assert!(matches!(record.read(), Err(Error::Etcd(_))));
+    assert!(matches!(record.swap(Version(1), b"two"), Err(Error::Etcd(_))));
+}
