@@ -14,7 +14,7 @@ use tessellate_linux::calls::{Call, Caller};
 use tessellate_net::{Handler, Lane, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Events, Origin};
 use tessellate_types::{JobTime, NodeId, Tid, Usage};
-use tessellate_wire::{CallId, NodeReport, NodeStats, ToLauncher, ToWorker};
+use tessellate_wire::{CallId, LEASE, NodeReport, NodeStats, Progress, ToLauncher, ToWorker};
 
 use crate::roster::Roster;
 use crate::tell_user;
@@ -27,6 +27,8 @@ pub enum Event {
     Hello(NodeId, NodeReport),
     Ready(NodeId),
     Heartbeat(NodeId),
+    #[expect(dead_code, reason = "the launcher starts no round yet")]
+    Checkpoint(NodeId, Progress),
     /// The program has ended, with this status.
     Ended(u8),
     Finished(NodeId, NodeStats),
@@ -124,7 +126,9 @@ impl Handler for Job {
             Ok(ToLauncher::Cancel(id)) => self.origin().cancel(CallKey(from, id.0)),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
-            Ok(ToLauncher::Heartbeat(usage)) => {
+            Ok(ToLauncher::Checkpoint(progress)) => self.report(Event::Checkpoint(from, progress)),
+            Ok(ToLauncher::Heartbeat { usage, at }) => {
+                self.tell(from, ToWorker::Lease { asked_at: at, term: LEASE });
                 self.usage.lock()[from.index()] = usage;
                 self.report(Event::Heartbeat(from));
             }

@@ -4,8 +4,11 @@
 //! launcher sends all of them the [`Plan`], and each answers `Ready` once it can serve its peers.
 //! Then node 0 is told to `Launch` the program.
 
+mod checkpoint;
+
 use std::time::Duration;
 
+pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
@@ -25,6 +28,12 @@ pub enum ToWorker {
     Poke(Tid),
     /// Ignored if the thread has left.
     Migrate(Tid, NodeId),
+    /// Answers a heartbeat: threads may run until `term` after it was sent.
+    Lease {
+        asked_at: Duration,
+        term: Duration,
+    },
+    Checkpoint(Step),
     /// The program has ended: stop its threads, answer `Finished`, and wait to be killed. A worker
     /// that left at once would look lost to those that have not yet heard.
     Finish,
@@ -43,8 +52,12 @@ pub enum ToLauncher {
         thread: Tid,
         moves: u64,
     },
-    /// Sent every [`HEARTBEAT`].
-    Heartbeat(Usage),
+    /// Sent every [`HEARTBEAT`], and asks for a `Lease`. `at` is on the worker's own clock.
+    Heartbeat {
+        usage: Usage,
+        at: Duration,
+    },
+    Checkpoint(Progress),
     Warning(String),
     /// A connection to a peer broke. The worker stays, and whatever needs that peer stalls.
     Lost(NodeId, String),
@@ -54,6 +67,7 @@ pub enum ToLauncher {
 }
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
+pub const LEASE: Duration = Duration::from_secs(8);
 
 /// What a node has to offer.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,22 +4,19 @@ use std::process;
 use std::sync::OnceLock;
 
 use serde::de::DeserializeOwned;
-use tessellate_net::{Handler, Lane, Mesh};
+use tessellate_net::{Handler, Lane};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Authority, Effect, Reply};
-use tessellate_sys::Window;
 use tessellate_types::NodeId;
 use tessellate_wire::{ToLauncher, ToWorker};
 
 use crate::mailbox::Mail;
-use crate::node::Node;
+use crate::node::{Node, Surroundings};
 use crate::peer::{Peer, Response};
 use crate::{guest, memory};
 
 pub struct Inbox {
-    pub mesh: Mesh,
-    pub window: &'static Window,
-    pub cores: Vec<usize>,
+    pub surroundings: Surroundings,
     /// Set by the plan. No peer sends anything until every node has said that it is ready.
     pub node: OnceLock<&'static Node>,
 }
@@ -31,7 +28,7 @@ impl Handler for Inbox {
         }
         match decode(from, bytes) {
             ToWorker::Plan(plan) => {
-                let node = Node::start(self.mesh.clone(), self.window, self.cores.clone(), plan);
+                let node = Node::start(self.surroundings.clone(), plan);
                 assert!(self.node.set(node).is_ok(), "a second plan");
                 node.tell_launcher(&ToLauncher::Ready);
             }
@@ -45,9 +42,13 @@ impl Handler for Inbox {
                     self.node().roster.send_away(tid, to);
                 }
             }
+            ToWorker::Lease { asked_at, term } => self.surroundings.lease.renew(asked_at, term),
+            ToWorker::Checkpoint(step) => {
+                self.node().checkpoint_steps.send(step).expect("that thread never ends");
+            }
             ToWorker::Finish => {
                 let node = self.node();
-                node.roster.stop_for_good();
+                node.roster.halt();
                 node.tell_launcher(&ToLauncher::Finished(node.stats.report(node.usage())));
             }
         }
@@ -58,7 +59,7 @@ impl Handler for Inbox {
             // The job is over, one way or another, and there is nobody to tell.
             process::exit(0);
         }
-        self.mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Lost(peer, why));
+        self.surroundings.mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Lost(peer, why));
     }
 }
 
@@ -103,7 +104,7 @@ impl Node {
             Peer::Thread(traveller) => guest::receive(self, *traveller),
             Peer::BeginFork(asker, tid) => self.begin_fork(asker, tid),
             Peer::EndFork => self.end_fork(),
-            Peer::Freeze(asker, tid) => self.freeze(asker, tid),
+            Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),
             Peer::Thaw => self.roster.thaw(),
 
             Peer::Response(ticket, response) => {

@@ -3,16 +3,19 @@
 //! - [`node`] is what all of a worker's threads share, and [`inbox`] feeds it from the network.
 //! - [`memory`] holds the pages, and [`threads`] the list of guest threads.
 //! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
+//! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
 //!
-//! Only guest threads and the evictor ever wait for another node, each at its own [`mailbox`].
+//! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
 //!
 //! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
+mod checkpoint;
 #[cfg(test)]
 mod decode_fuzz;
 mod guest;
 mod inbox;
+mod lease;
 mod mailbox;
 mod memory;
 mod node;
@@ -31,21 +34,23 @@ use tessellate_types::NodeId;
 use tessellate_wire::{HEARTBEAT, NodeReport, ToLauncher};
 
 use crate::inbox::Inbox;
+use crate::node::Surroundings;
 
 const OWN_FAILURE: i32 = 125;
 
 /// Takes part in a job until the launcher hangs up.
-pub fn run(mesh: Mesh, _store: Home) -> ! {
+pub fn run(mesh: Mesh, store: Home) -> ! {
     report_panics(mesh.clone());
-    let inbox = start(&mesh).unwrap_or_else(|reason| fail(&mesh, reason));
+    let inbox = start(&mesh, store).unwrap_or_else(|reason| fail(&mesh, reason));
     loop {
         let usage = inbox.node.get().map(|node| node.usage()).unwrap_or_default();
-        mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Heartbeat(usage));
+        let heartbeat = ToLauncher::Heartbeat { usage, at: sys::uptime() };
+        mesh.send(NodeId::LAUNCHER, Lane::Urgent, &heartbeat);
         thread::sleep(HEARTBEAT);
     }
 }
 
-fn start(mesh: &Mesh) -> Result<Arc<Inbox>, String> {
+fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     sys::self_test()?;
     let window = Box::leak(Box::new(Window::reserve()?));
     let cores = sys::thread::allowed_cores().map_err(|error| format!("no cores: {error}"))?;
@@ -60,7 +65,16 @@ fn start(mesh: &Mesh) -> Result<Arc<Inbox>, String> {
         urgent: cores.len().div_ceil(4).min(mesh.nodes().into()),
         on_start: Arc::new(|_| sys::thread::mark_latency_critical()),
     };
-    let inbox = Arc::new(Inbox { mesh: mesh.clone(), window, cores, node: OnceLock::new() });
+    let inbox = Arc::new(Inbox {
+        surroundings: Surroundings {
+            mesh: mesh.clone(),
+            store,
+            window,
+            cores,
+            lease: Arc::default(),
+        },
+        node: OnceLock::new(),
+    });
     mesh.start(inbox.clone(), io_threads).map_err(|error| format!("cannot listen: {error}"))?;
     mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Hello(report));
     Ok(inbox)

@@ -1,5 +1,7 @@
 //! What all of a worker's threads share.
 
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
 use std::thread;
 
 use parking_lot::Mutex;
@@ -7,10 +9,13 @@ use rustc_hash::FxHashSet;
 use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Authority};
+use tessellate_store::Home;
 use tessellate_sys::Window;
 use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
-use tessellate_wire::{Plan, ToLauncher};
+use tessellate_wire::{Plan, Step, ToLauncher};
 
+use crate::checkpoint;
+use crate::lease::Lease;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
 use crate::peer::{Peer, Response};
@@ -19,6 +24,16 @@ use crate::threads::Roster;
 
 /// A message with more pages than this would hold up the faults behind it.
 const MOST_URGENT_PAGES: u32 = 4;
+
+/// What a worker has before it is given a plan.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub mesh: Mesh,
+    pub store: Home,
+    pub window: &'static Window,
+    pub cores: Vec<usize>,
+    pub lease: Arc<Lease>,
+}
 
 /// It lasts as long as the process.
 pub struct Node {
@@ -33,18 +48,16 @@ pub struct Node {
     pub roster: Roster,
     pub post: PostOffice,
     pub stats: Stats,
+    pub lease: Arc<Lease>,
+    pub checkpoint_steps: Sender<Step>,
     mesh: Mesh,
     warned: Mutex<FxHashSet<String>>,
 }
 
 impl Node {
-    pub fn start(
-        mesh: Mesh,
-        window: &'static Window,
-        cores: Vec<usize>,
-        plan: Plan,
-    ) -> &'static Node {
-        let id = mesh.id();
+    pub fn start(surroundings: Surroundings, plan: Plan) -> &'static Node {
+        let Surroundings { mesh, store, window, cores, lease } = surroundings;
+        let (id, (checkpoint_steps, steps)) = (mesh.id(), mpsc::channel());
         let node: &Node = Box::leak(Box::new(Node {
             id,
             cores,
@@ -52,15 +65,18 @@ impl Node {
             authority: Mutex::new(Authority::new(id, plan.nodes)),
             view: View::new(window),
             memory: Memory::new(id, plan.nodes, plan.memory_budget_bytes / PAGE_SIZE),
-            roster: Roster::default(),
+            roster: Roster::new(plan.nodes),
             post: PostOffice::default(),
             stats: Stats::default(),
+            lease,
+            checkpoint_steps,
             plan,
             mesh,
             warned: Mutex::default(),
         }));
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("evictor", || memory::evict(node));
+        node.spawn("checkpoints", || checkpoint::serve(node, store, steps));
         node
     }
 

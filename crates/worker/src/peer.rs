@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::{self, Asker};
 use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, PageSet, Span, Tid, Usage};
+use tessellate_wire::Traveller;
 
 use crate::memory::Content;
-use crate::threads::Traveller;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Peer {

@@ -36,6 +36,9 @@ pub trait Host {
     /// The word is in an installed page.
     fn load(&mut self, word: Addr) -> u32;
 
+    /// Saves these pages for the checkpoint that is being written. They are write-protected.
+    fn preserve(&mut self, extent: Extent, pages: PageSet);
+
     /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;

@@ -2,6 +2,7 @@
 
 use tessellate_types::{Access, PageSet};
 
+use super::cut::LastCut;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
 use super::{Host, NoRoom, Site};
@@ -56,6 +57,7 @@ pub(super) struct Line<C> {
     pub transfers: Vec<Transfer<C>>,
     /// Held up by a pin.
     pub recalls: Vec<Recall>,
+    pub last_cut: LastCut,
 }
 
 impl<C> Default for Line<C> {
@@ -67,6 +69,7 @@ impl<C> Default for Line<C> {
             waiting: Vec::new(),
             transfers: Vec::new(),
             recalls: Vec::new(),
+            last_cut: LastCut::default(),
         }
     }
 }
@@ -112,27 +115,31 @@ impl<C> Line<C> {
     pub fn allow_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
         let protected = (pages - self.has.writable) & self.has.resident;
         if !protected.is_empty() {
+            self.before_change(site, protected);
             site.host.unprotect(site.extent, protected);
         }
         self.has.writable |= pages;
     }
 
     pub fn stop_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
-        let exposed = pages & self.has.writable & self.has.resident;
+        let exposed = (pages - self.last_cut.sealed) & self.has.writable & self.has.resident;
         if !exposed.is_empty() {
             site.host.protect(site.extent, exposed);
         }
         self.has.writable -= pages;
+        self.last_cut.sealed -= pages;
     }
 
     pub fn invalidate<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
         let resident = pages & self.has.resident;
         if !resident.is_empty() {
+            self.before_change(site, resident);
             site.host.remove(site.extent, resident);
             site.host.unreserve(resident.count());
         }
         let Holdings { held, owned, writable, resident } = &mut self.has;
         [held, owned, writable, resident].into_iter().for_each(|set| *set -= pages);
+        self.last_cut.sealed -= pages;
     }
 
     /// The pages that transfers under way have asked for.

@@ -29,6 +29,7 @@
 //! deadlock as long as whoever waits in an extent holds pins only in lower extents: every wait in
 //! the highest extent depends only on pins whose holders are not waiting at all.
 
+mod cut;
 mod directory;
 mod holder;
 mod host;
@@ -39,6 +40,7 @@ mod visit;
 
 use std::collections::BTreeMap;
 
+pub use cut::Piece;
 use directory::Entry;
 pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;

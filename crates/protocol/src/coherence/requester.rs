@@ -37,6 +37,9 @@ impl<C> Line<C> {
         waiting.retain(|&(ticket, need)| {
             let Need { goal, pages, .. } = need;
             if (self.has.meeting(goal) - leaving).covers(pages) {
+                if goal == Goal::Write {
+                    self.unseal(site);
+                }
                 self.pins.push(Pin { ticket, goal, pages });
                 site.host.resolve(ticket, Outcome::Pinned);
                 return false;

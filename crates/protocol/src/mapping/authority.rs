@@ -70,6 +70,26 @@ impl Authority {
         }
     }
 
+    /// Whether every change that was begun has finished.
+    pub fn is_settled(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// This authority's mappings and heap, for a checkpoint.
+    pub fn save(&self) -> (Vec<Region>, Span) {
+        assert!(self.is_settled());
+        (self.regions.within(WINDOW).collect(), self.heap)
+    }
+
+    /// Takes its share of all the job's mappings, which may have been saved by other authorities.
+    pub fn restore(&mut self, regions: &[Region], heap: Span) {
+        for &region in regions {
+            self.insert(region);
+            self.exposed.extend(parts(&self.mine, region.span).into_iter().map(range));
+        }
+        self.heap = heap;
+    }
+
     pub fn on_request(&mut self, asker: Asker, request: Request, effects: &mut Vec<Effect>) {
         if self.changes.iter().any(|change| change.span.overlaps(subject(request))) {
             return self.held_up.push((asker, request));

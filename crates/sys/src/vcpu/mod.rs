@@ -1,5 +1,6 @@
 //! Runs guest code natively on a host thread, as a call that returns when the guest traps.
 
+mod deadline;
 mod decode;
 mod frame;
 mod kicker;
@@ -12,6 +13,7 @@ use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW
 
 use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals};
+pub use deadline::{Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
 pub use kicker::Kicker;

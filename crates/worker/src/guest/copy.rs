@@ -8,9 +8,7 @@ use tessellate_sys::{PageFault, PartialCopy, Window};
 use tessellate_types::{Addr, PageSet, Span};
 
 use super::{Guest, Patience};
-
-/// Pages that `copy_touched` pins at once. The smallest budget must have room for them.
-const COPY_PAGES: u32 = 16;
+use crate::memory::MOST_NEEDED_PAGES;
 
 impl Guest {
     pub fn copy_in(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
@@ -49,7 +47,7 @@ impl Guest {
         for extent in self.maybe_touched(from) {
             let mut left = extent.pages_in(from);
             while !left.is_empty() {
-                let pages = left.take(COPY_PAGES);
+                let pages = left.take(MOST_NEEDED_PAGES);
                 let need = Need { extent, goal: Goal::Read, pages, want: left };
                 left -= pages;
 

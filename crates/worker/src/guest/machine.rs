@@ -7,12 +7,11 @@ use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, Wait
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
 use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
-use tessellate_wire::{CallId, ToLauncher};
+use tessellate_wire::{CallId, ToLauncher, Traveller};
 
 use super::{Guest, Patience};
 use crate::mailbox::{Mail, unpack};
 use crate::peer::{Peer, Response};
-use crate::threads::Traveller;
 
 impl Machine for Guest {
     fn cluster(&self) -> &Cluster {
@@ -136,6 +135,7 @@ impl Machine for Guest {
     fn spawn(&mut self, thread: Thread, vector_state: VectorState, ordinal: u64) {
         let traveller = Traveller { thread, vector_state, cpu_time: Duration::ZERO, moves: 0 };
         let to = tessellate_policy::spread(ordinal, self.node.plan.nodes);
+        self.node.roster.note_sent(to);
         self.node.tell(to, Peer::Thread(Box::new(traveller)));
     }
 

@@ -19,21 +19,22 @@ use fault::Miss;
 use fork::UndoLog;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
-use tessellate_linux::{Flow, Interrupted, Program, Thread};
+use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
 use tessellate_policy::ReadAhead;
-use tessellate_sys::{self as sys, Trap, Vcpu};
+use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{JobTime, NodeId, Tid};
-use tessellate_wire::{Consistency, ToLauncher};
+use tessellate_wire::{Consistency, ToLauncher, Traveller};
 
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peer::Peer;
-use crate::threads::{Attention, Traveller};
+use crate::threads::Attention;
 
 struct Guest {
     node: &'static Node,
     /// Names the thread to the origin when the worker calls on its own account.
     caller: Caller,
+    lease_end: Deadline,
     vcpu: Vcpu,
     mailbox: Mailbox<'static>,
     attention: Arc<Attention>,
@@ -54,6 +55,7 @@ enum Patience {
 
 /// Loads the program, and runs its first thread.
 pub fn launch(node: &'static Node, program: Program) {
+    node.roster.expect(false);
     node.spawn("guest", move || {
         let mut guest = Guest::new(node, Caller { process: program.pid, thread: program.pid });
         let thread = Thread::launch(&program, &mut guest);
@@ -61,18 +63,17 @@ pub fn launch(node: &'static Node, program: Program) {
     });
 }
 
-/// Runs a thread that is new, or has come from another node.
+/// Runs a thread that a node has sent: a new one, or one that is migrating.
 pub fn receive(node: &'static Node, traveller: Traveller) {
-    node.spawn("guest", move || {
-        let Traveller { thread, vector_state, cpu_time, moves } = traveller;
-        let mut guest = Guest::new(node, thread.caller());
-        (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
-        if guest.vcpu.set_vector_state(&vector_state).is_err() {
-            node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
-        }
-        node.stats.migrations.add(u32::from(moves > 0));
-        guest.run(thread);
-    });
+    node.roster.expect(true);
+    node.stats.migrations.add(u32::from(traveller.moves > 0));
+    node.spawn("guest", move || Guest::carry_on(node, traveller));
+}
+
+/// Runs a thread from a checkpoint.
+pub fn restore(node: &'static Node, traveller: Traveller) {
+    node.roster.expect(false);
+    node.spawn("guest", move || Guest::carry_on(node, traveller));
 }
 
 impl Guest {
@@ -84,9 +85,12 @@ impl Guest {
             node.fail(format!("cannot confine threads to one core: {error}"));
         }
         let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
+        let lease_end = Deadline::for_this_thread()
+            .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
         Guest {
             node,
             caller,
+            lease_end,
             attention: node.roster.join(caller.thread, vcpu.kicker()),
             vcpu,
             mailbox: node.post.open(),
@@ -98,6 +102,16 @@ impl Guest {
         }
     }
 
+    fn carry_on(node: &'static Node, traveller: Traveller) {
+        let Traveller { thread, vector_state, cpu_time, moves } = traveller;
+        let mut guest = Guest::new(node, thread.caller());
+        (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
+        if guest.vcpu.set_vector_state(&vector_state).is_err() {
+            node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
+        }
+        guest.run(thread);
+    }
+
     fn tid(&self) -> Tid {
         self.caller.thread
     }
@@ -105,9 +119,10 @@ impl Guest {
     fn run(mut self, mut thread: Thread) {
         let node = self.node;
         node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
+        self.check_lease();
         loop {
             if self.attention.must_stop() {
-                node.roster.park(node, &self.attention);
+                node.roster.park(node, &self.attention, self.capture(thread.clone()));
             }
             // A forked child's undo log cannot move, so it ignores the request.
             if let Some(to) = self.attention.take_destination()
@@ -134,7 +149,11 @@ impl Guest {
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
-            Trap::Kicked | Trap::Stepped => Flow::Resume,
+            Trap::Kicked => {
+                self.check_lease();
+                Flow::Resume
+            }
+            Trap::Stepped => Flow::Resume,
             Trap::Fault(fault) => match self.on_fault(fault) {
                 Ok(()) => {
                     self.stall.on_fault(&thread.registers, fault);
@@ -147,14 +166,22 @@ impl Guest {
         }
     }
 
-    fn depart(self, thread: Thread, to: NodeId) {
-        let traveller = Traveller {
-            thread,
-            vector_state: self.vcpu.vector_state(),
-            cpu_time: self.cpu_time_elsewhere + self.node.roster.leave(self.node, self.tid()),
-            moves: self.moves + 1,
-        };
-        self.node.tell(to, Peer::Thread(Box::new(traveller)));
+    fn capture(&self, thread: Thread) -> Traveller {
+        let (vector_state, cpu_time) = (self.vcpu.vector_state(), self.thread_cpu_time());
+        Traveller { thread, vector_state, cpu_time, moves: self.moves }
+    }
+
+    fn depart(mut self, thread: Thread, to: NodeId) {
+        self.moves += 1;
+        let traveller = Box::new(self.capture(thread));
+        self.node.roster.note_sent(to);
+        self.node.roster.leave(self.node, self.tid());
+        self.node.tell(to, Peer::Thread(traveller));
+    }
+
+    /// Stalls while the node has no lease, and arranges to be kicked when this one ends.
+    fn check_lease(&self) {
+        self.lease_end.set(self.node.lease.await_valid());
     }
 
     /// The next mail, or `None` at the deadline.

@@ -12,11 +12,8 @@ use tessellate_types::{Access, Backing, Extent, Page, PageSet};
 use super::fault::{Miss, Refusal};
 use super::{Guest, Patience};
 use crate::mailbox::{Mail, unpack};
-use crate::memory::Content;
+use crate::memory::{Content, ROOM_RETRY};
 use crate::node::Node;
-
-/// How long a thread gives the evictor before it tries again.
-const ROOM_RETRY: Duration = Duration::from_micros(250);
 
 /// Pages that stay on this node until this is dropped.
 ///

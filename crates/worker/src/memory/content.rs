@@ -22,6 +22,15 @@ impl Content {
         Content { stored: PageSet::run(slot..slot + pages as u32), bytes }
     }
 
+    pub fn from_parts(stored: PageSet, bytes: Vec<u8>) -> Content {
+        assert_eq!(bytes.len(), stored.count() as usize * PAGE);
+        Content { stored, bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn stored(&self) -> PageSet {
         self.stored
     }

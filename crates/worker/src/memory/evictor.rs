@@ -1,5 +1,6 @@
 //! Keeping a node within its budget: spare copies are dropped, and owned pages are handed over.
 
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
@@ -57,6 +58,9 @@ pub fn adopt(node: &'static Node, offered: Batch, stuck: bool) -> Batch {
         let room = frames.marks.hospitality(stuck).saturating_sub(frames.reserved());
         let pages = pages.take(room.try_into().unwrap_or(u32::MAX));
         let mut shard = node.shard(extent);
+        if node.memory.refusing_offers.load(Ordering::SeqCst) {
+            return (extent, PageSet::EMPTY);
+        }
         (extent, shard.step(extent, |shard, host| shard.prefetch(host, extent, Goal::Adopt, pages)))
     };
     offered.into_iter().map(adopt).filter(|(_, pages)| !pages.is_empty()).collect()

@@ -87,6 +87,11 @@ impl Host for Driver<'_> {
         })
     }
 
+    fn preserve(&mut self, extent: Extent, pages: PageSet) {
+        let saving = self.node.memory.saving.lock().clone().expect("a cut is being saved");
+        saving.add(extent, pages, &self.copy(extent, pages));
+    }
+
     fn withhold(&mut self, extent: Extent, _wanted: PageSet) -> PageSet {
         self.heat.get(&extent).map_or(PageSet::EMPTY, |heat| heat.in_use(self.node.now()))
     }

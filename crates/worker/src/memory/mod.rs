@@ -8,6 +8,9 @@ mod host;
 mod view;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 pub use content::Content;
 pub use evictor::{adopt, evict};
@@ -18,19 +21,27 @@ use host::Driver;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tessellate_policy::Heat;
-use tessellate_protocol::coherence::{Holdings, Shard};
-use tessellate_types::{Extent, NodeId, PageSet, Span};
+use tessellate_protocol::coherence::{Holdings, Piece, Shard};
+use tessellate_types::{Extent, NodeId, PageSet, Span, WINDOW};
 pub use view::View;
 
+use crate::checkpoint::Saving;
 use crate::node::Node;
 
 /// Page-table calls are made under a shard's lock, so there are many more shards than cores.
 const SHARDS: usize = 128;
+/// Nobody needs more pages than this at once, so the smallest budget can make room for them.
+pub const MOST_NEEDED_PAGES: u32 = 16;
+/// How long to give the evictor before asking for room again.
+pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 
 pub struct Memory {
     shards: Vec<Mutex<ShardState>>,
     pub frames: Frames,
     alarms: Alarms,
+    /// So that no transfer starts while a cut is being made. Read under a shard's lock.
+    refusing_offers: AtomicBool,
+    saving: Mutex<Option<Arc<Saving>>>,
 }
 
 struct ShardState {
@@ -50,7 +61,22 @@ impl Memory {
             shards: (0..SHARDS).map(shard).collect(),
             frames: Frames::new(budget_frames),
             alarms: Alarms::default(),
+            refusing_offers: AtomicBool::new(false),
+            saving: Mutex::new(None),
         }
+    }
+
+    pub fn refuse_offers(&self, refuse: bool) {
+        self.refusing_offers.store(refuse, Ordering::SeqCst);
+    }
+
+    pub fn awaits_nothing(&self) -> bool {
+        self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
+    }
+
+    /// Every piece of the cut has been preserved.
+    pub fn end_saving(&self) {
+        *self.saving.lock() = None;
     }
 
     /// The extents of `span` that have their home here and have been touched.
@@ -78,6 +104,14 @@ pub struct Locked {
 impl Node {
     pub fn shard(&'static self, extent: Extent) -> Locked {
         Locked { node: self, state: self.memory.shards[shard_index(extent)].lock() }
+    }
+
+    /// See [`Shard::cut`].
+    pub fn cut(&self, saving: Arc<Saving>, can_reuse: impl Fn(Extent) -> bool) -> Vec<Piece> {
+        *self.memory.saving.lock() = Some(saving);
+        // One walk of the page tables, and one interruption of the other cores.
+        self.window.write_protect(WINDOW);
+        self.memory.shards.iter().flat_map(|shard| shard.lock().protocol.cut(&can_reuse)).collect()
     }
 
     /// The shards of two extents. The second is `None` if it is the same as the first.

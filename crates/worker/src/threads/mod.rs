@@ -1,6 +1,6 @@
 //! The guest threads that are on this node, and how others get their attention.
 
-mod freeze;
+mod stop;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -8,30 +8,19 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
-use freeze::Freeze;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use tessellate_linux::Thread;
+use stop::Fork;
 use tessellate_sys::Kicker;
-use tessellate_types::{NodeId, Tid, VectorState};
+use tessellate_types::{NodeId, Tid};
+use tessellate_wire::Traveller;
 
 use crate::node::Node;
 
-/// The whole of a stopped thread: new, or on its way to another node.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Traveller {
-    pub thread: Thread,
-    pub vector_state: VectorState,
-    pub cpu_time: Duration,
-    /// How many times it has migrated.
-    pub moves: u64,
-}
-
-#[derive(Default)]
 pub struct Roster {
     state: Mutex<State>,
-    thawed: Condvar,
+    may_run: Condvar,
+    fewer_running: Condvar,
     /// Only on the node that takes turns for forks.
     fork_turn_taken: Mutex<bool>,
 }
@@ -41,9 +30,16 @@ struct State {
     threads: FxHashMap<Tid, Arc<Attention>>,
     /// Used by threads that have left.
     departed_cpu_time: Duration,
-    freeze: Option<Freeze>,
-    /// How many of `threads` are waiting for a thaw.
-    parked: usize,
+    /// How many threads this node has sent to each node, and how many it has received.
+    sent: Vec<u64>,
+    arrivals: u64,
+    /// Host threads that have yet to join.
+    starting: usize,
+    /// For a checkpoint, or because the job has ended.
+    halted: bool,
+    fork: Option<Fork>,
+    /// Those of `threads` that have stopped, as they now are.
+    parked: FxHashMap<Tid, Traveller>,
 }
 
 /// What others want of one thread. It looks whenever it is about to run guest code or to sleep.
@@ -91,6 +87,27 @@ impl Attention {
 }
 
 impl Roster {
+    pub fn new(nodes: u16) -> Roster {
+        Roster {
+            state: Mutex::new(State { sent: vec![0; nodes.into()], ..State::default() }),
+            may_run: Condvar::new(),
+            fewer_running: Condvar::new(),
+            fork_turn_taken: Mutex::new(false),
+        }
+    }
+
+    /// Called before the sender can park or leave, so that a stop accounts for every thread.
+    pub fn note_sent(&self, to: NodeId) {
+        self.state.lock().sent[to.index()] += 1;
+    }
+
+    /// A thread is about to join: one that some node sent, or one from the launcher.
+    pub fn expect(&self, was_sent: bool) {
+        let mut state = self.state.lock();
+        state.starting += 1;
+        state.arrivals += u64::from(was_sent);
+    }
+
     /// Enrols the calling thread.
     pub fn join(&self, tid: Tid, kicker: Kicker) -> Arc<Attention> {
         let mut state = self.state.lock();
@@ -98,21 +115,20 @@ impl Roster {
             kicker,
             sleeper: thread::current(),
             poked: AtomicBool::new(false),
-            must_stop: AtomicBool::new(state.freeze.is_some()),
+            must_stop: AtomicBool::new(state.stops(tid)),
             must_move: AtomicBool::new(false),
             destination: Mutex::new(None),
         });
+        state.starting -= 1;
         assert!(state.threads.insert(tid, attention.clone()).is_none(), "{tid} is here twice");
         attention
     }
 
-    /// Returns the CPU time that the thread used here.
-    pub fn leave(&self, node: &'static Node, tid: Tid) -> Duration {
+    pub fn leave(&self, node: &'static Node, tid: Tid) {
         let mut state = self.state.lock();
         let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
         state.departed_cpu_time += cpu_time;
-        state.confirm_freeze(node);
-        cpu_time
+        self.note_fewer_running(node, &mut state);
     }
 
     pub fn poke(&self, tid: Tid) {

@@ -200,6 +200,10 @@ impl Host for ModelHost<'_> {
         self.remap(extent, pages, |_| None);
     }
 
+    fn preserve(&mut self, _: Extent, _: PageSet) {
+        unreachable!("this model makes no cuts");
+    }
+
     fn load(&mut self, word: Addr) -> u32 {
         let frame = self.memory.frames.get(&word.page());
         require!(self.oracle, frame.is_some(), "{} loaded {word:?} from no frame", self.me);

@@ -1,0 +1,104 @@
+//! The workers' part in saving and restoring a job.
+//!
+//! Each step of a round goes to every node, and the next waits for all their answers:
+//!
+//! | Step | Answer | Once all have answered |
+//! |---|---|---|
+//! | `Stop` | `Stopped` | no thread runs, though some may be on their way to another node |
+//! | `Settle` | `Settled` | every thread has arrived, and every page has exactly one owner |
+//! | `Cut` | `Cut` | the moment is fixed |
+//! | `Resume` | `Saved`, much later | memory is on two machines |
+//!
+//! `Resume` straight after `Settled` gives the round up, and is not answered. Saving starts with
+//! `Cut`, so leaving `Resume` out keeps the threads stopped. One round ends before the next begins.
+//!
+//! A job is restored by `Load`, answered by `Loaded`, and then `Start`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessellate_linux::Thread;
+use tessellate_store::Catalog;
+use tessellate_types::{Block, Checkpoint, Region, Segment, Span, VectorState};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    Stop(Checkpoint),
+    /// How many threads all nodes together said that they have sent to this one.
+    Settle {
+        arrivals: u64,
+    },
+    /// `replica` is the store that gets the second copy. `base` is the last checkpoint that was
+    /// committed in this epoch: if it is also the last that was cut, only changes are saved.
+    Cut {
+        replica: String,
+        base: Option<Checkpoint>,
+    },
+    Resume,
+    Load(Box<Load>),
+    Start(Vec<Traveller>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Progress {
+    /// How many threads this node has sent to each node in this epoch, itself included.
+    Stopped {
+        sent: Vec<u64>,
+    },
+    Settled,
+    Cut(NodeImage),
+    Saved(Result<Part, String>),
+    /// Also names the copies that turned out to be damaged, each with its store.
+    Loaded(Result<BTreeSet<(Segment, String)>, String>),
+}
+
+/// The whole of a stopped thread: new, migrating, or in a checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Traveller {
+    pub thread: Thread,
+    pub vector_state: VectorState,
+    pub cpu_time: Duration,
+    /// How many times it has migrated.
+    pub moves: u64,
+}
+
+/// All that one node holds at a cut, bar its pages. No thread is in a futex queue by then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeImage {
+    pub threads: Vec<Traveller>,
+    pub regions: Vec<Region>,
+    /// Only node 0's counts.
+    pub heap: Span,
+}
+
+/// The pages that one node owned at a cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Says where each page is.
+    pub index: Block,
+    /// All that must be kept, the index's own among them.
+    pub segments: BTreeSet<Segment>,
+    /// The memory that the pages take when loaded.
+    pub resident_bytes: u64,
+    /// What this checkpoint added to each copy.
+    pub written_bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// Those of all the nodes that were saved.
+    pub regions: Vec<Region>,
+    pub heap: Span,
+    /// What does not fit this node's budget is passed on to others.
+    pub shares: Vec<Share>,
+    pub catalog: Catalog,
+}
+
+/// Share `number` of a part that is cut into `of` about equal shares.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub index: Block,
+    pub number: u16,
+    pub of: u16,
+}

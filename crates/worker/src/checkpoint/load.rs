@@ -1,0 +1,77 @@
+//! Filling a fresh worker from a checkpoint.
+//!
+//! Pages are acquired and filled as if they were being touched for the first time. So the directory
+//! is rebuilt by the protocol itself, for any number of nodes, and the evictor deals with overflow.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_store::Home;
+use tessellate_types::{Extent, PageSet, Segment};
+use tessellate_wire::Load;
+
+use super::in_parallel;
+use super::index::Index;
+use crate::mailbox::{Mail, unpack};
+use crate::memory::{Content, MOST_NEEDED_PAGES, ROOM_RETRY};
+use crate::node::Node;
+
+/// Each loader waits for a store and then for a home, so there are more of them than cores.
+const LOADERS_PER_CORE: usize = 2;
+
+/// Returns the copies that were found damaged.
+pub fn load(
+    node: &'static Node,
+    store: &Home,
+    load: Load,
+) -> Result<BTreeSet<(Segment, String)>, String> {
+    node.authority.lock().restore(&load.regions, load.heap);
+    let reader = store.reader(load.catalog);
+    let read = |block: &_| reader.read(block).map_err(|error| error.to_string());
+
+    let mut chunks = Vec::new();
+    for share in load.shares {
+        let index: Index = postcard::from_bytes(&read(&share.index)?)
+            .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
+        // Neighbours stay together, since one thread probably uses them all.
+        let bound = |number| index.chunks.len() * usize::from(number) / usize::from(share.of);
+        let (start, end) = (bound(share.number), bound(share.number + 1));
+        chunks.extend(index.chunks.into_iter().take(end).skip(start));
+    }
+    chunks.sort_unstable_by_key(|(_, chunk)| chunk.block);
+
+    in_parallel(node.cores.len() * LOADERS_PER_CORE, &chunks, |(extent, chunk)| {
+        let content = Content::from_parts(chunk.stored, read(&chunk.block)?);
+        install(node, *extent, chunk.pages, &content);
+        Ok(())
+    })?;
+    Ok(reader.damaged())
+}
+
+fn install(node: &'static Node, extent: Extent, mut left: PageSet, content: &Content) {
+    let mailbox = node.post.open();
+    while !left.is_empty() {
+        let (ticket, pages) = (mailbox.ticket(), left.take(MOST_NEEDED_PAGES));
+        let need = Need { extent, goal: Goal::Write, pages, want: left };
+        node.shard(extent).step(extent, |shard, host| shard.acquire(host, ticket, need));
+        let outcome = unpack!(mailbox.wait(), Mail::Pages(outcome) => outcome);
+
+        let filled = node.shard(extent).step(extent, |shard, host| {
+            let has = shard.holdings(extent);
+            assert!(!has.resident.overlaps(left), "two parts hold the same page");
+            // Only what no other node has a blank copy of.
+            let want = left & has.writable;
+            let filled = match outcome {
+                Outcome::Pinned => shard.fill(host, extent, pages, want, content),
+                _ => Err(NoRoom),
+            };
+            left -= shard.holdings(extent).resident;
+            shard.release(host, extent, ticket);
+            filled
+        });
+        if filled.is_err() {
+            thread::sleep(ROOM_RETRY);
+        }
+    }
+}
