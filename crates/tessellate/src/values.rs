@@ -62,10 +62,10 @@ mod tests {
 
     #[test]
     fn the_port_is_optional() {
-        assert_eq!(address("node1").unwrap(), "node1:7740");
-        assert_eq!(address("node1:80").unwrap(), "node1:80");
+        assert_eq!(address("alpha").unwrap(), "alpha:7740");
+        assert_eq!(address("alpha:80").unwrap(), "alpha:80");
         assert_eq!(address("::1").unwrap(), "[::1]:7740");
         assert_eq!(address("[::1]:80").unwrap(), "[::1]:80");
-        assert!(address("node1:http").is_err() && address("").is_err());
+        assert!(address("alpha:http").is_err() && address("").is_err());
     }
 }
