@@ -8,6 +8,8 @@
 //!   handed them by the node's daemon through a [`Hatch`].
 
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod hatch;
 mod mesh;
 mod secure;

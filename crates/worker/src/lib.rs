@@ -11,8 +11,8 @@
 //! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
 mod checkpoint;
-#[cfg(test)]
-mod decode_fuzz;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod guest;
 mod inbox;
 mod lease;

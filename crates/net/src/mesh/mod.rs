@@ -8,7 +8,7 @@
 
 mod clock;
 mod connect;
-mod inbox;
+pub(crate) mod inbox;
 mod outbox;
 mod poller;
 mod slow_link;

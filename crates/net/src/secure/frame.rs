@@ -26,7 +26,7 @@ pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// GCM's security bound wears with the bytes under one key, and a job moves terabytes. Both ends
 /// replace the key with its hash after this many, far inside what TLS 1.3 allows (RFC 8446, 5.5).
-const BYTES_PER_KEY: u64 = if cfg!(test) { 1 << 10 } else { 1 << 34 };
+const BYTES_PER_KEY: u64 = if cfg!(any(test, fuzzing)) { 1 << 10 } else { 1 << 34 };
 
 /// Appends a frame that is not yet stamped or sealed, and returns it.
 pub fn append<'a>(buffer: &'a mut Vec<u8>, message: &impl Serialize) -> &'a mut [u8] {

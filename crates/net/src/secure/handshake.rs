@@ -20,7 +20,7 @@ use crate::{Error, Introduction, decode, encode_onto};
 const NOISE: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const MAGIC: &[u8] = b"TESSELL8";
 const VERSION_BYTES: usize = 40;
-const LENGTH_AT: usize = MAGIC.len() + VERSION_BYTES;
+pub const LENGTH_AT: usize = MAGIC.len() + VERSION_BYTES;
 pub const GREETING_BYTES: usize = 160;
 
 pub type Greeting = [u8; GREETING_BYTES];
@@ -79,7 +79,7 @@ pub fn begins_greeting(bytes: &[u8]) -> bool {
 
 impl Credentials {
     /// The gate's half of a handshake. If it fails, the dialer is owed [`Self::refusal`].
-    pub(super) fn answer(&self, offer: &Greeting) -> Result<(Greeting, Purpose, Ciphers), Error> {
+    pub(crate) fn answer(&self, offer: &Greeting) -> Result<(Greeting, Purpose, Ciphers), Error> {
         let mut noise = self.noise().build_responder().expect("Noise is fully configured");
         let purpose = decode(&self.read(&mut noise, offer)?)?;
         let answer = self.greeting_from(&mut noise, &[]);

@@ -2,7 +2,7 @@
 
 pub(crate) mod frame;
 mod gate;
-mod handshake;
+pub(crate) mod handshake;
 mod key;
 mod session;
 

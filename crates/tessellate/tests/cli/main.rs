@@ -5,4 +5,5 @@ mod control;
 mod failures;
 mod hosts;
 mod live;
+mod strangers;
 mod support;

@@ -1,0 +1,6 @@
+#![no_main]
+
+#[path = "../../crates/linux/tests/loader/trial.rs"]
+mod trial;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = trial::try_to_load(input));
