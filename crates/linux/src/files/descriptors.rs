@@ -90,6 +90,15 @@ pub fn socket(cx: &mut Context, family: i32, kind: i32) -> SysResult {
     if (family, kind) == NSCD { Err(errno.into()) } else { cx.refuse("making a socket", errno) }
 }
 
+/// bash asks this of its input, and on most errors concludes that it is a remote shell.
+pub fn getpeername(cx: &mut Context, fd: Fd) -> SysResult {
+    let caller = cx.caller();
+    if super::status(cx.machine, caller, fd)?.mode & libc::S_IFMT != libc::S_IFSOCK {
+        return Err(Errno(libc::ENOTSOCK).into());
+    }
+    cx.refuse("a socket's address", Errno(libc::ENOTCONN))
+}
+
 pub fn shutdown(cx: &mut Context, fd: Fd, how: i32) -> SysResult {
     cx.forward(FileCall::Shutdown { fd, how })
 }

@@ -37,6 +37,7 @@ crate::table::syscall_table! {
     full memfd_create => descriptors::memfd_create;
     partial socket => descriptors::socket, "Always fails. It is named, unless it is the C library looking for `nscd`.";
     partial socketpair => descriptors::socketpair, "Only `AF_UNIX`. Descriptors cannot be sent.";
+    partial getpeername => descriptors::getpeername, "Only to learn that a descriptor is not a socket.";
     full shutdown => descriptors::shutdown;
 
     partial fcntl => control::fcntl, "Flags, duplicates, locks, pipe sizes and seals. No leases, notification or `O_ASYNC`.";
@@ -95,9 +96,12 @@ crate::table::syscall_table! {
     full listxattr => look::listxattr;
     full llistxattr => look::llistxattr;
     full flistxattr => look::flistxattr;
-    refused setxattr => EOPNOTSUPP, "As on a file system without extended attributes.";
-    refused lsetxattr => EOPNOTSUPP, "See `setxattr`.";
-    refused fsetxattr => EOPNOTSUPP, "See `setxattr`.";
+    partial setxattr => change::xattr, "Always fails, as on a file system without extended attributes. It is named, unless it sets an access list, which `cp` and others try before `chmod`.";
+    partial lsetxattr => change::xattr, "See `setxattr`.";
+    partial fsetxattr => change::xattr, "See `setxattr`.";
+    partial removexattr => change::xattr, "See `setxattr`.";
+    partial lremovexattr => change::xattr, "See `setxattr`.";
+    partial fremovexattr => change::xattr, "See `setxattr`.";
 
     full mkdir => change::mkdir;
     full mkdirat => change::mkdirat;

@@ -100,9 +100,6 @@ pub fn vfork(cx: &mut Context) -> SysResult {
 }
 
 fn start(cx: &mut Context, request: Request) -> SysResult {
-    if cx.thread.child.is_some() {
-        return cx.refuse("a thread or child of a child that has not called execve", Errno::EPERM);
-    }
     let kind = request.flags & !OPTIONS;
     match (kind & !CLONE_CLEAR_SIGHAND, request.exit_signal) {
         _ if kind == THREAD => start_thread(cx, request),
@@ -113,6 +110,9 @@ fn start(cx: &mut Context, request: Request) -> SysResult {
 }
 
 fn start_thread(cx: &mut Context, request: Request) -> SysResult {
+    if cx.thread.child.is_some() {
+        return cx.refuse("a thread in a child that has not called execve", Errno::EPERM);
+    }
     let NewThread { tid, ordinal } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);

@@ -2,6 +2,7 @@
 
 use tessellate_types::{Addr, JobTime};
 
+use super::stand_in::forked_child;
 use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::time::{Clock, TimeFormat};
@@ -74,7 +75,7 @@ fn wait(
 
 fn wake(cx: &mut Context, word: Addr, count: u32, bitset: u32) -> u64 {
     // The waiters are the parent's threads, which a forked child does not have.
-    if cx.thread.child.as_ref().is_some_and(|child| child.is_forked()) {
+    if forked_child(cx.thread).is_some() {
         return 0;
     }
     // Linux wakes one waiter before it looks at the count.

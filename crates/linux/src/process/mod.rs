@@ -18,7 +18,7 @@ pub(crate) use stand_in::{StandIn, dispatch};
 crate::table::syscall_table! {
     partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared.";
     partial clone3 => clone::clone3, "As `clone`.";
-    partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads or children before that.";
+    partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads before that.";
     partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them. It can change only mappings that it made itself. Its memory is a copy, as usual.";
     partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and is killed when the job ends. The program itself is replaced in place, across the cluster.";
     full exit => exit::exit;

@@ -3,10 +3,10 @@
 //! The calling thread plays the child, under the child's id and with the child's own descriptors
 //! and signal actions at the origin, until the child calls `execve` or ends. Then the parent's
 //! registers come back, and it sees its call return. For `fork`, the machine also stops the other
-//! threads and afterwards undoes the child's stores.
+//! threads and afterwards undoes the child's stores. A child may have children in the same way.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, Span, Tid, VectorState};
+use tessellate_types::{Addr, Prot, Span, Tid, VectorState};
 
 use super::clone::Request;
 use crate::calls::ProcessCall;
@@ -56,8 +56,14 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
     Ok(0)
 }
 
+/// The child whose copy of memory the thread is using: itself, or if `vfork` made it, an ancestor.
+pub fn forked_child(thread: &mut Thread) -> Option<&mut StandIn> {
+    let child = thread.child.as_deref_mut()?;
+    if child.is_forked() { Some(child) } else { forked_child(&mut child.parent) }
+}
+
 impl StandIn {
-    pub fn is_forked(&self) -> bool {
+    fn is_forked(&self) -> bool {
         self.memory == Memory::Copied
     }
 
@@ -80,10 +86,8 @@ impl StandIn {
 /// Runs the thread's call, but keeps a forked child's hands off its parent's mappings, since
 /// changes to those cannot be undone. Allocators take each of these refusals in their stride.
 pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
-    let Some(child) = cx.thread.child.as_ref().filter(|child| child.is_forked()) else {
-        return table::dispatch(cx);
-    };
-    let [start, len, _, flags, ..] = cx.arguments();
+    let [start, len, prot, flags, ..] = cx.arguments();
+    let Some(child) = forked_child(cx.thread) else { return table::dispatch(cx) };
     let pages_at = |start| Span::at(Addr(start), len).page_aligned();
     let is_own = child.own_mappings.iter().any(|own| own.covers(pages_at(start)));
     let is_fixed = flags as i32 & libc::MAP_FIXED != 0;
@@ -93,8 +97,12 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
         Some(Sysno::mremap) => Err(Errno::ENOMEM.into()),
         Some(Sysno::mmap) if !is_fixed => {
             let start = table::dispatch(cx)?;
-            cx.thread.child.iter_mut().for_each(|child| child.own_mappings.push(pages_at(start)));
+            forked_child(cx.thread).expect("it still is").own_mappings.push(pages_at(start));
             Ok(start)
+        }
+        // This is how `malloc` grows a thread's arena. It maps fresh memory instead.
+        Some(Sysno::mprotect) if !is_own && prot == u64::from(Prot::READ_WRITE.0) => {
+            Err(Errno::ENOMEM.into())
         }
         Some(Sysno::mmap | Sysno::mprotect | Sysno::pkey_mprotect | Sysno::madvise) if !is_own => {
             cx.refuse("a forked child's change to an inherited mapping", Errno::ENOMEM)

@@ -16,6 +16,8 @@ const STATUS_OWN_FAILURE: u8 = 125;
 
 #[derive(Default)]
 pub struct Child {
+    /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
+    pub parent: Option<Tid>,
     /// The kernel's id for it, once it has called `execve`.
     pub real_pid: Option<i32>,
     pub leads_group: bool,
@@ -36,7 +38,7 @@ impl Table {
             if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
         let process = Process::new(parent.thread, actions, limits.clone(), now);
         self.processes.insert(id, process);
-        self.children.insert(id, Child::default());
+        self.children.insert(id, Child { parent: Some(parent.process), ..Child::default() });
         id
     }
 
@@ -48,22 +50,35 @@ impl Table {
     /// The child `played` is now a real process. Returns the id that the guest will know it by:
     /// the real one, which is what the child's own program will say, unless it is too late.
     pub fn make_real(&mut self, played: Tid, real_pid: i32, keep_id: bool) -> Tid {
-        self.processes.remove(&played);
+        self.stop_playing(played);
         let child = self.children.remove(&played).expect("a played process is a child");
         let id = if keep_id { played } else { Tid(real_pid) };
         self.children.insert(id, Child { real_pid: Some(real_pid), ..child });
         id
     }
 
+    /// Its own children become orphans.
+    pub fn stop_playing(&mut self, played: Tid) {
+        self.processes.remove(&played);
+        let mut ended = Vec::new();
+        for (&id, child) in self.children.iter_mut().filter(|(_, it)| it.parent == Some(played)) {
+            child.parent = None;
+            ended.extend(child.end.map(|_| id));
+        }
+        ended.into_iter().for_each(|id| self.forget_child(id));
+    }
+
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
-        self.children.get_mut(&id).expect("a child ends once").end = Some((ending, cpu));
-        let action = self.process(self.job).actions.get(libc::SIGCHLD);
+        let child = self.children.get_mut(&id).expect("a child ends once");
+        child.end = Some((ending, cpu));
+        let Some(parent) = child.parent else { return self.forget_child(id) };
+        let action = self.process(parent).actions.get(libc::SIGCHLD);
         if action.is_sig_ign() || action.has_flag(libc::SA_NOCLDWAIT) {
             self.forget_child(id);
         }
         if !action.is_sig_ign() {
             let signal = Pending::new(SigInfo::from_child(id, self.uid, ending), None);
-            self.post(self.job, None, signal).expect("a standard signal always finds room");
+            self.post(parent, None, signal).expect("a standard signal always finds room");
         }
     }
 
@@ -80,7 +95,7 @@ impl Table {
         reap: bool,
     ) -> Result<Option<Reaped>, Errno> {
         let is_meant = |&(&id, child): &(&Tid, &Child)| match which {
-            _ if caller.process != self.job => false,
+            _ if child.parent != Some(caller.process) => false,
             Children::Any => true,
             Children::One(wanted) => id == wanted,
             Children::Group(Tid(0)) => !child.leads_group,

@@ -44,7 +44,7 @@ pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description>
         uids: [process::getuid().as_raw(), process::geteuid().as_raw()],
         gids: [process::getgid().as_raw(), process::getegid().as_raw()],
         groups: process::getgroups().iter().flatten().map(|group| group.as_raw()).collect(),
-        parent: if is_job { parent } else { table.job },
+        parent: table.children.get(&caller.process).and_then(|it| it.parent).unwrap_or(parent),
         group: if own.detachment.is_some() { caller.process } else { group },
         session: if own.detachment == Some(Detachment::Session) { caller.process } else { session },
         threads: own.threads.len() as u32,

@@ -133,7 +133,7 @@ impl Table {
         if process == self.job {
             self.finish(ending.shell_status());
         } else {
-            self.processes.remove(&process);
+            self.stop_playing(process);
             self.end_child(process, ending, CpuTimes::default());
         }
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use libtest_mimic::Trial;
-use tessellate_harness::{Mode, Outcome, Stats};
+use tessellate_harness::{Mode, Outcome, Run, Stats};
 
 use crate::guest::Guest;
 use crate::trial;
@@ -13,6 +13,7 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
         trial("cluster::churn_moves_threads".into(), churn_moves_threads),
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
+        trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
     ];
     for call in ["futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
@@ -45,6 +46,17 @@ fn refuses_by_name(call: &str) -> Result<()> {
     let outcome = succeed(&guest, &Mode::Spread.options(&guest.memory), &[call])?;
     ensure!(outcome.stdout == "failed\n", "the call was let through: {outcome}");
     ensure!(outcome.stderr.contains(call), "the call was not named: {outcome}");
+    Ok(())
+}
+
+/// Each of these tries something that fails here, and does without.
+fn everyday_programs_are_quiet() -> Result<()> {
+    let script = r#"test "$(echo "$(echo a | tr a b)")" = b && exec cp -a /etc/skel copy"#;
+    let bash = Run::native("/bin/bash").args(["-c", script]);
+    for run in [bash, Guest::named("fork_heap.c")?.run()?] {
+        let outcome = run.under_tessellate(Mode::Spread.options("")).finish()?;
+        ensure!(outcome.succeeded() && outcome.stderr.is_empty(), "{outcome}");
+    }
     Ok(())
 }
 
