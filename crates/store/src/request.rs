@@ -23,6 +23,8 @@ pub type Answer<T> = Result<T, Cause>;
 pub enum Request {
     /// Answered with an [`Inventory`].
     List(JobId),
+    /// Answered with the ids of those that have a mark.
+    Jobs,
     /// Answered with the [`Ledger`] as it was.
     Fence(JobId, Epoch),
     Mark(JobId, Mark),

@@ -66,6 +66,11 @@ impl Store {
         &self.directory.0
     }
 
+    /// Whether a newer epoch of the job has begun here. It waits for no lock.
+    pub fn has_fenced(&self, job: JobId, epoch: Epoch) -> bool {
+        self.directory.job(job).ledger().is_ok_and(|ledger| ledger.admit(epoch).is_err())
+    }
+
     /// Answers one client until it hangs up. A node that has no store says so.
     pub fn serve(store: Option<&Store>, mut session: Session) -> Result<(), tessellate_net::Error> {
         session.keep_alive()?;
@@ -81,6 +86,7 @@ impl Store {
         let shelf = |job| self.directory.job(job);
         match session.receive()? {
             Request::List(job) => session.send(&self.list(job)),
+            Request::Jobs => session.send(&self.directory.marked_jobs().map_err(Cause::from)),
             Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
             Request::Mark(job, mark) => session.send(&shelf(job).mark(mark)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),

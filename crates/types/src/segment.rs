@@ -22,6 +22,8 @@ pub enum Author {
     /// The origin, saving the files that the job wrote.
     Files,
     Manifest,
+    /// The copy of the job's record that commit marks point to.
+    Record,
 }
 
 /// Some bytes in a segment. Whoever holds this can tell them from any others.
@@ -39,6 +41,7 @@ impl fmt::Display for Segment {
             Author::Node(node) => write!(f, "{node}'s part")?,
             Author::Files => f.write_str("the files")?,
             Author::Manifest => f.write_str("the manifest")?,
+            Author::Record => f.write_str("the record")?,
         }
         write!(f, " of {} ({})", self.checkpoint, self.epoch)
     }

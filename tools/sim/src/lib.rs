@@ -10,4 +10,5 @@ pub mod exhaust;
 pub mod failure;
 pub mod model;
 mod oracle;
+pub mod recovery;
 pub mod simulate;

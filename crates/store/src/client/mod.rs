@@ -46,6 +46,11 @@ impl Client {
         self.call(store, &Request::List(self.job))
     }
 
+    /// The jobs that have a commit mark there, whichever this client speaks for.
+    pub fn jobs(&self, store: &str) -> Result<Vec<JobId>, Error> {
+        self.call(store, &Request::Jobs)
+    }
+
     /// Durably shuts out older epochs. Returns the ledger as it was, with the newest mark.
     pub fn fence(&self, store: &str) -> Result<Ledger, Error> {
         self.call(store, &Request::Fence(self.job, self.epoch))
@@ -92,12 +97,12 @@ impl Client {
         persist(|| attempt().map_err(|cause| cause.at(from))?)
     }
 
-    /// Begins a segment at two stores, for a process that has none of its own.
-    pub fn writer(
+    /// Begins a segment at each of `stores`, for a process that has none of its own.
+    pub fn writer<'a>(
         &self,
         checkpoint: Checkpoint,
         author: Author,
-        stores: [&str; 2],
+        stores: impl IntoIterator<Item = &'a str>,
     ) -> Result<RemoteWriter, Error> {
         RemoteWriter::begin(self, self.segment(checkpoint, author), stores)
     }

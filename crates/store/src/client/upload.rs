@@ -68,10 +68,10 @@ pub struct RemoteWriter {
 }
 
 impl RemoteWriter {
-    pub(super) fn begin(
+    pub(super) fn begin<'a>(
         client: &Client,
         segment: Segment,
-        stores: [&str; 2],
+        stores: impl IntoIterator<Item = &'a str>,
     ) -> Result<RemoteWriter, Error> {
         let begin = |store: &str| match Upload::begin(client, store, segment, false) {
             Ok(upload) => Ok((store.into(), upload)),

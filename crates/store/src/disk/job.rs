@@ -108,7 +108,7 @@ impl JobShelf<'_> {
         }
     }
 
-    fn ledger(&self) -> Result<Ledger, Cause> {
+    pub fn ledger(&self) -> Result<Ledger, Cause> {
         self.load()?.ok_or(Cause::DamagedLedger)
     }
 

@@ -61,6 +61,12 @@ impl Directory {
         JobShelf::new(self, job)
     }
 
+    pub fn marked_jobs(&self) -> io::Result<Vec<JobId>> {
+        let names = fs::read_dir(&self.0)?.flatten().map(|entry| entry.file_name());
+        let jobs = names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok().map(JobId));
+        Ok(jobs.filter(|&job| self.job(job).ledger().is_ok_and(|it| it.mark.is_some())).collect())
+    }
+
     pub fn open(&self, segment: Segment) -> io::Result<File> {
         File::open(self.job(segment.job).path_of(segment))
     }

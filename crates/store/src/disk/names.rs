@@ -7,6 +7,7 @@ pub fn of(Segment { epoch, checkpoint, author, .. }: Segment) -> String {
         Author::Node(node) => &format!("node{}", node.0),
         Author::Files => "files",
         Author::Manifest => "manifest",
+        Author::Record => "record",
     };
     format!("{}-{}-{author}", epoch.0, checkpoint.0)
 }
@@ -18,6 +19,7 @@ pub fn parse(job: JobId, name: &str) -> Option<Segment> {
     let author = match parts.next()? {
         "files" => Author::Files,
         "manifest" => Author::Manifest,
+        "record" => Author::Record,
         node => Author::Node(NodeId(node.strip_prefix("node")?.parse().ok()?)),
     };
     Some(Segment { job, epoch, checkpoint, author })

@@ -20,7 +20,7 @@ fn a_fence_outlasts_the_daemon_and_refuses_all_that_an_older_epoch_can_do() {
         old.collect(store, Checkpoint(9), &BTreeSet::new()),
         old.forget(store),
         old.copy(manifest.segment, &site.stores[1], store),
-        old.writer(Checkpoint(2), Author::Files, [store, &site.stores[1]]).map(drop),
+        old.writer(Checkpoint(2), Author::Files, [&**store, &*site.stores[1]]).map(drop),
     ];
     assert_eq!(attempts.to_vec(), vec![failure(store, Cause::Fenced(Epoch(1))); 6]);
     assert_eq!(site.segments(0), [manifest.segment]);

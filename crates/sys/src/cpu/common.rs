@@ -95,6 +95,33 @@ pub fn common(nodes: &[CpuModel]) -> Result<CpuModel, String> {
     Ok(CpuModel { leaves, xcr0, can_mask, uniform_xsave })
 }
 
+/// The model for a job that has been shown `former`, and now goes on with these nodes.
+pub fn carry_over(former: &CpuModel, nodes: &[CpuModel]) -> Result<CpuModel, String> {
+    let present = common(nodes)?;
+    let missing = FEATURES.iter().find_map(|features| {
+        let lost = features.of(former) & !features.of(&present);
+        features.bits.iter().find(|(bit, _)| lost >> bit & 1 == 1).map(|(_, name)| *name)
+    });
+    if let Some(feature) = missing {
+        return Err(format!("the job may be using {feature}, which a node's CPU lacks"));
+    }
+    let is_laid_out_alike = present.uniform_xsave && xsave_layout(&present) == xsave_layout(former);
+    let needs_more_room = present.answer(XSAVE, 0)[EBX] > former.answer(XSAVE, 0)[EBX];
+    if former.xcr0 & !present.xcr0 != 0
+        || needs_more_room
+        || (former.uniform_xsave && !is_laid_out_alike)
+    {
+        return Err("a node's CPU does not save registers as the job's former ones did".into());
+    }
+    if (&present.leaves, present.xcr0) == (&former.leaves, former.xcr0) {
+        Ok(CpuModel { uniform_xsave: former.uniform_xsave, ..present })
+    } else if nodes.iter().all(|node| node.can_mask) {
+        Ok(CpuModel { can_mask: true, ..former.clone() })
+    } else {
+        Err("the nodes' CPUs differ from the job's former ones, and cannot hide that".into())
+    }
+}
+
 /// A reason why the guest may not be shown each node's CPU as it is.
 fn what_must_be_hidden(nodes: &[CpuModel]) -> Option<String> {
     nodes.iter().enumerate().find_map(|(index, node)| {

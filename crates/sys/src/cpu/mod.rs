@@ -3,6 +3,6 @@
 mod common;
 pub(crate) mod host;
 
-pub use common::common;
+pub use common::{carry_over, common};
 pub(crate) use host::answer_host;
 pub use host::detect;

@@ -1,0 +1,99 @@
+//! Which segments must be copied, and where, for each to be on two machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_types::Segment;
+
+use super::{Roll, Setback};
+
+/// What a store said that it has. Nothing else about its disk is believed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Shelf {
+    /// The same for stores that fail as one.
+    pub machine: usize,
+    pub segments: BTreeSet<Segment>,
+}
+
+pub type Shelves<Store> = BTreeMap<Store, Shelf>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Errand<Store> {
+    pub segment: Segment,
+    pub from: Store,
+    pub to: Store,
+}
+
+pub(super) fn machines<Store: Ord>(members: &Roll<Store>, shelves: &Shelves<Store>) -> usize {
+    let machines = members.iter().filter_map(|member| Some(shelves.get(member)?.machine));
+    machines.collect::<BTreeSet<_>>().len()
+}
+
+/// Any store can give a copy, but only those of `members` count. If they are all on one machine,
+/// one copy is all that can be had.
+pub(super) fn errands<Store: Ord + Clone>(
+    needs: &BTreeSet<Segment>,
+    members: &Roll<Store>,
+    shelves: &Shelves<Store>,
+) -> Result<Vec<Errand<Store>>, Setback> {
+    let wanted = machines(members, shelves).min(2);
+    let mut load: BTreeMap<_, _> = (members.iter())
+        .filter_map(|member| Some((member, shelves.get(member)?.segments.len())))
+        .collect();
+    let mut errands = Vec::new();
+    for &segment in needs {
+        let holders = shelves.iter().filter(|(_, shelf)| shelf.segments.contains(&segment));
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            holders.map(|(store, _)| store).partition(|store| members.contains(store));
+        let &from = inside.first().or(outside.first()).ok_or(Setback::NoCopy(segment))?;
+        let mut covered: BTreeSet<_> = inside.iter().map(|store| shelves[store].machine).collect();
+        while covered.len() < wanted {
+            let elsewhere =
+                load.iter_mut().filter(|(to, _)| !covered.contains(&shelves[to].machine));
+            let (&to, load) = elsewhere.min_by_key(|(_, load)| **load).expect("a machine is left");
+            *load += 1;
+            covered.insert(shelves[to].machine);
+            errands.push(Errand { segment, from: from.clone(), to: to.clone() });
+        }
+    }
+    Ok(errands)
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_types::{Author, Checkpoint, Epoch, JobId};
+
+    use super::*;
+
+    const PART: Segment = Segment {
+        job: JobId(1),
+        epoch: Epoch(0),
+        checkpoint: Checkpoint(1),
+        author: Author::Files,
+    };
+
+    /// Each store's name, its machine and whether it has the segment.
+    fn targets(members: &str, stores: &[(char, usize, bool)]) -> Result<String, Setback> {
+        let shelf = |&(name, machine, has): &(char, usize, bool)| {
+            (name, Shelf { machine, segments: has.then_some(PART).into_iter().collect() })
+        };
+        let shelves = stores.iter().map(shelf).collect();
+        let errands = errands(&[PART].into(), &members.chars().collect(), &shelves)?;
+        Ok(errands.iter().map(|errand| errand.to).collect())
+    }
+
+    #[test]
+    fn two_stores_of_one_machine_count_once() {
+        assert_eq!(
+            targets("abc", &[('a', 0, true), ('b', 0, true), ('c', 1, false)]).unwrap(),
+            "c"
+        );
+        assert_eq!(targets("abc", &[('a', 0, true), ('b', 0, false), ('c', 1, true)]).unwrap(), "");
+    }
+
+    #[test]
+    fn a_former_member_gives_but_does_not_count() {
+        let stores = [('a', 0, true), ('b', 1, false), ('c', 2, false)];
+        assert_eq!(targets("bc", &stores).unwrap(), "bc");
+        assert_eq!(targets("bc", &stores[1..]), Err(Setback::NoCopy(PART)));
+    }
+}

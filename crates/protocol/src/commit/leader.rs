@@ -1,0 +1,230 @@
+//! The launcher's side of one epoch.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use tessellate_types::{Checkpoint, Segment};
+
+use super::copies::{errands, machines};
+use super::{Errand, Mark, Record, Roll, Saved, Shelves, Sweep};
+
+/// Decides what is written where, and in which order, for one epoch.
+///
+/// Begin a task with [`open`](Leader::open), [`commit`](Leader::commit) or [`mend`](Leader::mend).
+/// Each returns a [`Step`]. Carry it out and give its [`Outcome`] to [`advance`](Leader::advance),
+/// until that says `Done` or fails. A step that seemed to fail may still take effect at any time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Leader<Store: Ord, Block> {
+    /// As last swapped.
+    record: Record<Store, Block>,
+    members: Roll<Store>,
+    /// What the record's checkpoint is made of.
+    kept: BTreeSet<Segment>,
+    /// What failed commits are made of. A mark may point to one, so it must stay whole.
+    doubtful: BTreeSet<Segment>,
+    /// Whether a survey has found all that is kept on two of the members' machines.
+    is_secure: bool,
+    task: Option<Task<Block>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Task<Block> {
+    kind: Kind,
+    saved: Option<Saved<Block>>,
+    needs: BTreeSet<Segment>,
+    /// The copy of the record that the marks will point to.
+    published: Option<Block>,
+    has_copied: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Kind {
+    Open,
+    Commit,
+    Mend,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Step<Store: Ord, Block> {
+    /// Write this to two members on different machines, if there are two.
+    Publish(Record<Store, Block>),
+    /// Ask the members, and any former ones that can be reached, what they have.
+    Survey,
+    Copy(Vec<Errand<Store>>),
+    Mark(Roll<Store>, Mark<Block>),
+    /// Make this the record, if the one there [admits](Record::admits) it.
+    Swap(Record<Store, Block>),
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome<Store, Block> {
+    Published(Block, Segment),
+    Surveyed(Shelves<Store>),
+    /// Or tried to. Only the next survey is believed.
+    Copied,
+    /// By these stores.
+    Marked(Roll<Store>),
+    Swapped,
+    Failed,
+}
+
+/// Why a task was given up. The epoch can go on, unless it was being opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Setback {
+    StepFailed,
+    NoCopy(Segment),
+    /// Something is not on two machines, and could not be put there.
+    TooFewCopies,
+    MemberUnmarked,
+    /// Fewer than half of the former members could be fenced.
+    NoQuorum,
+}
+
+type Next<Store, Block> = Result<Step<Store, Block>, Setback>;
+
+impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
+    /// For whoever swapped `record` in. `needs` is what its checkpoint is made of.
+    pub fn new(
+        record: Record<Store, Block>,
+        members: Roll<Store>,
+        needs: BTreeSet<Segment>,
+    ) -> Self {
+        Leader {
+            record,
+            members,
+            kept: needs,
+            doubtful: BTreeSet::new(),
+            is_secure: false,
+            task: None,
+        }
+    }
+
+    pub fn record(&self) -> &Record<Store, Block> {
+        &self.record
+    }
+
+    pub fn members(&self) -> &Roll<Store> {
+        &self.members
+    }
+
+    /// Fences older epochs, and marks the record's checkpoint again so that it outranks any that
+    /// they had begun to mark. Until it is done, no epoch but the first may restore or sweep.
+    pub fn open(&mut self) -> Step<Store, Block> {
+        self.begin(Kind::Open, self.record.saved, self.kept.clone());
+        Step::Publish(self.proposal())
+    }
+
+    /// Once it is done the checkpoint may be confirmed, and its output released.
+    pub fn commit(&mut self, saved: Saved<Block>, needs: BTreeSet<Segment>) -> Step<Store, Block> {
+        assert!(saved.checkpoint > self.record.checkpoint(), "checkpoints are numbered in order");
+        // A sweep that is still on its way could take anything else.
+        let is_new =
+            |it: &Segment| (it.epoch, it.checkpoint) == (self.record.epoch, saved.checkpoint);
+        assert!(needs.difference(&self.kept).all(is_new), "it builds on an uncommitted checkpoint");
+        self.begin(Kind::Commit, Some(saved), needs);
+        Step::Publish(self.proposal())
+    }
+
+    /// Makes lost copies again.
+    pub fn mend(&mut self) -> Step<Store, Block> {
+        self.begin(Kind::Mend, self.record.saved, self.kept.clone());
+        Step::Survey
+    }
+
+    /// What the members may delete, once no attempt up to `through` is under way.
+    pub fn sweep(&self, through: Checkpoint) -> Sweep {
+        assert!(self.task.is_none(), "a sweep in the middle of a task");
+        Sweep { epoch: self.record.epoch, through, keep: &self.kept | &self.doubtful }
+    }
+
+    /// What former members may delete: everything, but only once the members can do without them.
+    pub fn dismissal(&self) -> Option<Sweep> {
+        let (epoch, through) = (self.record.epoch, Checkpoint(0));
+        self.is_secure.then(|| Sweep { epoch, through, keep: BTreeSet::new() })
+    }
+
+    pub fn advance(&mut self, outcome: Outcome<Store, Block>) -> Next<Store, Block> {
+        let next = match outcome {
+            Outcome::Published(block, segment) => Ok(self.on_published(block, segment)),
+            Outcome::Surveyed(shelves) => self.on_surveyed(&shelves),
+            Outcome::Copied => Ok(Step::Survey),
+            Outcome::Marked(stores) => self.on_marked(&stores),
+            Outcome::Swapped => Ok(self.on_swapped()),
+            Outcome::Failed => Err(Setback::StepFailed),
+        };
+        if matches!(next, Ok(Step::Done) | Err(_)) {
+            self.task = None;
+        }
+        next
+    }
+
+    fn begin(&mut self, kind: Kind, saved: Option<Saved<Block>>, needs: BTreeSet<Segment>) {
+        let task = Task { kind, saved, needs, published: None, has_copied: false };
+        assert!(self.task.replace(task).is_none(), "two tasks at once");
+    }
+
+    fn task(&mut self) -> &mut Task<Block> {
+        self.task.as_mut().expect("an outcome follows a step")
+    }
+
+    /// It lists the former rolls too. Until the swap, a successor will mark only half of those.
+    fn proposal(&mut self) -> Record<Store, Block> {
+        let mut rolls = self.record.rolls.clone();
+        rolls.insert(self.members.clone());
+        Record { epoch: self.record.epoch, rolls, saved: self.task().saved }
+    }
+
+    fn on_published(&mut self, block: Block, segment: Segment) -> Step<Store, Block> {
+        let task = self.task();
+        task.published = Some(block);
+        task.needs.insert(segment);
+        // An opening confirms nothing new, so threads need not wait for copies to be made.
+        if task.kind == Kind::Open { self.mark() } else { Step::Survey }
+    }
+
+    fn on_surveyed(&mut self, shelves: &Shelves<Store>) -> Next<Store, Block> {
+        let task = self.task.as_mut().expect("an outcome follows a step");
+        let errands = errands(&task.needs, &self.members, shelves)?;
+        match (task.kind, machines(&self.members, shelves)) {
+            (_, 0) | (Kind::Commit, 1) => Err(Setback::TooFewCopies),
+            (Kind::Mend, machines) if errands.is_empty() => {
+                self.is_secure = machines > 1;
+                Ok(Step::Done)
+            }
+            _ if errands.is_empty() => Ok(self.mark()),
+            _ if mem::replace(&mut task.has_copied, true) => Err(Setback::TooFewCopies),
+            _ => Ok(Step::Copy(errands)),
+        }
+    }
+
+    fn mark(&mut self) -> Step<Store, Block> {
+        let (proposal, task) = (self.proposal(), self.task().clone());
+        self.doubtful.extend(task.needs);
+        let manifest = task.published.expect("the record is published first");
+        let mark = Mark { epoch: proposal.epoch, checkpoint: proposal.checkpoint(), manifest };
+        Step::Mark(proposal.stores(), mark)
+    }
+
+    fn on_marked(&mut self, stores: &Roll<Store>) -> Next<Store, Block> {
+        if !self.members.is_subset(stores) {
+            return Err(Setback::MemberUnmarked);
+        }
+        if !self.record.has_half_in(stores) {
+            return Err(Setback::NoQuorum);
+        }
+        Ok(Step::Swap(self.next_record()))
+    }
+
+    fn next_record(&mut self) -> Record<Store, Block> {
+        Record { rolls: [self.members.clone()].into(), ..self.proposal() }
+    }
+
+    fn on_swapped(&mut self) -> Step<Store, Block> {
+        self.record = self.next_record();
+        self.kept = mem::take(&mut self.task().needs);
+        self.doubtful.clear();
+        self.is_secure = self.task().kind == Kind::Commit;
+        Step::Done
+    }
+}

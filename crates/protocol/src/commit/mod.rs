@@ -1,0 +1,24 @@
+//! Commit, fencing and recovery: which checkpoint a job stands on, and who may change that.
+//!
+//! The [`Record`] is the authority. Swapping in its successor makes a launcher the [`Leader`] of a
+//! new epoch. Each store's [`Ledger`] refuses older epochs, and keeps a mark from which a lost
+//! record can be rebuilt by [`Salvage`]. None of them reads a clock.
+//!
+//! 1. A checkpoint is committed when all that it needs is on two machines, every member holds its
+//!    mark, and the record names it: in that order.
+//! 2. An epoch begins by marking all of its members and half of the former ones.
+//! 3. A salvage fences a majority of the members that the newest mark names. By 1 and 2, it meets
+//!    whatever was committed later, and stops whoever would commit next.
+//! 4. Nothing that a mark may point to is deleted until a newer mark is on every member.
+
+mod copies;
+mod leader;
+mod ledger;
+mod record;
+mod salvage;
+
+pub use copies::{Errand, Shelf, Shelves};
+pub use leader::{Leader, Outcome, Setback, Step};
+pub use ledger::{Ledger, Mark, Refusal, Sweep};
+pub use record::{Record, Roll, Saved};
+pub use salvage::{Salvage, SalvageStep, Unsalvageable};

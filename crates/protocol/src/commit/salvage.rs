@@ -1,0 +1,91 @@
+//! Rebuilds a lost record from the stores.
+
+use std::collections::BTreeMap;
+
+use tessellate_types::Epoch;
+
+use super::record::generation_after;
+use super::{Ledger, Mark, Record, Roll};
+
+/// Follows the newest mark to its rolls, until a majority of each knows nothing newer.
+///
+/// It does so twice: first only looking, so that a salvage which must be refused harms no job, and
+/// then fencing. Call [`step`](Salvage::step), carry it out, report what came of it, and repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Salvage<Store: Ord, Block> {
+    /// `None` while it is only looking.
+    fence: Option<Epoch>,
+    known: Roll<Store>,
+    /// Each store that was asked in this pass, and its answer.
+    ledgers: BTreeMap<Store, Option<Ledger<Block>>>,
+    newest: Option<(Mark<Block>, Record<Store, Block>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum SalvageStep<Store: Ord, Block> {
+    /// Get each store's ledger: as it was before raising this fence, if one is given.
+    Ask(Roll<Store>, Option<Epoch>),
+    /// Read the record that this mark points to. If it cannot be read, give up.
+    Read(Mark<Block>),
+    /// No other launcher can commit, and none has committed anything newer.
+    Done(Record<Store, Block>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Unsalvageable<Store> {
+    Finished,
+    NoMark,
+    /// These did not answer, have forgotten the job, or were fenced by a rival first.
+    NoMajority(Roll<Store>),
+}
+
+impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
+    pub fn new(stores: Roll<Store>) -> Self {
+        Salvage { fence: None, known: stores, ledgers: BTreeMap::new(), newest: None }
+    }
+
+    pub fn on_ledger(&mut self, store: Store, ledger: Option<Ledger<Block>>) {
+        self.ledgers.insert(store, ledger);
+    }
+
+    pub fn on_record(&mut self, mark: Mark<Block>, record: Record<Store, Block>) {
+        self.known.extend(record.stores());
+        self.newest = Some((mark, record));
+    }
+
+    pub fn step(&mut self) -> Result<SalvageStep<Store, Block>, Unsalvageable<Store>> {
+        let unasked = self.known.iter().filter(|store| !self.ledgers.contains_key(store));
+        let unasked: Roll<Store> = unasked.cloned().collect();
+        if !unasked.is_empty() {
+            return Ok(SalvageStep::Ask(unasked, self.fence));
+        }
+        let answers = || self.ledgers.values().flatten();
+        if answers().any(|ledger| ledger.closed) {
+            return Err(Unsalvageable::Finished);
+        }
+        let seen = answers().filter_map(|ledger| ledger.mark).max().ok_or(Unsalvageable::NoMark)?;
+        let Some((_, record)) = self.newest.as_ref().filter(|(mark, _)| *mark >= seen) else {
+            return Ok(SalvageStep::Read(seen));
+        };
+        let witnesses = self.witnesses();
+        if !record.has_majority_in(&witnesses) {
+            return Err(Unsalvageable::NoMajority(&record.stores() - &witnesses));
+        }
+        if let Some(epoch) = self.fence {
+            return Ok(SalvageStep::Done(Record { epoch, ..record.clone() }));
+        }
+        self.fence = answers().filter_map(|ledger| ledger.fence).max().map(generation_after);
+        self.ledgers.clear();
+        self.step()
+    }
+
+    /// A store without a mark may have lost its disk. One whose fence was as high already has been
+    /// counted by a rival.
+    fn witnesses(&self) -> Roll<Store> {
+        let is_witness = |ledger: &Ledger<Block>| {
+            ledger.mark.is_some() && (self.fence.is_none() || ledger.fence < self.fence)
+        };
+        let witnesses = self.ledgers.iter().filter(|(_, it)| it.as_ref().is_some_and(is_witness));
+        witnesses.map(|(store, _)| store.clone()).collect()
+    }
+}

@@ -1,0 +1,195 @@
+//! The two drivers: every order of events in a small world, and a random order in a larger one.
+
+use std::fmt::Write;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use stateright::{Checker, Model, Property};
+
+use super::history::state_of;
+use super::world::{Event, World};
+use super::{Budget, Bug};
+
+pub struct Scenario {
+    pub name: &'static str,
+    stores: u8,
+    members: u8,
+    budget: Budget,
+    /// Whether it takes more than a few seconds.
+    pub large: bool,
+}
+
+const NOTHING: Budget = Budget {
+    checkpoints: 0,
+    takeovers: 0,
+    salvages: 0,
+    timeouts: 0,
+    partitions: 0,
+    lost_disks: 0,
+    old_disks: 0,
+};
+
+const fn scenario(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
+    Scenario { name, stores, members, budget, large: false }
+}
+
+const fn large(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
+    Scenario { large: true, ..scenario(name, stores, members, budget) }
+}
+
+const TWO: Budget = Budget { checkpoints: 2, ..NOTHING };
+
+pub const SCENARIOS: [Scenario; 9] = [
+    scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
+    scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
+    scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
+    scenario("salvage-with-old-disk", 2, 2, Budget { salvages: 1, old_disks: 1, ..TWO }),
+    scenario("salvage-and-lead", 2, 2, Budget { salvages: 1, takeovers: 1, ..TWO }),
+    large("recover-onto-spare", 3, 2, Budget { takeovers: 1, timeouts: 1, lost_disks: 1, ..TWO }),
+    large("rival-salvages", 3, 3, Budget { salvages: 2, partitions: 1, ..TWO }),
+    large("salvage-after-moving", 3, 2, Budget { salvages: 1, takeovers: 1, partitions: 1, ..TWO }),
+    large("second-recovery", 3, 2, Budget { takeovers: 2, ..TWO }),
+];
+
+struct Search(World);
+
+impl Model for Search {
+    type State = World;
+    type Action = Event;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![self.0.clone()]
+    }
+
+    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+        world.events(events);
+    }
+
+    fn next_state(&self, world: &World, event: Event) -> Option<World> {
+        let mut next = world.clone();
+        next.apply(event);
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Search>> {
+        vec![Property::always("safe", |_, world: &World| world.history.violation.is_none())]
+    }
+}
+
+/// The number of states, or the broken promise and the events that broke it.
+pub fn exhaust(scenario: &Scenario, bug: Option<Bug>) -> Result<usize, String> {
+    let world = World::new(scenario.stores, scenario.members, scenario.budget, bug);
+    let search = Search(world).checker().threads(rayon::current_num_threads()).spawn_dfs().join();
+    let Some(path) = search.discovery("safe") else { return Ok(search.unique_state_count()) };
+    let violation = path.last_state().history.violation.unwrap_or_default();
+    Err(explain(violation, &path.into_actions()))
+}
+
+/// Runs one random job, and returns whether it confirmed anything before it was left in peace.
+pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, String> {
+    let rng = &mut Pcg64::seed_from_u64(seed);
+    let (stores, is_old) = (rng.random_range(2..=6), rng.random_bool(0.5));
+    let budget = Budget {
+        checkpoints: 12,
+        takeovers: rng.random_range(0..6),
+        salvages: rng.random_range(0..3),
+        timeouts: rng.random_range(0..8),
+        partitions: rng.random_range(0..4),
+        lost_disks: (!is_old).into(),
+        old_disks: is_old.into(),
+    };
+    let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
+    let (mut trace, mut events, mut favourite) = (Vec::new(), Vec::new(), 0);
+    for _ in 0..600 {
+        events.clear();
+        world.events(&mut events);
+        if rng.random_ratio(1, 20) {
+            favourite = rng.random_range(0..world.launchers.len());
+        }
+        let Ok(event) = events.choose_weighted(rng, |it| weight(it, favourite, stores)) else {
+            break;
+        };
+        trace.push(event.clone());
+        world.apply(event.clone());
+        if let Some(violation) = world.history.violation {
+            return Err(format!("seed {seed}: {}", explain(violation, &trace)));
+        }
+    }
+    let has_confirmed = world.history.confirmed.is_some();
+    if world.budget.salvages == budget.salvages && !recovers(world) {
+        return Err(format!("seed {seed}: {}", explain("a healed job cannot commit", &trace)));
+    }
+    Ok(has_confirmed)
+}
+
+/// One launcher runs while the others are as good as paused, and faults are rare.
+fn weight(event: &Event, favourite: usize, stores: u8) -> f64 {
+    match *event {
+        Event::Serve(index) | Event::Cut(index) if index == favourite => 100.0,
+        Event::Serve(_) | Event::Cut(_) | Event::ServeLate(_) => 3.0,
+        Event::TimeOut(index) if index == favourite => 3.0,
+        Event::TakeOver { .. } => 1.0 / f64::from(1 << stores),
+        _ => 0.1,
+    }
+}
+
+/// Whether a new epoch on all that is left commits, if two machines and half of the roll are.
+fn recovers(mut world: World) -> bool {
+    let (members, index) = (world.alive(), world.launchers.len());
+    if members.len() < 2 || !world.stores.directories[0].has_half_in(&members) {
+        return true;
+    }
+    world.budget = Budget { takeovers: 1, checkpoints: 1, ..NOTHING };
+    let before = state_of(&world.stores.directories[0]);
+    let settle = |world: &mut World, event| {
+        world.apply(event);
+        while !world.launchers[index].requests.is_empty() {
+            world.apply(Event::Serve(index));
+        }
+    };
+    settle(&mut world, Event::TakeOver { directory: 0, members, cut_off_from: None });
+    if world.launchers[index].can_cut() {
+        settle(&mut world, Event::Cut(index));
+    }
+    let after = state_of(&world.stores.directories[0]);
+    after != before && after == world.history.confirmed && world.history.violation.is_none()
+}
+
+fn explain(violation: &str, events: &[Event]) -> String {
+    events.iter().fold(format!("{violation}, after:"), |mut text, event| {
+        let _ = write!(text, "\n  {event:?}");
+        text
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    use super::super::history::{FORKED, LOST, WENT_BACK};
+    use super::*;
+
+    #[test]
+    fn the_small_scenarios_keep_the_promises() {
+        for scenario in SCENARIOS.iter().filter(|scenario| !scenario.large) {
+            exhaust(scenario, None).unwrap_or_else(|why| panic!("{}: {why}", scenario.name));
+        }
+    }
+
+    #[test]
+    fn random_jobs_keep_the_promises() {
+        let run = |&seed: &u64| simulate(seed, None).unwrap_or_else(|why| panic!("{why}"));
+        assert!((0..4000).into_par_iter().filter(run).count() > 2000, "too few commit anything");
+    }
+
+    #[test]
+    fn seeded_bugs_are_caught() {
+        for bug in [Bug::NoFences, Bug::MarksUnheard, Bug::NoOpening, Bug::SweepsFailedCommits] {
+            let caught =
+                (0..20_000).into_par_iter().find_map_any(|it| simulate(it, Some(bug)).err());
+            let why = caught.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+            assert!([FORKED, WENT_BACK, LOST].iter().any(|it| why.contains(it)), "{bug:?}: {why}");
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Drives a `Leader` or a `Salvage` as the real launcher does, but one request at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use tessellate_protocol::commit::{Leader, Outcome, Salvage, SalvageStep, Saved, Shelf, Step};
+use tessellate_types::{Author, Checkpoint, JobId, Segment};
+
+use super::history::{History, State, state_of};
+use super::stores::{Disk, Request, Stores};
+use super::{Bug, Roll, Store};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Launcher {
+    role: Role,
+    /// What is left of the current step, and the answers so far.
+    pub requests: VecDeque<Request>,
+    answers: BTreeMap<Store, Option<Disk>>,
+    has_failed: bool,
+    pub cut_off_from: Option<Store>,
+    floor: State,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Leading(Box<Epoch>),
+    Salvaging(Box<Salvage<Store, Segment>>),
+    Gone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Epoch {
+    leader: Leader<Store, Segment>,
+    directory: usize,
+    task: Task,
+    step: Step<Store, Segment>,
+    /// The last checkpoint that was cut or restored.
+    memory: State,
+    attempt: Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Task {
+    Open,
+    Mend,
+    Save,
+    Commit,
+    Sweep,
+}
+
+/// The rest of the world.
+pub struct Around<'a> {
+    pub stores: &'a mut Stores,
+    pub history: &'a mut History,
+    pub bug: Option<Bug>,
+}
+
+impl Launcher {
+    /// For one that has just swapped in the directory's record.
+    pub fn lead(directory: usize, members: Roll, around: &mut Around) -> Launcher {
+        let record = around.stores.directories[directory].clone();
+        let (memory, attempt, is_first) =
+            (state_of(&record), record.checkpoint(), record.epoch.0 == 0);
+        let leader = Leader::new(record, members, around.history.needs(memory));
+        let mut epoch =
+            Epoch { leader, directory, task: Task::Sweep, step: Step::Done, memory, attempt };
+        let mut requests = Vec::new();
+        if !is_first && around.bug == Some(Bug::NoOpening) {
+            requests = epoch.sweep(around);
+        } else if !is_first {
+            let step = epoch.leader.open();
+            requests = epoch.begin(Task::Open, step, around);
+        }
+        Launcher::new(Role::Leading(epoch.into()), requests, around)
+    }
+
+    pub fn salvage(stores: Roll, around: &mut Around) -> Launcher {
+        let mut launcher =
+            Launcher::new(Role::Salvaging(Salvage::new(stores).into()), vec![], around);
+        launcher.conclude(around);
+        launcher
+    }
+
+    fn new(role: Role, requests: Vec<Request>, around: &Around) -> Launcher {
+        let (requests, floor) = (requests.into(), around.history.confirmed);
+        Launcher {
+            role,
+            requests,
+            answers: [].into(),
+            has_failed: false,
+            cut_off_from: None,
+            floor,
+        }
+    }
+
+    pub fn can_cut(&self) -> bool {
+        matches!(self.role, Role::Leading(_)) && self.requests.is_empty()
+    }
+
+    pub fn cut(&mut self, around: &mut Around) {
+        let Role::Leading(epoch) = &mut self.role else { unreachable!("only leaders cut") };
+        epoch.attempt.0 += 1;
+        let part = epoch.segment(Author::Files);
+        around.history.ran(epoch.memory.replace(part), state_of(epoch.leader.record()), part);
+        epoch.task = Task::Save;
+        self.requests = epoch.put_twice(part).into();
+    }
+
+    /// Takes the answer to the first request, which is `None` if there was none in time.
+    pub fn hear(&mut self, answer: Option<Disk>, around: &mut Around) {
+        let request = self.requests.pop_front().expect("it asked");
+        self.has_failed |= answer.is_none();
+        self.answers.extend(request.store().map(|store| (store, answer)));
+        if self.requests.is_empty() {
+            self.conclude(around);
+        }
+    }
+
+    fn conclude(&mut self, around: &mut Around) {
+        let (answers, has_failed) = (mem::take(&mut self.answers), mem::take(&mut self.has_failed));
+        let next = match &mut self.role {
+            Role::Leading(epoch) => epoch.conclude(answers, has_failed, self.floor, around),
+            Role::Salvaging(salvage) => {
+                go_on_salvaging(salvage, answers, self.cut_off_from, around)
+            }
+            Role::Gone => unreachable!("it asks nothing"),
+        };
+        match next {
+            Some(requests) => self.requests = requests.into(),
+            None => (self.role, self.cut_off_from, self.floor) = (Role::Gone, None, None),
+        }
+    }
+}
+
+impl Epoch {
+    /// The next requests, or `None` if the launcher gives up.
+    fn conclude(
+        &mut self,
+        answers: BTreeMap<Store, Option<Disk>>,
+        has_failed: bool,
+        floor: State,
+        around: &mut Around,
+    ) -> Option<Vec<Request>> {
+        match self.task {
+            Task::Sweep => return Some(Vec::new()),
+            Task::Save if has_failed => return Some(self.sweep(around)),
+            Task::Save => {
+                let saved = Saved { checkpoint: self.attempt, manifest: self.memory? };
+                let step = self.leader.commit(saved, around.history.needs(self.memory));
+                return Some(self.begin(Task::Commit, step, around));
+            }
+            _ => {}
+        }
+        let outcome = self.outcome(answers, has_failed, around.bug);
+        match (self.leader.advance(outcome), self.task) {
+            (Err(_), Task::Open) => None,
+            (Ok(Step::Done), Task::Open) => {
+                around.history.restore(self.memory, floor);
+                let step = self.leader.mend();
+                Some(self.begin(Task::Mend, step, around))
+            }
+            (Ok(Step::Done), Task::Commit) => {
+                around.history.confirm(self.memory);
+                Some(self.sweep(around))
+            }
+            (Ok(Step::Done) | Err(_), _) => Some(self.sweep(around)),
+            (Ok(step), task) => Some(self.begin(task, step, around)),
+        }
+    }
+
+    fn outcome(
+        &self,
+        answers: BTreeMap<Store, Option<Disk>>,
+        has_failed: bool,
+        bug: Option<Bug>,
+    ) -> Outcome<Store, Segment> {
+        let answered = answers.into_iter().filter_map(|(store, disk)| Some((store, disk?)));
+        let shelf = |(store, disk): (Store, Disk)| {
+            (store, Shelf { machine: store.into(), segments: disk.segments })
+        };
+        let published = self.segment(Author::Record);
+        match &self.step {
+            Step::Publish(_) | Step::Swap(_) if has_failed => Outcome::Failed,
+            Step::Publish(_) => Outcome::Published(published, published),
+            Step::Swap(_) => Outcome::Swapped,
+            Step::Survey => Outcome::Surveyed(answered.map(shelf).collect()),
+            Step::Copy(_) => Outcome::Copied,
+            Step::Mark(all, _) if bug == Some(Bug::MarksUnheard) => Outcome::Marked(all.clone()),
+            Step::Mark(..) => Outcome::Marked(answered.map(|(store, _)| store).collect()),
+            Step::Done => unreachable!("nothing was asked"),
+        }
+    }
+
+    fn begin(
+        &mut self,
+        task: Task,
+        step: Step<Store, Segment>,
+        around: &mut Around,
+    ) -> Vec<Request> {
+        (self.task, self.step) = (task, step.clone());
+        let by = self.leader.record().epoch;
+        match step {
+            Step::Publish(record) => {
+                around.stores.published.insert(self.segment(Author::Record), record);
+                self.put_twice(self.segment(Author::Record))
+            }
+            Step::Survey => (0..around.stores.disks.len() as Store).map(Request::List).collect(),
+            Step::Copy(errands) => (errands.into_iter())
+                .map(|it| Request::Copy { from: it.from, to: it.to, segment: it.segment, by })
+                .collect(),
+            Step::Mark(stores, mark) => stores.iter().map(|&it| Request::Mark(it, mark)).collect(),
+            Step::Swap(record) => vec![Request::Swap(self.directory, record)],
+            Step::Done => unreachable!("a task has a step"),
+        }
+    }
+
+    fn sweep(&mut self, around: &Around) -> Vec<Request> {
+        (self.task, self.step) = (Task::Sweep, Step::Done);
+        let mut sweep = self.leader.sweep(self.attempt);
+        if around.bug == Some(Bug::SweepsFailedCommits) {
+            let needs = around.history.needs(state_of(self.leader.record()));
+            sweep
+                .keep
+                .retain(|segment| segment.author == Author::Record || needs.contains(segment));
+        }
+        let order = |store| match self.leader.members().contains(&store) {
+            true => Some(Request::Sweep(store, sweep.clone())),
+            false => Some(Request::Sweep(store, self.leader.dismissal()?)),
+        };
+        (0..around.stores.disks.len() as Store).filter_map(order).collect()
+    }
+
+    fn segment(&self, author: Author) -> Segment {
+        Segment {
+            job: JobId(0),
+            epoch: self.leader.record().epoch,
+            checkpoint: self.attempt,
+            author,
+        }
+    }
+
+    /// Each attempt uses the next pair of members.
+    fn put_twice(&self, segment: Segment) -> Vec<Request> {
+        let members = self.leader.members();
+        let pair = members.iter().cycle().skip(self.attempt.0 as usize).take(members.len().min(2));
+        pair.map(|&store| Request::Put(store, segment)).collect()
+    }
+}
+
+/// A salvage that succeeds leaves a directory, from which any later launcher may lead.
+fn go_on_salvaging(
+    salvage: &mut Salvage<Store, Segment>,
+    answers: BTreeMap<Store, Option<Disk>>,
+    cut_off_from: Option<Store>,
+    around: &mut Around,
+) -> Option<Vec<Request>> {
+    answers
+        .into_iter()
+        .for_each(|(store, disk)| salvage.on_ledger(store, disk.map(|it| it.ledger)));
+    loop {
+        match salvage.step().ok()? {
+            SalvageStep::Ask(stores, fence) => {
+                let ask =
+                    |store| fence.map_or(Request::List(store), |it| Request::Fence(store, it));
+                return Some(stores.into_iter().map(ask).collect());
+            }
+            SalvageStep::Read(mark) => {
+                around.stores.holders(mark.manifest).find(|&it| Some(it) != cut_off_from)?;
+                salvage.on_record(mark, around.stores.published[&mark.manifest].clone());
+            }
+            SalvageStep::Done(record) => {
+                around.stores.directories.push(record);
+                return None;
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The disks, and the directories that hold records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_protocol::commit::{Ledger, Mark, Sweep};
+use tessellate_types::{Epoch, Segment};
+
+use super::{Record, Store};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub ledger: Ledger<Segment>,
+    pub segments: BTreeSet<Segment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Stores {
+    /// `None` if the machine is dead.
+    pub disks: Vec<Option<Disk>>,
+    /// The first is the job's own, and each salvage adds one.
+    pub directories: Vec<Record>,
+    /// The content of each published record.
+    pub published: BTreeMap<Segment, Record>,
+    pub ignore_fences: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Request {
+    Put(Store, Segment),
+    Copy { from: Store, to: Store, segment: Segment, by: Epoch },
+    List(Store),
+    Fence(Store, Epoch),
+    Mark(Store, Mark<Segment>),
+    Sweep(Store, Sweep),
+    Swap(usize, Record),
+}
+
+impl Request {
+    pub fn store(&self) -> Option<Store> {
+        match *self {
+            Request::Put(store, _)
+            | Request::Copy { to: store, .. }
+            | Request::List(store)
+            | Request::Fence(store, _)
+            | Request::Mark(store, _)
+            | Request::Sweep(store, _) => Some(store),
+            Request::Swap(..) => None,
+        }
+    }
+}
+
+impl Stores {
+    pub fn holders(&self, segment: Segment) -> impl Iterator<Item = Store> {
+        let has = move |disk: &Option<Disk>| disk.iter().any(|it| it.segments.contains(&segment));
+        (0..).zip(&self.disks).filter(move |(_, disk)| has(disk)).map(|(store, _)| store)
+    }
+
+    /// `None` if it is refused. Listing and fencing answer with the disk as it was.
+    pub fn serve(&mut self, request: &Request) -> Option<Disk> {
+        match *request {
+            Request::Put(store, segment) => self.put(store, segment, segment.epoch)?,
+            Request::Copy { from, to, segment, by } => {
+                self.holders(segment).find(|&holder| holder == from)?;
+                self.put(to, segment, by)?;
+            }
+            Request::List(store) => return self.disks[usize::from(store)].clone(),
+            Request::Fence(store, epoch) => {
+                let before = self.disks[usize::from(store)].clone();
+                return self.disk(store)?.ledger.raise_fence(epoch).ok().and(before);
+            }
+            Request::Mark(store, mark) => self.disk(store)?.ledger.record(mark).ok()?,
+            Request::Sweep(store, ref sweep) => {
+                let disk = self.disk(store)?;
+                disk.ledger.raise_fence(sweep.epoch).ok()?;
+                disk.segments.retain(|segment| !sweep.condemns(segment));
+            }
+            Request::Swap(directory, ref next) => {
+                let record = &mut self.directories[directory];
+                *record = record.admits(next).then(|| next.clone())?;
+            }
+        }
+        Some(Disk::default())
+    }
+
+    fn put(&mut self, store: Store, segment: Segment, by: Epoch) -> Option<()> {
+        let disk = self.disk(store)?;
+        disk.ledger.admit(by).ok()?;
+        disk.segments.insert(segment);
+        Some(())
+    }
+
+    fn disk(&mut self, store: Store) -> Option<&mut Disk> {
+        let disk = self.disks[usize::from(store)].as_mut()?;
+        if self.ignore_fences {
+            disk.ledger.fence = None;
+        }
+        Some(disk)
+    }
+}

@@ -1,0 +1,187 @@
+//! Everything at once, and the events that can happen to it.
+
+use super::history::History;
+use super::launcher::{Around, Launcher};
+use super::stores::{Disk, Request, Stores};
+use super::{Record, Roll, Store};
+
+/// How many more times each thing may happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub checkpoints: u8,
+    /// New epochs, by the same launcher or another.
+    pub takeovers: u8,
+    pub salvages: u8,
+    /// Requests that time out, and may take effect at any later time.
+    pub timeouts: u8,
+    /// Launchers that cannot reach one store.
+    pub partitions: u8,
+    /// Machines that die, or come back with an empty disk.
+    pub lost_disks: u8,
+    /// Machines that come back with a disk from the past.
+    pub old_disks: u8,
+}
+
+/// A mistake made on purpose, to show that the checks would catch it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum Bug {
+    /// Stores serve any epoch.
+    NoFences,
+    /// A mark counts once it is sent.
+    MarksUnheard,
+    /// A new epoch does not mark its checkpoint again.
+    NoOpening,
+    /// A commit that failed is deleted at once.
+    SweepsFailedCommits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    Serve(usize),
+    TimeOut(usize),
+    ServeLate(usize),
+    Cut(usize),
+    TakeOver { directory: usize, members: Roll, cut_off_from: Option<Store> },
+    Salvage { cut_off_from: Option<Store> },
+    Kill(Store),
+    Wipe(Store),
+    BackUp(Store),
+    Revert,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub stores: Stores,
+    pub launchers: Vec<Launcher>,
+    pub history: History,
+    pub budget: Budget,
+    pub failed_disks: usize,
+    late: Vec<Request>,
+    backup: Option<(Store, Disk)>,
+    bug: Option<Bug>,
+}
+
+impl World {
+    /// The first epoch has the first `members` of the stores.
+    pub fn new(stores: u8, members: u8, budget: Budget, bug: Option<Bug>) -> World {
+        let stores = Stores {
+            disks: vec![Some(Disk::default()); stores.into()],
+            directories: vec![Record::first((0..members).collect())],
+            published: [].into(),
+            ignore_fences: bug == Some(Bug::NoFences),
+        };
+        let (launchers, late, history) = Default::default();
+        let mut world =
+            World { stores, launchers, history, budget, failed_disks: 0, late, backup: None, bug };
+        world.start(None, |around| Launcher::lead(0, (0..members).collect(), around));
+        world
+    }
+
+    pub fn alive(&self) -> Roll {
+        (0..).zip(&self.stores.disks).filter(|(_, disk)| disk.is_some()).map(|it| it.0).collect()
+    }
+
+    pub fn events(&self, events: &mut Vec<Event>) {
+        let (budget, alive) = (self.budget, self.alive());
+        for (index, launcher) in self.launchers.iter().enumerate() {
+            let is_asking = !launcher.requests.is_empty();
+            events.extend(is_asking.then_some(Event::Serve(index)));
+            events.extend((is_asking && budget.timeouts > 0).then_some(Event::TimeOut(index)));
+            events.extend(
+                (launcher.can_cut() && budget.checkpoints > 0).then_some(Event::Cut(index)),
+            );
+        }
+        events.extend((0..self.late.len()).map(Event::ServeLate));
+        let cuts = alive.iter().copied().filter(|_| budget.partitions > 0).map(Some);
+        for cut_off_from in cuts.chain([None]) {
+            events.extend((budget.salvages > 0).then_some(Event::Salvage { cut_off_from }));
+            for directory in (0..self.stores.directories.len()).filter(|_| budget.takeovers > 0) {
+                let take_over = |members| Event::TakeOver { directory, members, cut_off_from };
+                events.extend(memberships(&alive, cut_off_from).map(take_over));
+            }
+        }
+        for store in alive {
+            if budget.lost_disks > 0 {
+                events.extend([Event::Kill(store), Event::Wipe(store)]);
+            }
+            if budget.old_disks > 0 && self.backup.is_none() {
+                events.push(Event::BackUp(store));
+            }
+        }
+        events.extend(self.backup.is_some().then_some(Event::Revert));
+    }
+
+    pub fn apply(&mut self, event: Event) {
+        match event {
+            Event::Serve(index) => {
+                let Launcher { requests, cut_off_from, .. } = &self.launchers[index];
+                let is_reachable = cut_off_from.is_none() || requests[0].store() != *cut_off_from;
+                let answer = is_reachable.then(|| self.stores.serve(&requests[0])).flatten();
+                self.with(index, |launcher, around| launcher.hear(answer, around));
+            }
+            Event::TimeOut(index) => {
+                self.budget.timeouts -= 1;
+                let request = self.launchers[index].requests[0].clone();
+                self.late.extend(Some(request).filter(|it| !matches!(it, Request::List(_))));
+                self.with(index, |launcher, around| launcher.hear(None, around));
+            }
+            Event::ServeLate(index) => drop(self.stores.serve(&self.late.remove(index))),
+            Event::Cut(index) => {
+                self.budget.checkpoints -= 1;
+                self.with(index, Launcher::cut);
+            }
+            Event::TakeOver { directory, members, cut_off_from } => {
+                self.budget.takeovers -= 1;
+                let record = &mut self.stores.directories[directory];
+                *record = record.successor();
+                self.start(cut_off_from, |around| Launcher::lead(directory, members, around));
+            }
+            Event::Salvage { cut_off_from } => {
+                self.budget.salvages -= 1;
+                let stores = (0..self.stores.disks.len() as Store).collect();
+                self.start(cut_off_from, |around| Launcher::salvage(stores, around));
+            }
+            Event::Kill(store) | Event::Wipe(store) => {
+                self.budget.lost_disks -= 1;
+                self.replace(store, (event == Event::Wipe(store)).then(Disk::default));
+            }
+            Event::BackUp(store) => {
+                self.budget.old_disks -= 1;
+                self.backup = self.stores.disks[usize::from(store)].clone().map(|it| (store, it));
+            }
+            Event::Revert => {
+                let (store, disk) = self.backup.take().expect("there is a backup");
+                self.replace(store, Some(disk));
+            }
+        }
+        self.history.audit(&self.stores, self.failed_disks);
+    }
+
+    fn replace(&mut self, store: Store, disk: Option<Disk>) {
+        self.stores.disks[usize::from(store)] = disk;
+        self.failed_disks += 1;
+    }
+
+    fn start(&mut self, cut_off_from: Option<Store>, make: impl FnOnce(&mut Around) -> Launcher) {
+        self.budget.partitions -= u8::from(cut_off_from.is_some());
+        let around =
+            &mut Around { stores: &mut self.stores, history: &mut self.history, bug: self.bug };
+        let mut launcher = make(around);
+        launcher.cut_off_from = cut_off_from;
+        self.launchers.push(launcher);
+    }
+
+    fn with(&mut self, index: usize, step: impl FnOnce(&mut Launcher, &mut Around)) {
+        let around =
+            &mut Around { stores: &mut self.stores, history: &mut self.history, bug: self.bug };
+        step(&mut self.launchers[index], around);
+    }
+}
+
+/// The choice is policy, so every set of reachable stores is tried.
+fn memberships(alive: &Roll, cut_off_from: Option<Store>) -> impl Iterator<Item = Roll> {
+    let usable: Vec<_> = alive.iter().copied().filter(|&it| Some(it) != cut_off_from).collect();
+    (1..1_u32 << usable.len()).map(move |bits| {
+        (0..).zip(&usable).filter(|(bit, _)| bits >> bit & 1 == 1).map(|it| *it.1).collect()
+    })
+}
