@@ -42,6 +42,34 @@ static void keeps_its_name(long index) {
     OK(strcmp(found, given));
 }
 
+static void check_name(pthread_t thread, const char *expected) {
+    char found[16];
+    OK(pthread_getname_np(thread, found, sizeof found));
+    OK(strcmp(found, expected));
+}
+
+static pthread_barrier_t turns;
+
+static void await_a_name(void) {
+    check_name(pthread_self(), "creator");
+    REPEAT(2) pthread_barrier_wait(&turns);
+    check_name(pthread_self(), "fifteen letters");
+}
+
+// The C library does this through /proc.
+static void names_another_thread(void) {
+    OK(pthread_setname_np(pthread_self(), "creator"));
+    OK(pthread_barrier_init(&turns, NULL, 2));
+    pthread_t other = start(await_a_name);
+    pthread_barrier_wait(&turns);
+    check_name(other, "creator");
+    OK(pthread_setname_np(other, "fifteen letters"));
+    check_name(other, "fifteen letters");
+    pthread_barrier_wait(&turns);
+    join(other);
+    check_name(pthread_self(), "creator");
+}
+
 static void asks_the_scheduler(void) {
     cpu_set_t cpus;
     struct sched_param parameters;
@@ -58,6 +86,7 @@ int main(void) {
     RUN(everywhere(runs_on_a_given_stack));
     RUN(everywhere(stack_ends_in_a_guard));
     RUN(in_parallel(keeps_its_name));
+    RUN(everywhere(names_another_thread));
     RUN(everywhere(asks_the_scheduler));
     // For the first thread, glibc finds this in /proc/self/maps.
     RUN(own_stack());

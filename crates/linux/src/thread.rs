@@ -5,7 +5,7 @@ use tessellate_types::{Addr, Exception, Registers, Tid};
 
 use crate::calls::{Caller, Ending, ProcessCall};
 use crate::context::{Context, Stop, SysResult, query};
-use crate::process::{self, Name, StandIn};
+use crate::process::{self, StandIn};
 use crate::restart::{Progress, Unfinished};
 use crate::signal::{self, ThreadSignals};
 use crate::{Errno, Machine, loader};
@@ -19,7 +19,6 @@ pub struct Thread {
     pub(crate) pid: Tid,
     /// The main thread is known to the guest by its process's id, whatever its own is.
     pub(crate) is_main: bool,
-    pub(crate) name: Name,
     pub(crate) signals: ThreadSignals,
     /// Zeroed and woken when the thread exits, which is how it is joined.
     pub(crate) clear_on_exit: Option<Addr>,
@@ -63,21 +62,15 @@ impl Thread {
             let _ = query::<()>(machine, caller, ProcessCall::ExitProcess(status));
             Registers::default()
         });
-        Thread::new(caller, registers, Name::of_program(path), ThreadSignals::default())
+        Thread::new(caller, registers, ThreadSignals::default())
     }
 
-    pub(crate) fn new(
-        id: Caller,
-        registers: Registers,
-        name: Name,
-        signals: ThreadSignals,
-    ) -> Thread {
+    pub(crate) fn new(id: Caller, registers: Registers, signals: ThreadSignals) -> Thread {
         Thread {
             tid: id.thread,
             registers,
             pid: id.process,
             is_main: id.thread == id.process,
-            name,
             signals,
             clear_on_exit: None,
             robust_list: None,

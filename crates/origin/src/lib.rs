@@ -60,7 +60,7 @@ impl Origin {
     pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
         let pid = Tid(std::process::id() as i32);
         let job = Arc::new(Job {
-            table: Mutex::new(process::first_table(pid)),
+            table: Mutex::new(process::first_table(pid, program)),
             table_changed: Condvar::new(),
             pid,
             cluster,

@@ -8,6 +8,9 @@ use tessellate_types::Tid;
 use super::{Ending, SigAction, SigInfo, SigSet};
 use crate::Errno;
 
+/// The length of a thread's name.
+pub const MAX_NAME_BYTES: usize = 15;
+
 /// Each says what it answers, unless that is `()`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ProcessCall {
@@ -23,6 +26,8 @@ pub enum ProcessCall {
         resource: u32,
         new: Option<Limit>,
     },
+    /// Answers the bytes of the calling thread's old name.
+    SwapName(Option<Vec<u8>>),
     /// Answers this many bytes.
     Random(u32),
 

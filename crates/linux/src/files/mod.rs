@@ -40,7 +40,7 @@ crate::table::syscall_table! {
     partial getpeername => descriptors::getpeername, "Only to learn that a descriptor is not a socket.";
     full shutdown => descriptors::shutdown;
 
-    partial fcntl => control::fcntl, "Flags, duplicates, locks, pipe sizes and seals. No leases, notification or `O_ASYNC`.";
+    partial fcntl => control::fcntl, "Flags, duplicates, locks, pipe sizes and seals. No leases, notification or `O_ASYNC`, and no `F_SETLK` in a child before `execve`.";
     partial ioctl => control::ioctl, "A terminal's settings, size and process group, `FIONREAD`, `FIONBIO` and `FIOCLEX`.";
     full flock => control::flock;
 

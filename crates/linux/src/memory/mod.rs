@@ -19,7 +19,7 @@ use crate::context::{Context, SysResult};
 use crate::{Errno, Machine};
 
 crate::table::syscall_table! {
-    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable.";
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping is not kept coherent with other processes, children included.";
     full munmap => map::munmap;
     partial mremap => remap::mremap, "A move copies the pages that have been touched. It cannot make a second view of a shared mapping.";
     full mprotect => protect::mprotect;

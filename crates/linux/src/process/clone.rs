@@ -116,7 +116,7 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     let NewThread { tid, ordinal } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
-    let mut thread = Thread::new(id, registers, cx.thread.name, cx.thread.signals.inherited());
+    let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());
     thread.clear_on_exit = request.if_flag(libc::CLONE_CHILD_CLEARTID, request.child_tid);
     // Linux ignores a bad address in either.
     let _ = cx.machine.write_optional(request.id_in_parent(), &tid.0);

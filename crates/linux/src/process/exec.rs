@@ -2,7 +2,6 @@
 
 use tessellate_types::{Addr, VectorState, WINDOW};
 
-use super::Name;
 use crate::calls::{Command, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::loader::Executable;
@@ -40,7 +39,7 @@ fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> Sy
     });
     cx.machine.set_vector_state(&VectorState::initial())?;
     let signals = cx.thread.signals.inherited();
-    *cx.thread = Thread::new(caller, registers, Name::of_program(&path), signals);
+    *cx.thread = Thread::new(caller, registers, signals);
     cx.thread.is_main = true;
     cx.thread.signals.recheck();
     Ok(0)

@@ -12,7 +12,6 @@ mod stand_in;
 mod wait;
 
 pub(crate) use exit::end_process;
-pub(crate) use settings::Name;
 pub(crate) use stand_in::{StandIn, dispatch};
 
 crate::table::syscall_table! {

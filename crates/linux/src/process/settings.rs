@@ -1,9 +1,9 @@
 //! `arch_prctl` and `prctl`.
 
-use serde::{Deserialize, Serialize};
 use tessellate_types::Addr;
 
 use crate::Errno;
+use crate::calls::{MAX_NAME_BYTES, ProcessCall};
 use crate::context::{Context, SysResult};
 
 const ARCH_SET_GS: i32 = 0x1001;
@@ -12,24 +12,6 @@ const ARCH_GET_FS: i32 = 0x1003;
 const ARCH_GET_GS: i32 = 0x1004;
 /// A segment base must be a user address.
 const USER_ADDRESS_END: u64 = (1 << 47) - 4096;
-const NAME_BYTES: usize = 16;
-
-/// A thread's name, padded with at least one NUL.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Name([u8; NAME_BYTES]);
-
-impl Name {
-    fn new(text: &[u8]) -> Name {
-        let mut name = [0; NAME_BYTES];
-        let len = text.len().min(NAME_BYTES - 1);
-        name[..len].copy_from_slice(&text[..len]);
-        Name(name)
-    }
-
-    pub fn of_program(path: &[u8]) -> Name {
-        Name::new(path.rsplit(|&byte| byte == b'/').next().unwrap_or(path))
-    }
-}
 
 pub fn arch_prctl(cx: &mut Context, option: i32, value: u64) -> SysResult {
     let registers = &mut cx.thread.registers;
@@ -49,9 +31,14 @@ pub fn arch_prctl(cx: &mut Context, option: i32, value: u64) -> SysResult {
 pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
     match option {
         libc::PR_SET_NAME => {
-            cx.thread.name = Name::new(&cx.machine.read_string(value, NAME_BYTES - 1)?);
+            let name = cx.machine.read_string(value, MAX_NAME_BYTES)?;
+            cx.query::<Vec<u8>>(ProcessCall::SwapName(Some(name)))?;
         }
-        libc::PR_GET_NAME => cx.machine.write(value, &cx.thread.name.0)?,
+        libc::PR_GET_NAME => {
+            let mut name: Vec<u8> = cx.query(ProcessCall::SwapName(None))?;
+            name.resize(MAX_NAME_BYTES + 1, 0);
+            cx.machine.write(value, &name)?;
+        }
         libc::PR_SET_DUMPABLE
         | libc::PR_SET_PTRACER
         | libc::PR_SET_THP_DISABLE

@@ -9,7 +9,6 @@ use fake::{Fake, MEMORY_END};
 use tessellate_types::{Addr, JobTime, Registers, Tid};
 
 use crate::calls::{Caller, SigAction, SigSet};
-use crate::process::Name;
 use crate::table::Sysno;
 use crate::{Flow, Machine, Thread};
 
@@ -28,7 +27,7 @@ impl Rig {
     fn new() -> Rig {
         let id = Caller { process: Tid(1), thread: Tid(1) };
         let registers = Registers { rsp: MEMORY_END, ..Registers::default() };
-        let thread = Thread::new(id, registers, Name::of_program(b"test"), Default::default());
+        let thread = Thread::new(id, registers, Default::default());
         Rig { thread, fake: Fake::new() }
     }
 

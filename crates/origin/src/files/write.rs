@@ -23,6 +23,9 @@ pub enum LongWrite {
 impl Request<'_> {
     pub fn write(&self, fd: Fd, at: Position, bytes: &[u8], total: u64) -> Outcome {
         let file = self.file(fd)?;
+        if file.made_up.is_some() {
+            return self.write_made_up(&file, bytes);
+        }
         let len = bytes.len() as u64;
         self.settle(file.kind, true, || destination(&file, at, len))?;
         // Otherwise the caller comes back with the rest, as a write of its own.

@@ -33,10 +33,12 @@ impl Child {
 impl Table {
     pub fn fork(&mut self, parent: Caller, clear_handlers: bool, now: JobTime) -> Tid {
         let id = self.fresh_id();
+        let name = self.process(parent.process).swap_name(parent.thread, None);
         let Process { actions, limits, .. } = self.process(parent.process);
         let actions =
             if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
-        let process = Process::new(parent.thread, actions, limits.clone(), now);
+        let mut process = Process::new(parent.thread, actions, limits.clone(), now);
+        process.names.insert(parent.thread, name);
         self.processes.insert(id, process);
         self.children.insert(id, Child { parent: Some(parent.process), ..Child::default() });
         id

@@ -93,6 +93,7 @@ pub fn replace(
     };
     job.update(|table| table.begin_exec(caller.thread));
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
+    job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());
     job.files.exec(job.pid);
     *job.program.lock() = program;
     Ok(Ok(()))

@@ -1,5 +1,6 @@
 //! What the guest's process takes over from the launcher's.
 
+use std::path::Path;
 use std::{fs, io};
 
 use rustix::process;
@@ -10,8 +11,11 @@ use tessellate_types::{Tid, Usage};
 
 use super::table::Table;
 
-pub fn first_table(job: Tid) -> Table {
-    Table::new(job, process::getuid().as_raw(), ignored_signals(), tessellate_sys::child::limits())
+pub fn first_table(job: Tid, program: &Path) -> Table {
+    let limits = tessellate_sys::child::limits();
+    let mut table = Table::new(job, process::getuid().as_raw(), ignored_signals(), limits);
+    table.process(job).name_after(program);
+    table
 }
 
 /// Those that the launcher was started with, as by `nohup`. Rust's start-up adds `SIGPIPE`.

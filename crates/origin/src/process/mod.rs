@@ -6,6 +6,7 @@
 mod children;
 mod exec;
 mod host;
+mod names;
 mod send;
 mod signals;
 mod table;
@@ -100,12 +101,13 @@ fn serve_from_table(
     use ProcessCall::*;
     let own = caller.process;
     match call {
-        NewThread => table.new_thread().into(),
+        NewThread => table.new_thread(caller.thread).into(),
         ExitThread(code) => {
             table.exit_thread(caller.thread, code);
             DONE
         }
         Describe => host::describe(table, caller, job.usage()).into(),
+        SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
         SwapAction { signal, new, blocked } => {
             table.process(own).swap_action(signal, new, blocked).into()
         }

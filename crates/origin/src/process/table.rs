@@ -46,6 +46,7 @@ pub struct Process {
     pub main: Tid,
     /// Each thread, with the signals that are pending for it alone.
     pub threads: BTreeMap<Tid, Queue>,
+    pub names: BTreeMap<Tid, Vec<u8>>,
     pub pending: Queue,
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
@@ -61,6 +62,7 @@ impl Process {
         Process {
             main,
             threads: BTreeMap::from([(main, Queue::default())]),
+            names: BTreeMap::new(),
             pending: Queue::default(),
             actions,
             timers: BTreeMap::new(),
@@ -110,9 +112,12 @@ impl Table {
         }
     }
 
-    pub fn new_thread(&mut self) -> NewThread {
+    pub fn new_thread(&mut self, creator: Tid) -> NewThread {
         let tid = self.fresh_id();
-        self.process(self.job).threads.insert(tid, Queue::default());
+        let process = self.process(self.job);
+        process.threads.insert(tid, Queue::default());
+        let name = process.swap_name(creator, None);
+        process.names.insert(tid, name);
         self.threads_made += 1;
         NewThread { tid, ordinal: self.threads_made }
     }
@@ -121,6 +126,10 @@ impl Table {
         let process = self.process(self.job);
         process.threads.remove(&thread).expect("a thread exits once");
         let (was_last, was_main) = (process.threads.is_empty(), thread == process.main);
+        // The process goes on being known by its main thread's name.
+        if !was_main {
+            process.names.remove(&thread);
+        }
         self.outbox.push(Notice::ThreadExited(thread));
         if was_last {
             self.finish(code);

@@ -15,7 +15,7 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
     ];
-    for call in ["futex", "io_uring_setup", "userfaultfd"] {
+    for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
     }
     trials

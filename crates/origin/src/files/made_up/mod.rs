@@ -13,7 +13,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rustix::fs::{MemfdFlags, OFlags, SeekFrom, memfd_create, seek, tell};
+use process::Task;
+use rustix::fs::{MemfdFlags, OFlags, SeekFrom, fcntl_getfl, memfd_create, seek, tell};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, FileReply, Position};
 
@@ -26,6 +27,8 @@ use super::request::{Outcome, Request, Stop};
 pub enum Node {
     /// Its text is made only when it is wanted.
     Text(Compose),
+    /// A thread's `comm`, the only file that can be written.
+    Name(Task),
     Directory(Vec<String>),
     Link(Vec<u8>),
     /// A link that leads to an open file, even one with no name.
@@ -51,7 +54,7 @@ impl Node {
     /// A real file to answer `stat`, `statfs` and `access` for it.
     pub fn lookalike(&self) -> &'static str {
         match self {
-            Node::Text(_) => "/proc/version",
+            Node::Text(_) | Node::Name(_) => "/proc/version",
             Node::Directory(_) => "/proc/sys",
             Node::Link(_) | Node::Descriptor(_) => "/proc/self",
         }
@@ -72,6 +75,7 @@ impl Request<'_> {
         how: OFlags,
     ) -> Outcome<Arc<Description>> {
         let text = match node {
+            Node::Name(task) => (task.name(self) + "\n").into(),
             _ if how.intersects(OFlags::ACCMODE) => {
                 // Not by its whole path, or each thread's would be reported.
                 let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
@@ -85,7 +89,7 @@ impl Request<'_> {
         };
         let content = File::from(memfd_create("made-up", MemfdFlags::CLOEXEC)?);
         content.write_all_at(&text, 0)?;
-        let real = reopen(&content, OFlags::RDONLY)?;
+        let real = reopen(&content, how & OFlags::ACCMODE)?;
         Ok(Description::with(
             real,
             Some(MadeUpFile { path, content, has_been_read: false.into() }),
@@ -97,8 +101,10 @@ impl Request<'_> {
         let Some(MadeUpFile { path, content, has_been_read }) = &file.made_up else {
             return Ok(());
         };
-        let Some(Node::Text(compose)) = self.look_up(path)? else {
-            return Err(Errno::EISDIR.into());
+        let compose: Compose = match self.look_up(path)? {
+            Some(Node::Text(compose)) => compose,
+            Some(Node::Name(task)) => Box::new(move |it| Ok((task.name(it) + "\n").into())),
+            _ => return Err(Errno::EISDIR.into()),
         };
         if has_been_read.swap(true, Relaxed) && span(file, at, 0)?.start == 0 {
             let text = compose(self)?;
@@ -106,6 +112,16 @@ impl Request<'_> {
             content.set_len(text.len() as u64)?;
         }
         Ok(())
+    }
+
+    pub fn write_made_up(&self, file: &Description, bytes: &[u8]) -> Outcome {
+        match self.look_up(&file.path()?)? {
+            Some(Node::Name(task)) if fcntl_getfl(file)?.intersects(OFlags::ACCMODE) => {
+                task.swap_name(self, Some(bytes)).ok_or(Errno::ESRCH)?;
+                Ok(FileReply::Written { count: bytes.len() as u64, more: false })
+            }
+            _ => Err(Errno::EBADF.into()),
+        }
     }
 
     /// The directory's offset counts entries.

@@ -1,7 +1,6 @@
 //! The files in `/proc/PID` that report on the guest.
 
 use std::fmt::Write;
-use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::{fstat, major, minor};
 use rustix::process::{Pid, getegid, geteuid, getgid, getpgrp, getppid, getsid, getuid};
@@ -35,10 +34,11 @@ impl Task {
     }
 
     pub fn name(self, request: &Request) -> String {
-        const MOST_BYTES: usize = 15;
-        let program = request.job.program();
-        let name = program.file_name().unwrap_or_default().as_bytes();
-        String::from_utf8_lossy(&name[..name.len().min(MOST_BYTES)]).into_owned()
+        String::from_utf8_lossy(&self.swap_name(request, None).unwrap_or_default()).into_owned()
+    }
+
+    pub fn swap_name(self, request: &Request, new: Option<&[u8]>) -> Option<Vec<u8>> {
+        request.job.swap_name(self.process, Tid(self.id()), new)
     }
 
     fn id(self) -> i32 {

@@ -89,7 +89,7 @@ impl Request<'_> {
             ["exe"] => Node::Link(self.job.program().canonicalize()?.into_os_string().into_vec()),
             ["cgroup"] => Node::line("0::/"),
             ["cpuset"] => Node::line("/"),
-            ["comm"] => Node::line(task.name(self)),
+            ["comm"] => Node::Name(task),
             ["cmdline"] => Node::text(|request| Ok(terminated(&request.files.image.lock().args))),
             ["environ"] => Node::text(|request| Ok(terminated(&request.files.image.lock().env))),
             ["maps"] => Node::text(move |request| task.maps(request)),
