@@ -1,0 +1,78 @@
+//! How the job ended, and what it left lying about.
+
+use super::{Promise, Report};
+use crate::fault::Fault;
+use crate::history::{Entry, Event};
+
+const OWN_FAILURE: i32 = 125;
+/// A store may hold so many times the guest's memory: its own pages and another's, in a committed
+/// checkpoint and in the next.
+const STORE_PER_GUEST_BYTE: u64 = 4;
+const STORE_ALLOWANCE_BYTES: u64 = 16 << 20;
+
+/// Returns whether the program ran to its end.
+pub fn check(history: &[Entry], report: &mut Report) -> bool {
+    let (mut has_finished, mut may_halt, mut may_never_finish) = (false, false, false);
+    for (index, Entry { event, .. }) in history.iter().enumerate() {
+        match event {
+            Event::Struck { fault, is_second, .. } => {
+                may_never_finish |= *fault == Fault::CorruptEveryCopy;
+                may_halt = *is_second || may_never_finish;
+            }
+            Event::Exited { status: Some(0), .. } => has_finished = true,
+            &Event::Exited { launcher, status } => {
+                let words = last_words(&history[..index], launcher);
+                let is_orderly = status == Some(OWN_FAILURE) && !words.contains("internal error");
+                let is_excused = match status {
+                    None => was_struck(history, Fault::KillLauncher),
+                    _ => is_orderly && (may_halt || was_struck(history, Fault::PauseLauncher)),
+                };
+                if !is_excused || (is_orderly && words.is_empty()) {
+                    let how = format!("launcher {launcher} ended with {status:?}: {words}");
+                    report.breach(Promise::Finishes, how);
+                }
+            }
+            _ => check_tidiness(event, report),
+        }
+    }
+    report.has_halted = !has_finished && may_never_finish;
+    if !has_finished && !may_never_finish {
+        report.breach(Promise::Finishes, "the job never finished");
+    }
+    has_finished
+}
+
+fn was_struck(history: &[Entry], wanted: Fault) -> bool {
+    history.iter().any(|it| matches!(it.event, Event::Struck { fault, .. } if fault == wanted))
+}
+
+fn last_words(history: &[Entry], speaker: usize) -> &str {
+    let words = history.iter().rev().find_map(|entry| match &entry.event {
+        Event::Stderr { launcher, line } if *launcher == speaker => {
+            line.starts_with("tessellate").then_some(line.as_str())
+        }
+        _ => None,
+    });
+    words.unwrap_or_default()
+}
+
+fn check_tidiness(event: &Event, report: &mut Report) {
+    match event {
+        Event::GaveUp { waiting_for } => {
+            report.breach(Promise::NoHang, format!("gave up waiting for {waiting_for}"));
+        }
+        Event::Strays { pids } if !pids.is_empty() => {
+            report.breach(Promise::NoStrays, format!("workers {pids:?} outlived the job"));
+        }
+        Event::Stored { store_bytes, guest_bytes, exposed } => {
+            if *store_bytes > STORE_PER_GUEST_BYTE * guest_bytes + STORE_ALLOWANCE_BYTES {
+                let how = format!("a store held {store_bytes} bytes for a guest of {guest_bytes}");
+                report.breach(Promise::DiskUseIsBounded, how);
+            }
+            if let Some(file) = exposed.first() {
+                report.breach(Promise::StoresArePrivate, format!("others could read {file}"));
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,139 @@
+//! How each fault is caused, and put right.
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rustix::process::Signal;
+
+use super::Trial;
+use super::network::{Direction, Party};
+use crate::fault::Fault::{self, *};
+use crate::history::Event;
+use crate::shell::{self, sleep};
+
+const YEAR_S: i64 = 365 * 24 * 3600;
+
+/// A fault that is in effect.
+pub struct Wound {
+    pub fault: Fault,
+    machine: usize,
+    launcher_pid: u32,
+}
+
+impl Trial {
+    /// `other` is a second member, for the faults that take two.
+    pub(super) fn strike(
+        &mut self,
+        fault: Fault,
+        [machine, other]: [usize; 2],
+        is_second: bool,
+    ) -> Result<Wound> {
+        let launcher_pid = self.job.status.lock().launcher_pid;
+        let target = match fault {
+            KillLauncher | PauseLauncher | ShortPauseLauncher => "the launcher".into(),
+            _ => self.cluster.machines[machine].address.clone(),
+        };
+        self.job.history.note(Event::Struck { fault, target: target.clone(), is_second });
+        let victim = &mut self.cluster.machines[machine];
+        match fault {
+            KillWorker => victim.signal_workers(Signal::KILL),
+            KillNode | OldDisk | EmptyDisk => victim.kill(),
+            PowerLoss => self.cut_power(machine)?,
+            ShortPause | LongPause => victim.pause(),
+            DropConnections => self.cluster.network()?.reset_connections(machine)?,
+            FullDisk => victim.disk.fill()?,
+            SlowDisk => victim.disk.freeze()?,
+            CorruptOneCopy => self.corrupt(&[machine], other)?,
+            CorruptEveryCopy => self.corrupt(&Vec::from_iter(0..self.plan.nodes), other)?,
+            ClockJump => victim.set_clock(self.rng.random_range(-YEAR_S..YEAR_S))?,
+            KillLauncher => self.signal_launcher(launcher_pid, Signal::KILL),
+            PauseLauncher | ShortPauseLauncher => self.signal_launcher(launcher_pid, Signal::STOP),
+            Drain => {
+                let members = self.job.status.lock().members();
+                let node = members.iter().position(|member| *member == target).unwrap_or(0);
+                // Once it is drained, nothing on it may matter.
+                if self.job.order("drain", &[&node.to_string()]) {
+                    victim.kill();
+                    victim.disk.erase()?;
+                }
+            }
+            _ => self.partition(fault, machine, other)?,
+        }
+        Ok(Wound { fault, machine, launcher_pid })
+    }
+
+    fn signal_launcher(&self, pid: u32, signal: Signal) {
+        if self.job.launchers.lock().iter().any(|it| it.pid == pid && it.is_alive()) {
+            shell::signal(pid, signal);
+        }
+    }
+
+    fn partition(&mut self, fault: Fault, machine: usize, other: usize) -> Result<()> {
+        let one_way = if self.rng.random() { Direction::In } else { Direction::Out };
+        let (from, direction) = match fault {
+            ShortPartition | Isolate => (Party::Everyone, Direction::Both),
+            Deafen => (Party::Everyone, Direction::In),
+            Mute => (Party::Everyone, Direction::Out),
+            SplitPair => (Party::Machine(other), Direction::Both),
+            SplitPairOneWay => (Party::Machine(other), one_way),
+            SplitFromLauncher => (Party::Launcher, Direction::Both),
+            SplitFromLauncherOneWay => (Party::Launcher, one_way),
+            _ => unreachable!("{fault} is no partition"),
+        };
+        self.cluster.network()?.cut(machine, from, direction)
+    }
+
+    fn cut_power(&mut self, machine: usize) -> Result<()> {
+        self.cluster.machines[machine].pause();
+        self.cluster.machines[machine].disk.lose_power()?;
+        self.cluster.network()?.cut(machine, Party::Everyone, Direction::Both)?;
+        self.cluster.machines[machine].kill();
+        self.cluster.network()?.reset_connections(machine)
+    }
+
+    /// Kills a worker too, so that the checkpoint is needed.
+    fn corrupt(&mut self, damaged: &[usize], loses_worker: usize) -> Result<()> {
+        let machines = &self.cluster.machines;
+        // No new checkpoint must replace the damaged one.
+        machines[loses_worker].signal_workers(Signal::STOP);
+        let segments = damaged.iter().map(|&index| machines[index].disk.corrupt());
+        let segments = segments.sum::<Result<usize>>()?;
+        machines[loses_worker].signal_workers(Signal::KILL);
+        ensure!(segments > 0 || !self.job.has_launcher(), "there was no segment to damage");
+        Ok(())
+    }
+
+    /// How long a fault lasts, unless it lasts until the job has gone on without its victim.
+    pub(super) fn hold(&mut self, fault: Fault) -> bool {
+        let seconds = match fault {
+            ShortPause | ShortPartition | ShortPauseLauncher => self.rng.random_range(0.1..2.0),
+            DropConnections | Drain => 0.0,
+            ClockJump => 3.0,
+            FullDisk | SlowDisk => self.rng.random_range(3.0..25.0),
+            _ => return false,
+        };
+        sleep(seconds);
+        true
+    }
+
+    pub(super) fn heal(&mut self, Wound { fault, machine, launcher_pid }: Wound) -> Result<()> {
+        let victim = &self.cluster.machines[machine];
+        match fault {
+            PowerLoss => victim.disk.regain_power()?,
+            OldDisk => victim.disk.restore_backup()?,
+            EmptyDisk => victim.disk.erase()?,
+            ShortPause | LongPause => victim.wake(),
+            FullDisk => victim.disk.make_room()?,
+            SlowDisk => victim.disk.thaw()?,
+            PauseLauncher | ShortPauseLauncher => self.signal_launcher(launcher_pid, Signal::CONT),
+            _ => {}
+        }
+        if fault.is_partition() || fault == PowerLoss {
+            self.cluster.network()?.mend(machine)?;
+        }
+        if matches!(fault, KillNode | OldDisk | EmptyDisk | PowerLoss | Drain) {
+            self.cluster.boot(machine)?;
+        }
+        self.job.history.note(Event::Healed { fault });
+        Ok(())
+    }
+}

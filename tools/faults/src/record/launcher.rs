@@ -1,0 +1,99 @@
+//! Starts launchers, and listens to them.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Result;
+
+use super::Job;
+use super::workload::{STDOUT, WORK};
+use crate::history::Event;
+
+#[derive(Clone, Copy)]
+pub struct Launcher {
+    pub pid: u32,
+    /// Once it has ended: its exit status, unless it was killed.
+    pub end: Option<Option<i32>>,
+}
+
+impl Launcher {
+    pub fn is_alive(&self) -> bool {
+        self.end.is_none()
+    }
+}
+
+impl Job {
+    pub(super) fn run(self: &Arc<Job>) -> Result<()> {
+        let setup = &self.setup;
+        let mut command = Command::new(&setup.tessellate);
+        command.args(["run", "--placement", "spread", "--hosts", &setup.hosts.join(",")]);
+        command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
+        command.args(&setup.options).arg("--");
+        command.args(setup.workload.command(&setup.programs, setup.hosts.len()));
+        self.launch(command)
+    }
+
+    pub fn resume(self: &Arc<Job>, options: &[&str]) -> Result<()> {
+        let mut command = Command::new(&self.setup.tessellate);
+        command.arg("resume").arg(self.job_dir()).args(options);
+        self.launch(command)
+    }
+
+    pub fn has_launcher(&self) -> bool {
+        self.launchers.lock().iter().any(Launcher::is_alive)
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.launchers.lock().iter().any(|launcher| launcher.end == Some(Some(0)))
+    }
+
+    fn launch(self: &Arc<Job>, mut command: Command) -> Result<()> {
+        let stdout = match self.setup.stdout_is_file {
+            true => File::options().create(true).append(true).open(self.path(STDOUT))?.into(),
+            false => Stdio::piped(),
+        };
+        command.current_dir(self.path(WORK)).stdin(Stdio::null());
+        let child = command.stdout(stdout).stderr(Stdio::piped()).spawn()?;
+
+        let mut launchers = self.launchers.lock();
+        let launcher = launchers.len();
+        launchers.push(Launcher { pid: child.id(), end: None });
+        let arguments = command.get_args().map(|word| word.to_string_lossy().into()).collect();
+        self.history.note(Event::Launched { launcher, arguments });
+        drop(launchers);
+        self.watch(move |job| job.listen(launcher, child));
+        Ok(())
+    }
+
+    fn listen(&self, launcher: usize, mut child: Child) {
+        let (stdout, stderr) = (child.stdout.take(), child.stderr.take().expect("it is piped"));
+        thread::scope(|scope| {
+            scope.spawn(|| stdout.map(|pipe| self.read_stdout(launcher, pipe)));
+            self.read_stderr(launcher, stderr);
+        });
+        let status = child.wait().expect("it is our child").code();
+        self.history.note(Event::Exited { launcher, status });
+        self.launchers.lock()[launcher].end = Some(status);
+    }
+
+    fn read_stdout(&self, launcher: usize, mut pipe: impl Read) {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(size @ 1..) = pipe.read(&mut buffer) {
+            let text = String::from_utf8_lossy(&buffer[..size]).into();
+            self.history.note(Event::Piped { launcher, text });
+        }
+    }
+
+    fn read_stderr(&self, launcher: usize, pipe: impl Read) {
+        for line in BufReader::new(pipe).split(b'\n').map_while(Result::ok) {
+            let line = String::from_utf8_lossy(&line).into_owned();
+            if let Some(address) = line.strip_prefix("ledger pulse ") {
+                self.pulses.lock().extend(u64::from_str_radix(address, 16));
+            }
+            self.history.note(Event::Stderr { launcher, line });
+        }
+    }
+}
