@@ -3,16 +3,25 @@
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. It knows nothing of nodes.
 
 mod cancel;
+mod epoch;
 mod files;
+mod given;
+mod host;
+mod image;
 mod pool;
 mod process;
 mod program;
+mod streams;
+mod undo;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::{Condvar, Mutex};
+pub use epoch::{Cut, NotNow};
+pub use host::{Host, Settings};
+pub use image::{OriginImage, Sink, Source};
+use parking_lot::{Condvar, Mutex, RwLock};
 pub use program::{CannotRun, resolve_program};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted};
@@ -33,6 +42,13 @@ pub trait Events: Send + Sync {
     fn warn(&self, text: &str);
     /// The program has ended, with its exit code or 128 plus its fatal signal. Called once.
     fn finished(&self, status: u8);
+    /// The last child process has ended. Until the next checkpoint, a rollback would repeat it.
+    fn wants_checkpoint(&self) {}
+    /// The job cannot go on, and nothing that it does from now on counts.
+    fn halt(&self, why: &str) {
+        self.warn(why);
+        self.finished(125);
+    }
 }
 
 /// Names a call in flight: the node that made it, and that node's number for it.
@@ -46,29 +62,47 @@ pub struct Origin(Arc<Job>);
 pub(crate) struct Job {
     pub pid: Tid,
     pub cluster: Cluster,
-    pub events: Box<dyn Events>,
+    pub events: Arc<dyn Events>,
     files: Files,
     table: Mutex<Table>,
     table_changed: Condvar,
     program: Mutex<PathBuf>,
     usage: Mutex<Usage>,
     in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
+    call_ended: Condvar,
+    /// Held for reading while a call is admitted.
+    is_retired: RwLock<bool>,
     pool: Arc<Pool>,
 }
 
 impl Origin {
+    /// For a job without checkpoints: nothing is held or tracked. Others use [`Origin::restore`].
     pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
         let pid = Tid(std::process::id() as i32);
+        let table = process::first_table(pid, program);
+        Origin::start(cluster, program, events.into(), table, Files::new(pid))
+    }
+
+    fn start(
+        cluster: Cluster,
+        program: &Path,
+        events: Arc<dyn Events>,
+        table: Table,
+        files: Files,
+    ) -> Origin {
+        let pid = table.job;
         let job = Arc::new(Job {
-            table: Mutex::new(process::first_table(pid, program)),
+            table: Mutex::new(table),
             table_changed: Condvar::new(),
             pid,
             cluster,
             events,
-            files: Files::new(pid),
+            files,
             program: Mutex::new(program.to_owned()),
             usage: Mutex::default(),
             in_flight: Mutex::default(),
+            call_ended: Condvar::new(),
+            is_retired: RwLock::default(),
             pool: Arc::default(),
         });
         let timekeeper = job.clone();
@@ -76,7 +110,7 @@ impl Origin {
         Origin(job)
     }
 
-    /// The id of the guest's process and of its first thread. It is the launcher's own, so a real
+    /// The id of the guest's process and of its first thread. It is the first launcher's own, so a real
     /// child's `getppid` and `kill` find the guest.
     pub fn pid(&self) -> Tid {
         self.0.pid
@@ -91,18 +125,26 @@ impl Origin {
         reply: impl FnOnce(Result<Reply, Interrupted>) + Send + 'static,
     ) {
         let job = self.0.clone();
+        let is_retired = self.0.is_retired.read();
+        if *is_retired {
+            drop(is_retired);
+            return reply(Err(Interrupted));
+        }
         let is_quick = match &call {
             Call::File(call) => job.files.is_quick(caller, call),
             Call::Process(call) => !process::may_block(call),
         };
         if is_quick {
-            return reply(job.serve(caller, call, &Cancel::default()));
+            let result = job.serve(caller, call, &Cancel::default());
+            drop(is_retired);
+            return reply(result);
         }
         let cancel = Arc::<Cancel>::default();
         job.in_flight.lock().insert(key, cancel.clone());
         self.0.pool.run(move || {
             let result = job.serve(caller, call, &cancel);
             job.in_flight.lock().remove(&key);
+            job.call_ended.notify_all();
             reply(result);
         });
     }

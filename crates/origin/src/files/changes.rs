@@ -2,6 +2,7 @@
 //! must be able to undo them all.
 
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
 use rustix::fs::{self, AtFlags, FallocateFlags, FileType, Gid, Mode, OFlags, RenameFlags, Uid};
 use rustix::io::{self, pwrite};
@@ -11,114 +12,186 @@ use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
 use tessellate_types::PAGE_SIZE;
 
-use super::Description;
 use super::description::{Kind, reopen};
+use super::guard::{Extent, Intent};
 use super::look::locate;
-use super::request::{Outcome, Request, done};
-use super::resolve::{Name, Target};
+use super::request::{DONE, Outcome, Request, Stop, done};
+use super::resolve::{MOST_LINKS, Name, Target};
+use super::write::appends;
+use super::{Description, Files};
 
-pub fn write(file: &Description, at: Position, bytes: &[u8]) -> io::Result<u64> {
-    let count = match at {
-        Position::Current => io::write(file, bytes),
-        Position::At(offset) => pwrite(file, bytes, offset),
-        Position::Socket(flags) => send(file, bytes, SendFlags::from_bits_retain(flags)),
-    };
-    Ok(count? as u64)
+impl Files {
+    pub fn write(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {
+        let offset = if let Position::At(offset) = at { Some(offset) } else { None };
+        let write = || match at {
+            Position::Current => io::write(file, bytes),
+            Position::At(offset) => pwrite(file, bytes, offset),
+            Position::Socket(flags) => send(file, bytes, SendFlags::from_bits_retain(flags)),
+        };
+        self.on_content(file, || extent(file, offset, bytes.len()), || Ok(write()? as u64))
+    }
+
+    pub fn copy(
+        &self,
+        (from, mut from_offset): (&Description, Option<u64>),
+        (to, mut to_offset): (&Description, Option<u64>),
+        len: usize,
+        send: bool,
+    ) -> Outcome<u64> {
+        let offset = to_offset.filter(|_| !send);
+        let mut copy = || match send {
+            true => fs::sendfile(to, from, from_offset.as_mut(), len),
+            false => fs::copy_file_range(from, from_offset.as_mut(), to, to_offset.as_mut(), len),
+        };
+        self.on_content(to, || extent(to, offset, len), || Ok(copy()? as u64))
+    }
 }
 
-pub fn copy(
-    (from, mut from_offset): (&Description, Option<u64>),
-    (to, mut to_offset): (&Description, Option<u64>),
-    len: usize,
-    send: bool,
-) -> io::Result<u64> {
-    let count = if send {
-        fs::sendfile(to, from, from_offset.as_mut(), len)
-    } else {
-        fs::copy_file_range(from, from_offset.as_mut(), to, to_offset.as_mut(), len)
-    };
-    Ok(count? as u64)
+fn extent(file: &Description, offset: Option<u64>, len: usize) -> Outcome<Extent> {
+    Ok(match offset {
+        _ if appends(file)? => Extent::Appended,
+        Some(offset) => Extent::Bytes(offset..offset.saturating_add(len as u64)),
+        None => Extent::AtOffset(len as u64),
+    })
 }
 
 impl Request<'_> {
     /// It may create or empty a file, or wait for the other end of a FIFO.
-    pub fn open_real(&self, name: &Name, flags: OFlags, mode: u32) -> Outcome<OwnedFd> {
+    pub fn open_real(&self, name: Name, flags: OFlags, mode: u32) -> Outcome<Arc<Description>> {
         if flags.contains(OFlags::TRUNC)
             && let Ok(existing) = fs::statat(&name.from, &name.path, name.flags)
         {
             self.settle(Kind::of(&existing), true, || Ok(0..u64::MAX))?;
         }
+        let may_change = flags.intersects(OFlags::CREATE | OFlags::TRUNC)
+            && !flags.intersects(OFlags::PATH | OFlags::DIRECTORY);
+        if may_change && self.files.tracker().is_some() {
+            return self.open_in_steps(name, flags, mode);
+        }
+        Ok(Description::new(self.open_as_is(&name, flags, mode)?)?)
+    }
+
+    fn open_as_is(&self, name: &Name, flags: OFlags, mode: u32) -> Outcome<OwnedFd> {
         let mode = Mode::from_raw_mode(mode);
         let open = || self.blocking(|| fs::openat(&name.from, &name.path, flags, mode));
         let creates = flags.contains(OFlags::CREATE) || flags.contains(OFlags::TMPFILE);
         if creates { self.with_umask(open) } else { open() }
     }
 
+    /// Creating and emptying are made calls of their own, so that each can be recorded first.
+    fn open_in_steps(&self, mut name: Name, flags: OFlags, mode: u32) -> Outcome<Arc<Description>> {
+        const EXISTS: Errno = Errno(libc::EEXIST);
+        for _ in 0..=MOST_LINKS {
+            if flags.contains(OFlags::CREATE) {
+                let create = |[name]: [Name; 1]| self.open_as_is(&name, flags | OFlags::EXCL, mode);
+                match self.files.on_names([(name.clone(), Intent::Create)], create) {
+                    Err(Stop::Failed(EXISTS)) if !flags.contains(OFlags::EXCL) => {}
+                    created => return Ok(Description::new(created?)?),
+                }
+            }
+            match self.open_as_is(&name, flags - OFlags::CREATE - OFlags::TRUNC, 0) {
+                // It has just been removed, or is a link to a file that is yet to be made.
+                Err(Stop::Failed(Errno::ENOENT)) if flags.contains(OFlags::CREATE) => {}
+                opened => return self.finish_opening(Description::new(opened?)?, flags),
+            }
+            if let Ok(target) = fs::readlinkat(&name.from, &name.path, Vec::new()) {
+                let slash = name.path.iter().rposition(|&byte| byte == b'/');
+                let slash = slash.filter(|_| !target.as_bytes().starts_with(b"/"));
+                name.path.splice(slash.map_or(0, |slash| slash + 1).., target.into_bytes());
+            }
+        }
+        Err(Errno::ELOOP.into())
+    }
+
+    fn finish_opening(&self, file: Arc<Description>, flags: OFlags) -> Outcome<Arc<Description>> {
+        match file.kind {
+            Kind::Directory => return Err(Errno::EISDIR.into()),
+            Kind::Regular(_) if flags.contains(OFlags::TRUNC) => {
+                let writer = match flags.intersects(OFlags::ACCMODE) {
+                    true => file.clone(),
+                    false => Description::new(reopen(&file, OFlags::WRONLY)?)?,
+                };
+                self.files.truncate(&writer, 0)?;
+            }
+            _ => {}
+        }
+        Ok(file)
+    }
+
     pub fn change(&self, change: &Change) -> Outcome {
         match *change {
-            Change::MakeDirectory { ref path, mode } => {
-                let Name { from, path, .. } = self.entry(path)?;
-                self.with_umask(|| done(fs::mkdirat(from, path, Mode::from_raw_mode(mode))))
-            }
+            Change::MakeDirectory { ref path, mode } => self
+                .create(path, |Name { from, path, .. }| {
+                    fs::mkdirat(from, path, Mode::from_raw_mode(mode))
+                }),
             Change::MakeNode { ref path, mode, device } => {
-                let Name { from, path, .. } = self.entry(path)?;
                 let kind = if mode & libc::S_IFMT == 0 { libc::S_IFREG } else { mode };
                 let (kind, mode) = (FileType::from_raw_mode(kind), Mode::from_raw_mode(mode));
-                self.with_umask(|| done(fs::mknodat(from, path, kind, mode, device)))
+                self.create(path, |it| fs::mknodat(it.from, it.path, kind, mode, device))
             }
             Change::Symlink { ref path, ref target } => {
-                let Name { from, path, .. } = self.entry(path)?;
-                done(fs::symlinkat(&target[..], from, path))
+                self.create(path, |it| fs::symlinkat(&target[..], it.from, it.path))
             }
             Change::Link { ref existing, ref path } => {
                 let (old, new) = (self.changeable(existing)?, self.entry(path)?);
-                let flags = if old.follows() { AtFlags::SYMLINK_FOLLOW } else { AtFlags::empty() };
-                done(fs::linkat(fs::CWD, old.absolute(), new.from, new.path, flags))
+                self.files.on_names([(old, Intent::Alter), (new, Intent::Link)], |[old, new]| {
+                    let flags =
+                        if old.follows() { AtFlags::SYMLINK_FOLLOW } else { AtFlags::empty() };
+                    done(fs::linkat(fs::CWD, old.absolute(), new.from, new.path, flags))
+                })
             }
             Change::Rename { ref from, ref to, flags } => {
-                let (old, new) = (self.entry(from)?, self.entry(to)?);
+                let names = [self.entry(from)?, self.entry(to)?].map(|name| (name, Intent::Move));
                 let flags = RenameFlags::from_bits_retain(flags);
-                done(fs::renameat_with(old.from, old.path, new.from, new.path, flags))
+                self.files.on_names(names, |[old, new]| {
+                    done(fs::renameat_with(old.from, old.path, new.from, new.path, flags))
+                })
             }
             Change::Remove { ref path, directory } => {
-                let Name { from, path, .. } = self.entry(path)?;
                 let flags = if directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
-                done(fs::unlinkat(from, path, flags))
+                let remove = |[it]: [Name; 1]| done(fs::unlinkat(it.from, it.path, flags));
+                self.files.on_names([(self.entry(path)?, Intent::Remove)], remove)
             }
             Change::Mode { ref subject, mode } => {
-                done(fs::chmod(self.changeable(subject)?.absolute(), Mode::from_raw_mode(mode)))
+                self.alter(subject, |it| fs::chmod(it.absolute(), Mode::from_raw_mode(mode)))
             }
             Change::Owner { ref subject, user, group } => {
-                let Name { from, path, flags } = self.changeable(subject)?;
-                done(fs::chownat(
-                    from,
-                    path,
-                    user.map(Uid::from_raw),
-                    group.map(Gid::from_raw),
-                    flags,
-                ))
+                let (user, group) = (user.map(Uid::from_raw), group.map(Gid::from_raw));
+                self.alter(subject, |it| fs::chownat(it.from, it.path, user, group, it.flags))
             }
             Change::Times { ref subject, accessed, modified } => {
-                let Name { from, path, flags } = self.changeable(subject)?;
                 let [last_access, last_modification] = [accessed, modified].map(timespec);
-                done(fs::utimensat(
-                    from,
-                    path,
-                    &fs::Timestamps { last_access, last_modification },
-                    flags,
-                ))
+                let times = fs::Timestamps { last_access, last_modification };
+                self.alter(subject, |it| fs::utimensat(it.from, it.path, &times, it.flags))
             }
             Change::Truncate { ref subject, len } => self.truncate(subject, len),
             Change::Allocate { fd, mode, offset, len } => {
                 let (file, mode) = (self.file(fd)?, FallocateFlags::from_bits_retain(mode));
-                if mode.intersects(FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE) {
-                    self.settle(file.kind, true, || Ok(offset..offset.saturating_add(len)))?;
-                } else if !FallocateFlags::KEEP_SIZE.contains(mode) {
-                    self.settle(file.kind, true, || Ok(offset..u64::MAX))?;
+                let bytes =
+                    if mode.intersects(FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE) {
+                        offset..offset.saturating_add(len)
+                    } else if FallocateFlags::KEEP_SIZE.contains(mode) {
+                        0..0
+                    } else {
+                        offset..u64::MAX
+                    };
+                if !bytes.is_empty() {
+                    self.settle(file.kind, true, || Ok(bytes.clone()))?;
                 }
-                done(fs::fallocate(file, mode, offset, len))
+                let allocate = || fs::fallocate(&file, mode, offset, len).map(|()| 0);
+                self.files.on_content(&file, || Ok(Extent::Bytes(bytes)), allocate).map(|_| DONE)
             }
         }
+    }
+
+    fn create(&self, path: &Path, make: impl FnOnce(Name) -> io::Result<()> + Send) -> Outcome {
+        let create = |[name]: [Name; 1]| self.with_umask(|| done(make(name)));
+        self.files.on_names([(self.entry(path)?, Intent::Create)], create)
+    }
+
+    fn alter(&self, subject: &Subject, alter: impl FnOnce(Name) -> io::Result<()>) -> Outcome {
+        self.files
+            .on_names([(self.changeable(subject)?, Intent::Alter)], |[name]| done(alter(name)))
     }
 
     fn truncate(&self, subject: &Subject, len: u64) -> Outcome {
@@ -128,11 +201,12 @@ impl Request<'_> {
             let old_len = place.len()?;
             Ok(len.min(old_len)..old_len.next_multiple_of(PAGE_SIZE))
         })?;
-        match (subject, place.kind) {
-            (Subject::Open(_), _) => done(fs::ftruncate(name.from, len)),
-            (_, Kind::Device | Kind::Stream) => Err(Errno::EINVAL.into()),
-            _ => done(fs::ftruncate(reopen(place, OFlags::WRONLY)?, len)),
-        }
+        let writer = match (subject, place.kind) {
+            (Subject::Open(_), _) => name.from,
+            (_, Kind::Device | Kind::Stream) => return Err(Errno::EINVAL.into()),
+            _ => Description::new(reopen(place, OFlags::WRONLY)?)?,
+        };
+        self.files.truncate(&writer, len).map(|_| DONE)
     }
 
     /// A name in a directory, not what it leads to.

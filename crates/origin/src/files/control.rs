@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{
     F_ADD_SEALS, F_GET_SEALS, F_GETFD, F_GETFL, F_GETPIPE_SZ, F_SETFD, F_SETFL, F_SETPIPE_SZ,
@@ -47,6 +48,9 @@ impl Request<'_> {
 
     pub fn device(&self, fd: Fd, request: u32, argument: &[u8]) -> Outcome {
         let file = self.file(fd)?;
+        if u64::from(request) == libc::FIONREAD {
+            self.files.will_read(&file);
+        }
         let mut bytes = [0; IOCTL_ROOM];
         bytes[..argument.len()].copy_from_slice(argument);
         self.transfer(&file, || plain_ioctl(file.as_fd(), request, &mut bytes))?;
@@ -58,6 +62,7 @@ impl Request<'_> {
     }
 
     pub fn lock_range(&self, fd: Fd, command: i32, lock: RangeLock) -> Outcome {
+        self.files.has_locks.store(true, Relaxed);
         let file = self.with_table(|table| {
             table.has_posix_locks |= matches!(command, libc::F_SETLK | libc::F_SETLKW);
             table.get(fd)
@@ -80,6 +85,7 @@ impl Request<'_> {
     }
 
     pub fn lock_file(&self, fd: Fd, operation: i32) -> Outcome {
+        self.files.has_locks.store(true, Relaxed);
         let waits = operation & libc::LOCK_NB == 0;
         let operation = match (operation & !libc::LOCK_NB, waits) {
             (libc::LOCK_SH, true) => FlockOperation::LockShared,

@@ -2,13 +2,14 @@
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat};
 
 use super::made_up::MadeUpFile;
+use crate::undo::Tracked;
 
 pub struct Description {
     real: OwnedFd,
@@ -16,6 +17,28 @@ pub struct Description {
     /// Bytes that were taken from a stream, but that the guest's buffer could not take.
     pub unread: Mutex<Vec<u8>>,
     pub made_up: Option<MadeUpFile>,
+    pub inode: Inode,
+    pub file_type: FileType,
+    pub made: Option<Made>,
+    /// The launcher's descriptor of which this is a duplicate.
+    pub given: Option<i32>,
+    /// Settled by the first write. `None` if writes are not rolled back.
+    pub tracked: OnceLock<Option<Arc<Tracked>>>,
+    /// Keeps a file that has no name known to the tracker.
+    pub orphan: OnceLock<Arc<Tracked>>,
+}
+
+/// What a checkpoint must know of an object, and the kernel will not say.
+#[derive(Clone, Copy)]
+pub enum Made {
+    /// With the number of the other end's inode.
+    Socket {
+        peer: u64,
+    },
+    Counter {
+        is_semaphore: bool,
+    },
+    Epoll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,19 +51,23 @@ pub enum Kind {
     Stream,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Inode {
     pub device: u64,
     pub number: u64,
+}
+
+impl Inode {
+    pub fn of(status: &Stat) -> Inode {
+        Inode { device: status.st_dev, number: status.st_ino }
+    }
 }
 
 impl Kind {
     pub fn of(status: &Stat) -> Kind {
         const MEMORY_DEVICES: u32 = 1;
         match FileType::from_raw_mode(status.st_mode) {
-            FileType::RegularFile => {
-                Kind::Regular(Inode { device: status.st_dev, number: status.st_ino })
-            }
+            FileType::RegularFile => Kind::Regular(Inode::of(status)),
             FileType::Directory => Kind::Directory,
             FileType::BlockDevice => Kind::Device,
             FileType::CharacterDevice if rustix::fs::major(status.st_rdev) == MEMORY_DEVICES => {
@@ -53,12 +80,35 @@ impl Kind {
 
 impl Description {
     pub fn new(real: OwnedFd) -> io::Result<Arc<Description>> {
-        Description::with(real, None)
+        Description::made(real, None)
+    }
+
+    pub fn made(real: OwnedFd, made: Option<Made>) -> io::Result<Arc<Description>> {
+        Ok(Arc::new(Description { made, ..Description::plain(real)? }))
+    }
+
+    pub fn given(real: OwnedFd, number: i32) -> io::Result<Arc<Description>> {
+        Ok(Arc::new(Description { given: Some(number), ..Description::plain(real)? }))
     }
 
     pub fn with(real: OwnedFd, made_up: Option<MadeUpFile>) -> io::Result<Arc<Description>> {
-        let kind = Kind::of(&rustix::fs::fstat(&real)?);
-        Ok(Arc::new(Description { real, kind, unread: Mutex::default(), made_up }))
+        Ok(Arc::new(Description { made_up, ..Description::plain(real)? }))
+    }
+
+    fn plain(real: OwnedFd) -> io::Result<Description> {
+        let status = rustix::fs::fstat(&real)?;
+        Ok(Description {
+            real,
+            kind: Kind::of(&status),
+            unread: Mutex::default(),
+            made_up: None,
+            inode: Inode::of(&status),
+            file_type: FileType::from_raw_mode(status.st_mode),
+            made: None,
+            given: None,
+            tracked: OnceLock::new(),
+            orphan: OnceLock::new(),
+        })
     }
 
     /// Where the file is now, as `/proc` would say.

@@ -11,10 +11,10 @@ use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply, Status, Subject, Timestamp};
 
-use super::Description;
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
+use super::{Description, Inode};
 
 impl Request<'_> {
     pub fn status(&self, subject: &Subject) -> Outcome {
@@ -28,10 +28,13 @@ impl Request<'_> {
             seconds: time.tv_sec,
             nanoseconds: time.tv_nsec.into(),
         };
+        let device = fs::makedev(real.stx_dev_major, real.stx_dev_minor);
+        let inode = Inode { device, number: real.stx_ino };
+        let is_kept = self.files.tracker().is_some_and(|tracker| tracker.has_link_to(inode));
         Ok(FileReply::Status(Box::new(Status {
             known: real.stx_mask & wanted.bits(),
             block_size: real.stx_blksize,
-            links: real.stx_nlink,
+            links: real.stx_nlink.saturating_sub(is_kept.into()),
             user: real.stx_uid,
             group: real.stx_gid,
             mode: real.stx_mode.into(),

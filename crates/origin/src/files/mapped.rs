@@ -13,7 +13,7 @@ use tessellate_types::{FileId, PAGE_SIZE};
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::{DONE, Outcome, Request, Stop};
-use super::{Description, changes};
+use super::{Description, Files};
 
 #[derive(Default)]
 pub struct MappedFiles {
@@ -28,10 +28,11 @@ struct Known {
     files: Vec<Mapped>,
 }
 
-struct Mapped {
-    reader: Arc<Description>,
-    writer: Option<Arc<Description>>,
-    was_shared: bool,
+#[derive(Clone)]
+pub struct Mapped {
+    pub reader: Arc<Description>,
+    pub writer: Option<Arc<Description>>,
+    pub was_shared: bool,
 }
 
 impl MappedFiles {
@@ -79,6 +80,22 @@ impl MappedFiles {
         Ok(id)
     }
 
+    /// By id.
+    pub fn all(&self) -> Vec<Mapped> {
+        self.known.read().files.clone()
+    }
+
+    /// Gives it the next id.
+    pub fn push(&mut self, mapped: Mapped) {
+        let Known { ids, files } = self.known.get_mut();
+        ids.insert(mapped.reader.inode, FileId(files.len() as u32));
+        files.push(mapped);
+    }
+
+    pub fn clear(&self) {
+        *self.known.write() = Known::default();
+    }
+
     pub fn reader(&self, id: FileId) -> Arc<Description> {
         self.known.read().files[id.0 as usize].reader.clone()
     }
@@ -96,13 +113,13 @@ impl MappedFiles {
     }
 
     /// Pages that are unchanged are left alone, so holes stay holes and times stay as they were.
-    pub fn write(&self, id: FileId, offset: u64, bytes: &[u8]) -> Outcome {
+    pub fn write(&self, files: &Files, id: FileId, offset: u64, bytes: &[u8]) -> Outcome {
         const PAGE: usize = PAGE_SIZE as usize;
         let writer = self.known.read().files[id.0 as usize].writer.clone().ok_or(Errno::EACCES)?;
         let stored = read_once(&self.reader(id), Position::At(offset), bytes.len())?;
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((new, old), at) in pages.zip((offset..).step_by(PAGE)) {
-            if new != old && changes::write(&writer, Position::At(at), new)? < new.len() as u64 {
+            if new != old && files.write(&writer, Position::At(at), new)? < new.len() as u64 {
                 return Err(Errno(libc::ENOSPC).into());
             }
         }

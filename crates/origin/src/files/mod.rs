@@ -7,6 +7,7 @@
 mod changes;
 mod control;
 mod description;
+mod guard;
 mod look;
 mod made_up;
 mod mapped;
@@ -14,6 +15,7 @@ mod open;
 mod read;
 mod request;
 mod resolve;
+mod saved;
 mod table;
 mod wait;
 mod write;
@@ -21,11 +23,13 @@ mod write;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-pub(crate) use description::Description;
+pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit, umask};
+pub(crate) use saved::SavedDescriptors;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Image};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
@@ -35,6 +39,7 @@ use self::request::{Request, Stop};
 use self::table::Table;
 use crate::Job;
 use crate::cancel::Cancel;
+use crate::epoch::Rollback;
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
@@ -46,6 +51,9 @@ pub(crate) struct Files {
     writes: Mutex<HashMap<Tid, write::LongWrite>>,
     image: Mutex<Image>,
     launcher_umask: u32,
+    /// Whether the guest has ever asked for a lock of any kind.
+    has_locks: AtomicBool,
+    pub rollback: Option<Rollback>,
 }
 
 /// What a real child starts with.
@@ -62,8 +70,15 @@ impl Files {
     /// Gives `process` the descriptors, working directory and umask that the launcher was given.
     pub fn new(process: Tid) -> Files {
         let table = first_table().expect("the launcher can look at its own descriptors");
+        let umask = table.umask;
+        Files::with(process, table, umask, None)
+    }
+
+    fn with(process: Tid, table: Table, launcher_umask: u32, rollback: Option<Rollback>) -> Files {
         Files {
-            launcher_umask: table.umask,
+            launcher_umask,
+            has_locks: false.into(),
+            rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
             reads: Mutex::default(),
@@ -134,6 +149,13 @@ impl Files {
         drop(table);
     }
 
+    pub fn close_all(&self) {
+        self.tables.write().clear();
+        self.reads.lock().clear();
+        self.writes.lock().clear();
+        self.mapped.clear();
+    }
+
     pub fn inheritance(&self, process: Tid) -> Result<Inheritance, Errno> {
         let table = self.table(process)?;
         let table = table.lock();
@@ -154,13 +176,31 @@ impl Files {
     }
 }
 
+/// How the launcher was started, descriptors aside.
+pub(crate) struct Start {
+    cwd: Arc<Description>,
+    umask: u32,
+    limit: u64,
+}
+
+impl Start {
+    pub fn of_launcher() -> io::Result<Start> {
+        let cwd =
+            rustix::fs::open("/proc/self/cwd", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        // It can only be read by setting it. Meanwhile, err on the side of privacy.
+        let mask = umask(Mode::RWXG | Mode::RWXO);
+        umask(mask);
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Start { cwd: Description::new(cwd)?, umask: mask.bits(), limit })
+    }
+
+    fn table(&self) -> Table {
+        Table::new(self.cwd.clone(), self.umask, self.limit)
+    }
+}
+
 fn first_table() -> io::Result<Table> {
-    let cwd = rustix::fs::open("/proc/self/cwd", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    // It can only be read by setting it. Meanwhile, err on the side of privacy.
-    let mask = umask(Mode::RWXG | Mode::RWXO);
-    umask(mask);
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let mut table = Table::new(Description::new(cwd)?, mask.bits(), limit);
+    let mut table = Start::of_launcher()?.table();
     for (number, real) in tessellate_sys::descriptor::take_inherited()? {
         table.put(Fd(number), Description::new(real)?, false);
     }

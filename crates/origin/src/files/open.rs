@@ -1,16 +1,16 @@
 //! Making, duplicating and closing descriptors.
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, epoll, eventfd};
-use rustix::fs::{FlockOperation, MemfdFlags, OFlags, fcntl_lock, memfd_create};
+use rustix::fs::{FlockOperation, MemfdFlags, OFlags, fcntl_lock, fstat, memfd_create};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Path};
 
 use super::Description;
+use super::description::Made;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;
@@ -27,7 +27,11 @@ impl Request<'_> {
         let follow =
             !how.contains(OFlags::NOFOLLOW) && !how.contains(OFlags::CREATE | OFlags::EXCL);
         let file = match self.resolve(path, follow)? {
-            Target::Real(name) => Description::new(self.open_real(&name, how, mode)?)?,
+            Target::Real(name) => {
+                let file = self.open_real(name, how, mode)?;
+                self.files.has_opened(&file)?;
+                file
+            }
             Target::MadeUp(path, node) => self.open_made_up(path, node, how)?,
         };
         self.install(file, flags & CLOSE_ON_EXEC != 0)
@@ -35,19 +39,25 @@ impl Request<'_> {
 
     pub fn pipe(&self, flags: u32) -> Outcome {
         let ends = pipe_with(PipeFlags::from_bits_retain(flags | CLOSE_ON_EXEC))?;
-        self.install_pair(ends, flags & CLOSE_ON_EXEC != 0)
+        self.install_pair(
+            (Description::new(ends.0)?, Description::new(ends.1)?),
+            flags & CLOSE_ON_EXEC != 0,
+        )
     }
 
     pub fn socket_pair(&self, kind: u32) -> Outcome {
         let kind_alone = SocketType::from_raw(kind & 0xf);
         let flags = SocketFlags::from_bits_retain(kind & !0xf | CLOSE_ON_EXEC);
         let ends = socketpair(AddressFamily::UNIX, kind_alone, flags, None)?;
-        self.install_pair(ends, kind & CLOSE_ON_EXEC != 0)
+        let peers = (fstat(&ends.1)?.st_ino, fstat(&ends.0)?.st_ino);
+        let end = |real, peer| Description::made(real, Some(Made::Socket { peer }));
+        self.install_pair((end(ends.0, peers.0)?, end(ends.1, peers.1)?), kind & CLOSE_ON_EXEC != 0)
     }
 
     pub fn event_counter(&self, initial: u32, flags: u32) -> Outcome {
         let real = eventfd(initial, EventfdFlags::from_bits_retain(flags | CLOSE_ON_EXEC))?;
-        self.install(Description::new(real)?, flags & CLOSE_ON_EXEC != 0)
+        let made = Made::Counter { is_semaphore: flags & libc::EFD_SEMAPHORE as u32 != 0 };
+        self.install(Description::made(real, Some(made))?, flags & CLOSE_ON_EXEC != 0)
     }
 
     pub fn memory_file(&self, name: &[u8], flags: u32) -> Outcome {
@@ -57,7 +67,8 @@ impl Request<'_> {
     }
 
     pub fn epoll(&self, close_on_exec: bool) -> Outcome {
-        self.install(Description::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)?, close_on_exec)
+        let real = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        self.install(Description::made(real, Some(Made::Epoll))?, close_on_exec)
     }
 
     fn install(&self, file: Arc<Description>, close_on_exec: bool) -> Outcome {
@@ -73,8 +84,11 @@ impl Request<'_> {
         })
     }
 
-    fn install_pair(&self, ends: (OwnedFd, OwnedFd), close_on_exec: bool) -> Outcome {
-        let ends = (Description::new(ends.0)?, Description::new(ends.1)?);
+    fn install_pair(
+        &self,
+        ends: (Arc<Description>, Arc<Description>),
+        close_on_exec: bool,
+    ) -> Outcome {
         self.with_table(|table| {
             let first = table.first_free(Fd(0))?;
             let second = table.first_free(Fd(first.0 + 1))?;

@@ -51,6 +51,7 @@ fn move_back(file: &Description, len: u64) {
 impl Request<'_> {
     pub fn read(&self, fd: Fd, at: Position, len: u64) -> Outcome {
         let file = self.file(fd)?;
+        self.files.will_read(&file);
         self.refresh_made_up(&file, at)?;
         self.settle(file.kind, false, || span(&file, at, len))?;
         let long = if len > CHUNK { len.min(available(&file, at)?) } else { 0 };
@@ -62,6 +63,9 @@ impl Request<'_> {
             Some(bytes) => bytes,
             None => self.transfer(&file, || read_once(&file, at, len))?,
         };
+        if !bytes.is_empty() {
+            self.files.has_read(&file)?;
+        }
         Ok(FileReply::Data { bytes: bytes.into(), more: false })
     }
 

@@ -130,7 +130,9 @@ impl Request<'_> {
                 mapped.map(&file, shared, write)
             }
             ReadMapped { file, offset, len } => mapped.read(file, offset, len),
-            WriteMapped { file, offset, ref bytes } => mapped.write(file, offset, bytes),
+            WriteMapped { file, offset, ref bytes } => {
+                mapped.write(self.files, file, offset, bytes)
+            }
             MappedLen(file) => Ok(FileReply::Number(mapped.reader(file).len()?)),
             SyncMapped(file) => done(rustix::fs::fdatasync(mapped.reader(file))),
 

@@ -16,7 +16,7 @@ use super::made_up::Node;
 use super::request::{Outcome, Request};
 
 /// As many as Linux follows in one path.
-const MOST_LINKS: u32 = 40;
+pub const MOST_LINKS: u32 = 40;
 
 pub enum Target {
     Real(Name),
@@ -25,6 +25,7 @@ pub enum Target {
 }
 
 /// The arguments of a real `*at` call.
+#[derive(Clone)]
 pub struct Name {
     pub from: Arc<Description>,
     pub path: Vec<u8>,

@@ -24,6 +24,7 @@ impl Request<'_> {
                 None if fd.0 < 0 => {}
                 None => found[place] = PollFlags::NVAL,
                 Some(file) => {
+                    self.files.will_read(file);
                     if !file.unread.lock().is_empty() {
                         found[place] = wanted & (PollFlags::IN | PollFlags::RDNORM);
                     }
@@ -41,6 +42,7 @@ impl Request<'_> {
 
     pub fn epoll_control(&self, set: Fd, operation: i32, fd: Fd, event: EpollEvent) -> Outcome {
         let (set, file) = (self.file(set)?, self.file(fd)?);
+        self.files.will_read(&file);
         let (data, events) =
             (EventData::new_u64(event.data), EventFlags::from_bits_retain(event.events));
         match operation {

@@ -13,7 +13,7 @@ use tessellate_linux::calls::{Fd, FileReply, Position};
 use super::description::Kind;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
-use super::{Description, changes};
+use super::{Description, Files};
 
 pub enum LongWrite {
     Placed { claim: Claim, start: u64 },
@@ -34,7 +34,7 @@ impl Request<'_> {
             && !matches!(at, Position::Socket(_))
             && self.settled.is_none();
         if !is_long {
-            let count = self.transfer(&file, || changes::write(&file, at, bytes))?;
+            let count = self.transfer(&file, || self.files.write(&file, at, bytes))?;
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {
@@ -52,7 +52,7 @@ impl Request<'_> {
     }
 
     fn go_on(&self, mut write: LongWrite, chunk: &[u8]) -> Outcome {
-        let (count, more) = write.take(chunk)?;
+        let (count, more) = write.take(self.files, chunk)?;
         if more {
             self.files.writes.lock().insert(self.caller.thread, write);
         }
@@ -71,7 +71,8 @@ impl Request<'_> {
             let what = "copying in the kernel to or from a file that is mapped shared";
             return Err(Stop::Refused(what.into(), Errno::EINVAL));
         }
-        let copy = || changes::copy((&from, from_offset), (&to, to_offset), len as usize, send);
+        let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
+        self.files.will_read(&from);
         let stream = if from.kind == Kind::Stream { &from } else { &to };
         Ok(FileReply::Number(self.transfer(stream, copy)?))
     }
@@ -79,12 +80,11 @@ impl Request<'_> {
 
 impl LongWrite {
     /// Returns the bytes taken so far, and whether more are wanted.
-    fn take(&mut self, chunk: &[u8]) -> Outcome<(u64, bool)> {
+    fn take(&mut self, files: &Files, chunk: &[u8]) -> Outcome<(u64, bool)> {
         match self {
             LongWrite::Placed { claim, start } => {
-                let count = match changes::write(&claim.file, Position::At(claim.left.start), chunk)
-                {
-                    Err(errno) if claim.left.start == *start => return Err(errno.into()),
+                let count = match files.write(&claim.file, Position::At(claim.left.start), chunk) {
+                    Err(stop) if claim.left.start == *start => return Err(stop),
                     // The caller meets the error again when it tries the rest.
                     result => result.unwrap_or(0),
                 };
@@ -96,13 +96,13 @@ impl LongWrite {
                 if !chunk.is_empty() && (bytes.len() as u64) < *total {
                     return Ok((bytes.len() as u64, true));
                 }
-                Ok((changes::write(file, *at, bytes)?, false))
+                Ok((files.write(file, *at, bytes)?, false))
             }
         }
     }
 }
 
-fn appends(file: &Description) -> Outcome<bool> {
+pub fn appends(file: &Description) -> Outcome<bool> {
     Ok(fcntl_getfl(file)?.contains(OFlags::APPEND))
 }
 

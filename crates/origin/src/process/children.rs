@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo};
 use tessellate_types::{JobTime, Tid};
@@ -14,7 +15,7 @@ use super::table::{Notice, Process, Table};
 const STAND_IN_LIMIT: Duration = Duration::from_secs(20);
 const STATUS_OWN_FAILURE: u8 = 125;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
     pub parent: Option<Tid>,

@@ -23,6 +23,8 @@ pub fn spawn(
     keep_id: bool,
 ) -> Result<Tid, Errno> {
     let recipe = recipe(job, played, command, blocked)?;
+    let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
+    job.files.will_start_child(recipe.path.as_bytes(), &open)?;
     let (report, outcome) = mpsc::channel();
     let job = job.clone();
     // A child dies with the thread that started it, so each has one of its own.
@@ -46,7 +48,13 @@ fn watch(job: &Job, real_pid: i32, id: Tid) {
         false => Ending::Exited(exit.status as u8),
     };
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
-    job.update(|table| table.end_child(id, ending, cpu));
+    let was_last = job.update(|table| {
+        table.end_child(id, ending, cpu);
+        !table.has_running_child() && !table.is_finished
+    });
+    if was_last && job.files.tracker().is_some() {
+        job.events.wants_checkpoint();
+    }
 }
 
 fn recipe(

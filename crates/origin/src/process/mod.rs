@@ -73,6 +73,9 @@ pub(crate) fn serve(
             child.into()
         }
         ProcessCall::Spawn { command, blocked, keep_id } => {
+            if let Some(tracker) = job.files.tracker() {
+                tracker.await_save(cancel)?;
+            }
             reply(exec::spawn(job, own, command, blocked, keep_id))
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
@@ -173,6 +176,19 @@ impl Job {
                 Notice::Reap(pid) => tessellate_sys::child::reap(pid),
             }
         }
+    }
+
+    /// Kills the real children, and returns when they have gone.
+    pub(crate) fn end_children(&self) {
+        let mut table = self.table.lock();
+        for child in table.children.values().filter(|child| child.is_real_and_running()) {
+            let pid = child.real_pid.expect("it is real");
+            let targets = [pid].into_iter().chain(child.leads_group.then_some(-pid));
+            targets.for_each(|target| drop(tessellate_sys::child::kill(target, libc::SIGKILL)));
+        }
+        self.table_changed.wait_while(&mut table, |table| table.has_running_child());
+        let ended = table.children.values_mut().filter_map(|child| child.real_pid.take());
+        ended.for_each(tessellate_sys::child::reap);
     }
 
     /// Acts on the passing of time, until the job ends.

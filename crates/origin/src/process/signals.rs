@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Caller, Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigAction, SigInfo, SigSet, Taken, TimerId,
@@ -16,7 +17,7 @@ use super::table::{Notice, Process, Table};
 /// For each queue. Beyond it a sender gets `EAGAIN`.
 const MAX_QUEUED: usize = 1 << 16;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Actions(Vec<SigAction>);
 
 impl Actions {
@@ -48,6 +49,7 @@ impl Actions {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pending {
     info: SigInfo,
     timer: Option<TimerId>,
@@ -61,7 +63,7 @@ impl Pending {
 }
 
 /// In order of arrival.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Queue(VecDeque<Pending>);
 
 impl Queue {

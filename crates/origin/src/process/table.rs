@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
     Caller, CpuTimes, Detachment, Ending, Limit, NewThread, SigSet, TimerId,
@@ -18,6 +19,7 @@ use super::timers::Timer;
 /// Above every real pid, and small enough for a futex's owner field and for a CPU clock's id.
 const OWN_IDS: Range<i32> = (1 << 22) + 1..1 << 28;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
     Poke(Tid),
     ThreadExited(Tid),
@@ -27,6 +29,7 @@ pub enum Notice {
     Reap(i32),
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Table {
     pub job: Tid,
     pub uid: u32,
@@ -41,6 +44,7 @@ pub struct Table {
     threads_made: u64,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Process {
     /// The thread that the guest knows by the process's id. It may have exited.
     pub main: Tid,
@@ -92,6 +96,19 @@ impl Table {
             last_id: OWN_IDS.start - 1,
             threads_made: 0,
         }
+    }
+
+    /// A copy for a checkpoint, or why there can be none.
+    pub fn saved(&self) -> Result<Table, &'static str> {
+        if self.is_finished {
+            return Err("the program has ended");
+        }
+        if self.processes.len() > 1 || self.has_running_child() {
+            return Err("a child process is running");
+        }
+        let mut copy = self.clone();
+        copy.children.values_mut().for_each(|child| child.real_pid = None);
+        Ok(copy)
     }
 
     pub fn process(&mut self, id: Tid) -> &mut Process {
@@ -152,10 +169,14 @@ impl Table {
         if std::mem::replace(&mut self.is_finished, true) {
             return;
         }
-        if self.children.values().any(Child::is_real_and_running) {
+        if self.has_running_child() {
             self.warn("children that outlive the program are not supported, and are killed");
         }
         self.outbox.push(Notice::Finished(status));
+    }
+
+    pub fn has_running_child(&self) -> bool {
+        self.children.values().any(Child::is_real_and_running)
     }
 
     pub fn warn(&mut self, text: &str) {

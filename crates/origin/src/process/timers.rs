@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{SigInfo, TimerId, TimerNotice, TimerReading, TimerSetting};
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{JobTime, Tid};
@@ -11,6 +12,7 @@ use super::table::Table;
 
 const ALARM: TimerNotice = TimerNotice::Signal { signal: libc::SIGALRM, value: None, thread: None };
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Timer {
     id: TimerId,
     is_realtime: bool,

@@ -9,6 +9,7 @@ mod process;
 mod tree;
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -67,6 +68,28 @@ pub struct MadeUpFile {
     has_been_read: AtomicBool,
 }
 
+impl MadeUpFile {
+    pub fn open(
+        path: Vec<u8>,
+        how: OFlags,
+        text: &[u8],
+        has_been_read: bool,
+    ) -> io::Result<Arc<Description>> {
+        let content = File::from(memfd_create("made-up", MemfdFlags::CLOEXEC)?);
+        content.write_all_at(text, 0)?;
+        let real = reopen(&content, how & OFlags::ACCMODE)?;
+        let has_been_read = has_been_read.into();
+        Description::with(real, Some(MadeUpFile { path, content, has_been_read }))
+    }
+
+    /// Its text, and whether that has been read.
+    pub fn state(&self) -> io::Result<(Vec<u8>, bool)> {
+        let mut text = vec![0; self.content.metadata()?.len() as usize];
+        self.content.read_exact_at(&mut text, 0)?;
+        Ok((text, self.has_been_read.load(Relaxed)))
+    }
+}
+
 impl Request<'_> {
     pub fn open_made_up(
         &self,
@@ -87,13 +110,7 @@ impl Request<'_> {
             Node::Text(compose) => compose(self)?,
             Node::Directory(_) => Vec::new(),
         };
-        let content = File::from(memfd_create("made-up", MemfdFlags::CLOEXEC)?);
-        content.write_all_at(&text, 0)?;
-        let real = reopen(&content, how & OFlags::ACCMODE)?;
-        Ok(Description::with(
-            real,
-            Some(MadeUpFile { path, content, has_been_read: false.into() }),
-        )?)
+        Ok(MadeUpFile::open(path, how, &text, false)?)
     }
 
     /// Programs keep these files open, and read them again from the start for fresh figures.

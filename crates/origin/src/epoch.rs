@@ -1,0 +1,159 @@
+//! An origin that can be rolled back: how its epoch starts, is checkpointed and ends.
+//!
+//! The launcher drives one checkpoint at a time: [`Origin::cut`], [`Cut::save`], and then either
+//! [`Origin::committed`] or nothing at all.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tessellate_linux::Cluster;
+use tessellate_types::Epoch;
+
+use crate::files::Files;
+use crate::image::{OriginImage, ProcessImage, Sink, Source, VERSION};
+use crate::streams::{HeldOutput, SavedInput};
+use crate::undo::{self, FilesCut, Tracker};
+use crate::{Events, Host, Origin};
+
+/// Why no checkpoint can be taken just now, in words for the user.
+#[derive(Debug)]
+pub struct NotNow(pub String);
+
+impl fmt::Display for NotNow {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl From<anyhow::Error> for NotNow {
+    fn from(error: anyhow::Error) -> NotNow {
+        NotNow(format!("{error:#}"))
+    }
+}
+
+/// What an origin has only if checkpoints are on.
+pub(crate) struct Rollback {
+    pub host: Host,
+    pub tracker: Arc<Tracker>,
+}
+
+/// The origin at one instant. The guest can start no child until it is saved or dropped.
+pub struct Cut {
+    process: ProcessImage,
+    files: FilesCut,
+    /// Each with its length at that instant.
+    outputs: BTreeMap<i32, (Arc<HeldOutput>, u64)>,
+    inputs: BTreeMap<i32, SavedInput>,
+}
+
+impl Cut {
+    /// The guest may run meanwhile.
+    pub fn save(self, sink: &mut dyn Sink) -> Result<OriginImage> {
+        let files = self.files.save(sink).context("saving the files that the job wrote")?;
+        let mut outputs = BTreeMap::new();
+        for (number, (output, end)) in self.outputs {
+            outputs.insert(number, output.save(end, sink).context("saving held output")?);
+        }
+        let Cut { process, inputs, .. } = self;
+        Ok(OriginImage { version: VERSION, process, files, outputs, inputs })
+    }
+}
+
+impl Origin {
+    /// Starts an epoch, the first one too, from the last committed image or else from the start.
+    ///
+    /// Any earlier origin of this host must have retired; those of other launchers are fenced off.
+    /// It can be tried again, whenever it failed or was cut short. With an image, the job clock
+    /// must go on from where it was, and [`Origin::pid`] is the image's.
+    pub fn restore(
+        host: &Host,
+        epoch: Epoch,
+        from: Option<(&OriginImage, &mut dyn Source)>,
+        cluster: Cluster,
+        program: &Path,
+        events: Box<dyn Events>,
+    ) -> Result<Origin> {
+        let events: Arc<dyn Events> = events.into();
+        let (image, mut source) = from.unzip();
+        let version = image.map_or(VERSION, |image| image.version);
+        ensure!(version == VERSION, "the checkpoint is of format {version}, not {VERSION}");
+
+        let fence = Arc::new(host.raise_fence(epoch)?);
+        let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
+        let pipes = host.attach_streams(&fence, image, source.as_deref_mut())?;
+        let restored = plan.carry_out(source, events.clone())?;
+        let tracker = restored.tracker.clone();
+        let origin = match image {
+            None => {
+                let table = host.first_process(program);
+                let files = Files::first(table.job, host, &pipes, &tracker)?;
+                restored.finish()?;
+                Origin::start(cluster, program, events, table, files)
+            }
+            Some(OriginImage { process: saved, .. }) => {
+                let files = saved.descriptors.rebuild(saved.table.job, host, &pipes, &tracker)?;
+                restored.finish()?;
+                let table = saved.table.clone();
+                let origin = Origin::start(cluster, &saved.program, events, table, files);
+                origin.set_usage(saved.usage);
+                origin
+            }
+        };
+        host.remember(tracker);
+        if let Some(image) = image {
+            origin.committed(image);
+        }
+        Ok(origin)
+    }
+
+    /// Every guest thread must be stopped, with no call in flight. It copies no file's content.
+    pub fn cut(&self) -> Result<Cut, NotNow> {
+        let job = &self.0;
+        let Some(Rollback { host, tracker }) = &job.files.rollback else {
+            return Err(NotNow("checkpoints are off".into()));
+        };
+        let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
+        let (outputs, inputs) = host.cut_streams()?;
+        let (descriptors, open) = job.files.capture(job.pid)?;
+        let program = job.program().into();
+        let process = ProcessImage { table, program, usage: job.usage(), descriptors };
+        Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
+    }
+
+    /// No recovery will go back further than this. Starts to release the output that it holds.
+    pub fn committed(&self, image: &OriginImage) {
+        let Rollback { host, tracker } = self.0.files.rollback.as_ref().expect("it made a cut");
+        if let Err(error) = tracker.committed(&image.files, image.blocks()) {
+            self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
+        }
+        host.commit_streams(image);
+    }
+
+    /// The job is over for good. Returns once all its output has been released.
+    pub fn commit_exit(&self) -> Result<()> {
+        let Some(Rollback { host, tracker }) = &self.0.files.rollback else { return Ok(()) };
+        self.retire();
+        tracker.check()?;
+        tracker.fence.mark_finished()?;
+        host.release_everything()?;
+        tracker.fence.clear_directory()
+    }
+
+    /// Ends the epoch. Once this returns, the origin touches nothing outside. Calls that are
+    /// submitted later are interrupted.
+    pub fn retire(&self) {
+        let job = &self.0;
+        *job.is_retired.write() = true;
+        job.update(|table| table.is_finished = true);
+        job.in_flight.lock().values().for_each(|cancel| cancel.request());
+        job.update(|_| ());
+        let mut in_flight = job.in_flight.lock();
+        job.call_ended.wait_while(&mut in_flight, |calls| !calls.is_empty());
+        drop(in_flight);
+        job.end_children();
+        job.files.close_all();
+    }
+}

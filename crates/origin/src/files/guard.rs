@@ -1,0 +1,229 @@
+//! Tells the undo tracker what a call is about to change. Without checkpoints it does nothing.
+
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::sync::Arc;
+
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags};
+use tessellate_linux::Errno;
+
+use super::description::Kind;
+use super::look::locate;
+use super::request::Outcome;
+use super::resolve::Name;
+use super::{Description, Files};
+use crate::epoch::Rollback;
+use crate::undo::{EVERYTHING, Ledger, Location, Tracked, Tracker};
+
+/// What a call does with a name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Intent {
+    /// Makes something new there.
+    Create,
+    /// Makes it lead to a file that exists.
+    Link,
+    Remove,
+    /// Either side of a rename.
+    Move,
+    /// Changes the attributes or link count of what it leads to.
+    Alter,
+}
+
+/// Which bytes a call changes.
+pub enum Extent {
+    Bytes(Range<u64>),
+    /// Up to this many, at the descriptor's offset.
+    AtOffset(u64),
+    Appended,
+}
+
+impl Files {
+    pub fn tracker(&self) -> Option<&Tracker> {
+        self.rollback.as_ref().map(|rollback| &*rollback.tracker)
+    }
+
+    /// The guest is about to wait for this file, or to let a child do so.
+    pub fn will_read(&self, file: &Description) {
+        if let (Some(Rollback { host, .. }), Kind::Stream) = (&self.rollback, file.kind) {
+            host.streams.is_wanted(file.inode);
+        }
+    }
+
+    pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        let is_passed = || host.given.passed(file.inode).is_some();
+        if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {
+            tracker.irreversible("has read from a terminal or a socket".into())?;
+        }
+        Ok(())
+    }
+
+    pub fn has_opened(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        match file.file_type {
+            FileType::RegularFile if host.given.passed(file.inode).is_none() => {
+                tracker.was_opened(file);
+            }
+            FileType::Fifo if host.given.passed(file.inode).is_none() => {
+                if let Some(name) = Location::of(file) {
+                    tracker.irreversible(format!("has used the named pipe {}", name.display()))?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The child may write whatever it is given open.
+    pub fn will_start_child(&self, program: &[u8], open: &[&Description]) -> Result<(), Errno> {
+        let Some(tracker) = self.tracker() else { return Ok(()) };
+        for file in open {
+            self.will_read(file);
+            self.ready_to_write(file)?;
+        }
+        tracker.will_start_child(String::from_utf8_lossy(program).into())
+    }
+
+    /// `None` if what is written through this descriptor is not rolled back.
+    pub fn ready_to_write(&self, file: &Description) -> Result<Option<Arc<Tracked>>, Errno> {
+        let (Some(Rollback { host, tracker }), Kind::Regular(inode)) = (&self.rollback, file.kind)
+        else {
+            return Ok(None);
+        };
+        match file.tracked.get() {
+            Some(None) => return Ok(None),
+            Some(Some(known)) if known.state.lock().is_writable => return Ok(Some(known.clone())),
+            _ => {}
+        }
+        let is_read_only = fs::fcntl_getfl(file).is_ok_and(|it| !it.intersects(OFlags::ACCMODE));
+        let tracked = match is_read_only || host.given.passed(inode).is_some() {
+            true => None,
+            false => tracker.or_halt(|| tracker.will_write(file))?,
+        };
+        Ok(file.tracked.get_or_init(|| tracked).clone())
+    }
+
+    /// Lets `change` alter the file's content. It returns how far it moved the offset.
+    pub fn on_content(
+        &self,
+        file: &Description,
+        extent: impl FnOnce() -> Outcome<Extent>,
+        change: impl FnOnce() -> rustix::io::Result<u64>,
+    ) -> Outcome<u64> {
+        let Some(tracked) = self.ready_to_write(file)? else { return Ok(change()?) };
+        let mut state = tracked.state.lock();
+        let (bytes, start) = match extent()? {
+            Extent::Appended => (0..0, None),
+            Extent::Bytes(bytes) => (bytes, None),
+            Extent::AtOffset(len) => {
+                let start = fs::tell(file)?;
+                (start..start.saturating_add(len), Some(start))
+            }
+        };
+        tracked.will_change(&mut state, bytes);
+        let count = change()?;
+        // Another thread's read or seek takes no lock of ours.
+        if start.is_some_and(|start| fs::tell(file) != Ok(start + count)) {
+            state.lose_track();
+        }
+        Ok(count)
+    }
+
+    pub fn truncate(&self, file: &Description, len: u64) -> Outcome<u64> {
+        let extent = || Ok(Extent::Bytes(len..EVERYTHING.end));
+        self.on_content(file, extent, || fs::ftruncate(file, len).map(|()| 0))
+    }
+
+    /// Lets `change` alter names, which it must reach by the paths that it is given.
+    pub fn on_names<const N: usize, T>(
+        &self,
+        names: [(Name, Intent); N],
+        change: impl FnOnce([Name; N]) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let Some(tracker) = self.tracker() else { return change(names.map(|(name, _)| name)) };
+        let mut ledger = tracker.ledger.lock();
+        let places = names.each_ref().map(|(name, intent)| (place(name, *intent), *intent));
+        let losers = tracker.or_halt(|| {
+            for (name, _) in names.iter().filter(|(_, intent)| *intent == Intent::Alter) {
+                touch_nameless(&mut ledger, name)?;
+            }
+            let losers = record(&mut ledger, &places)?;
+            ledger.log.flush().map(|()| losers)
+        })?;
+        let mut each_place = places.iter();
+        let result = change(names.map(|(name, intent)| match each_place.next() {
+            Some((Some(location), _)) => fenced(tracker, name, location, intent),
+            _ => name,
+        }))?;
+        losers.iter().for_each(|file| ledger.lost_a_name(file));
+        if let [(Some(location), Intent::Create)] = &places[..] {
+            tracker.or_halt(|| ledger.was_born(location))?;
+        }
+        Ok(result)
+    }
+}
+
+/// Returns the files that may be left without a name.
+fn record(
+    ledger: &mut Ledger,
+    places: &[(Option<Location>, Intent)],
+) -> anyhow::Result<Vec<Arc<Tracked>>> {
+    if let [(Some(from), Intent::Move), (Some(to), Intent::Move)] = places {
+        // Each of these fails or does nothing, whatever its flags.
+        if from.starts_with(&**to) || to.starts_with(&**from) || from.find()?.is_none() {
+            return Ok(Vec::new());
+        }
+        ledger.will_move(from, to)?;
+        return Ok(ledger.will_move(to, from)?.into_iter().collect());
+    }
+    let mut losers = Vec::new();
+    for (location, intent) in places {
+        let Some(location) = location else { continue };
+        match (intent, location.find()?.is_some()) {
+            (Intent::Remove, true) => losers.extend(ledger.will_remove(location)?),
+            (Intent::Create | Intent::Link, false) | (Intent::Alter, true) => {
+                ledger.touch(location)?;
+            }
+            _ => {} // The call will fail.
+        }
+    }
+    Ok(losers)
+}
+
+fn touch_nameless(ledger: &mut Ledger, name: &Name) -> anyhow::Result<()> {
+    let Ok(found) = locate(name, OFlags::empty()) else { return Ok(()) };
+    if matches!(Kind::of(&fs::fstat(&found)?), Kind::Regular(_)) && Location::of(&found).is_none() {
+        let file = ledger.track(found)?;
+        ledger.touch_file(&file)?;
+    }
+    Ok(())
+}
+
+/// The absolute path without links. `None` if the call will fail, or is not about a name.
+fn place(name: &Name, intent: Intent) -> Option<Location> {
+    let location = if intent == Intent::Alter {
+        Location::of(locate(name, OFlags::empty()).ok()?)?
+    } else {
+        let path = &name.path[..name.path.iter().rposition(|&byte| byte != b'/')? + 1];
+        let split = path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
+        let (directory, last) = path.split_at(split);
+        if matches!(last, b"." | b"..") {
+            return None;
+        }
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let parent =
+            fs::openat(name.from.as_fd(), [directory, b"."].concat(), flags, Mode::empty());
+        Location::of(parent.ok()?)?.join(OsStr::from_bytes(last)).into()
+    };
+    (!location.is_kernels()).then_some(location)
+}
+
+fn fenced(tracker: &Tracker, name: Name, location: &Location, intent: Intent) -> Name {
+    let mut path = tracker.fence.through(location).into_os_string().into_vec();
+    if intent != Intent::Alter && name.path.ends_with(b"/") {
+        path.push(b'/');
+    }
+    Name { from: name.from, path, flags: AtFlags::SYMLINK_NOFOLLOW }
+}

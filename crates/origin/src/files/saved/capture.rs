@@ -1,0 +1,171 @@
+//! Describing the descriptors, while the guest is stopped.
+
+use std::collections::{BTreeMap, HashMap};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{FileType, fcntl_get_seals, fcntl_getfl, fstat, tell};
+use tessellate_types::Tid;
+
+use super::kernel::{self, Info};
+use super::{Index, Object, SavedDescription, SavedDescriptors, SavedPipe};
+use crate::epoch::Rollback;
+use crate::files::description::Made;
+use crate::files::{Description, Files};
+use crate::given::Role;
+use crate::undo::{Location, OpenFiles};
+
+/// Gives each description an index, however many descriptors share it.
+#[derive(Default)]
+struct Census {
+    files: Vec<Arc<Description>>,
+    by_real_number: HashMap<i32, Index>,
+}
+
+impl Census {
+    fn index(&mut self, file: &Arc<Description>) -> Index {
+        *self.by_real_number.entry(file.as_raw_fd()).or_insert_with(|| {
+            self.files.push(file.clone());
+            self.files.len() - 1
+        })
+    }
+}
+
+struct Capture<'a> {
+    rollback: &'a Rollback,
+    census: &'a Census,
+    has_locks: bool,
+    pipes: BTreeMap<u64, SavedPipe>,
+    open: OpenFiles,
+}
+
+impl Files {
+    pub fn capture(&self, process: Tid) -> Result<(SavedDescriptors, OpenFiles)> {
+        let is_idle = self.reads.lock().is_empty() && self.writes.lock().is_empty();
+        ensure!(is_idle, "a long read or write is under way");
+        let table = self.table(process).ok().context("the job has ended")?.lock().clone();
+        let mut census = Census::default();
+        let slots = table.iter().map(|(fd, it)| (fd, census.index(&it.file), it.close_on_exec));
+        let slots = slots.collect();
+        let cwd = census.index(&table.cwd);
+        let mapped = self.mapped.all().into_iter().map(|it| {
+            (census.index(&it.reader), it.writer.map(|it| census.index(&it)), it.was_shared)
+        });
+        let mapped = mapped.collect();
+
+        let mut capture = Capture {
+            rollback: self.rollback.as_ref().expect("checkpoints are on"),
+            census: &census,
+            has_locks: self.has_locks.load(Relaxed),
+            pipes: BTreeMap::new(),
+            open: OpenFiles { has_posix_locks: table.has_posix_locks, ..OpenFiles::default() },
+        };
+        // First, since it decides how other descriptions of the same file are saved.
+        census.files.iter().try_for_each(|file| capture.adopt_if_orphan(file))?;
+        let descriptions = census.files.iter().map(|file| capture.description(file));
+        let saved = SavedDescriptors {
+            descriptions: descriptions.collect::<Result<_>>()?,
+            pipes: capture.pipes,
+            slots,
+            cwd,
+            umask: table.umask,
+            limit: table.limit,
+            has_posix_locks: table.has_posix_locks,
+            mapped,
+            loaded: self.image.lock().clone(),
+        };
+        Ok((saved, capture.open))
+    }
+}
+
+impl Capture<'_> {
+    fn adopt_if_orphan(&mut self, file: &Description) -> Result<()> {
+        let is_real = file.made_up.is_none() && self.passed(file).is_none();
+        if is_real && file.file_type.is_file() && Location::of(file).is_none() {
+            let tracked = self.rollback.tracker.ledger.lock().track(file)?;
+            tracked.state.lock().is_orphan = true;
+            // So that the next checkpoint finds the same one, and saves only what changed.
+            let _ = file.orphan.set(tracked);
+        }
+        Ok(())
+    }
+
+    fn passed(&self, file: &Description) -> Option<i32> {
+        let given = &self.rollback.host.given;
+        let own = file.given.filter(|&it| given.get(it).is_ok_and(|it| it.role == Role::Passed));
+        let has_own_name = file.file_type.is_char_device();
+        own.or_else(|| given.passed(file.inode).filter(|_| !has_own_name))
+    }
+
+    fn description(&mut self, file: &Description) -> Result<SavedDescription> {
+        Ok(SavedDescription {
+            object: self.object(file)?,
+            flags: fcntl_getfl(file)?.bits(),
+            offset: tell(file).ok(),
+            unread: file.unread.lock().clone().into(),
+            locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
+        })
+    }
+
+    fn object(&mut self, file: &Description) -> Result<Object> {
+        if let Some(made_up) = &file.made_up {
+            let (text, has_been_read) = made_up.state()?;
+            let path = made_up.path.clone().into();
+            return Ok(Object::MadeUp { path, text: text.into(), has_been_read });
+        }
+        if let Some(number) = self.passed(file) {
+            return Ok(Object::Passed(number));
+        }
+        if let Some(number) = self.rollback.host.streams.number_of(file.inode) {
+            return Ok(Object::Stream(number));
+        }
+        match file.made {
+            Some(Made::Socket { peer }) => return kernel::socket(file, peer),
+            Some(Made::Counter { is_semaphore }) => {
+                return Info::of(file)?.counter(is_semaphore).context("an eventfd is unreadable");
+            }
+            Some(Made::Epoll) => return self.epoll(file),
+            None => {}
+        }
+        match (file.file_type, Location::of(file)) {
+            (FileType::RegularFile, name) => self.regular(file, name),
+            (FileType::Fifo, Some(name)) => bail!("the named pipe {} is open", name.display()),
+            (FileType::Fifo, None) if file.path()?.starts_with(b"pipe:") => {
+                if let std::collections::btree_map::Entry::Vacant(entry) =
+                    self.pipes.entry(file.inode.number)
+                {
+                    entry.insert(kernel::pipe_content(file)?);
+                }
+                Ok(Object::Pipe(file.inode.number))
+            }
+            (_, Some(name)) => Ok(Object::Named(name)),
+            (_, None) => bail!("{} is in use", String::from_utf8_lossy(&file.path()?)),
+        }
+    }
+
+    fn regular(&mut self, file: &Description, name: Option<Location>) -> Result<Object> {
+        let tracked = self.rollback.tracker.ledger.lock().known(file.inode).filter(|tracked| {
+            let state = tracked.state.lock();
+            state.is_written || state.is_orphan
+        });
+        if let Some(tracked) = tracked {
+            let seals = fcntl_get_seals(file).ok().map(|seals| seals.bits());
+            let object = Object::File { key: tracked.key, given: file.given, seals };
+            self.open.saved.push(tracked);
+            return Ok(object);
+        }
+        let name = name.context("an open file has just been deleted")?;
+        if !name.is_kernels() {
+            self.open.inputs.push((name.clone(), fstat(file)?));
+        }
+        Ok(Object::Named(name))
+    }
+
+    fn epoll(&self, set: &Description) -> Result<Object> {
+        let watched = Info::of(set)?.watched()?.into_iter();
+        let index = |(real, event)| Some((*self.census.by_real_number.get(&real)?, event));
+        Ok(Object::Epoll(watched.filter_map(index).collect()))
+    }
+}

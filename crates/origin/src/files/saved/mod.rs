@@ -1,0 +1,83 @@
+//! The descriptor table, as a checkpoint holds it.
+
+mod capture;
+mod kernel;
+mod rebuild;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_linux::calls::{EpollEvent, Fd, Image};
+
+use crate::undo::{Key, Location};
+
+/// A place in [`SavedDescriptors::descriptions`].
+type Index = usize;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedDescriptors {
+    descriptions: Vec<SavedDescription>,
+    /// Those within the job, by their inodes' numbers.
+    pipes: BTreeMap<u64, SavedPipe>,
+    /// Each with its close-on-exec flag.
+    slots: Vec<(Fd, Index, bool)>,
+    cwd: Index,
+    umask: u32,
+    limit: u64,
+    has_posix_locks: bool,
+    /// By `FileId`: the reader, the writer, and whether it was ever mapped shared.
+    mapped: Vec<(Index, Option<Index>, bool)>,
+    loaded: Image,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SavedDescription {
+    object: Object,
+    flags: u32,
+    offset: Option<u64>,
+    unread: ByteBuf,
+    locks: Vec<Lock>,
+}
+
+/// What a description leads to.
+#[derive(Clone, Serialize, Deserialize)]
+#[rustfmt::skip]
+enum Object {
+    /// Something that is simply opened again.
+    Named(Location),
+    /// A file whose content the checkpoint holds.
+    File { key: Key, given: Option<i32>, seals: Option<u32> },
+    /// Whatever the launcher has under this number.
+    Passed(i32),
+    /// Our pipe for the launcher's stream of this number.
+    Stream(i32),
+    Pipe(u64),
+    /// One of a pair, known by its inode's number, with what is waiting to be read from it.
+    Socket { own: u64, peer: u64, kind: u32, bytes: ByteBuf, is_shut: bool },
+    Counter { count: u64, is_semaphore: bool },
+    Epoll(Vec<(Index, EpollEvent)>),
+    MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SavedPipe {
+    capacity: usize,
+    bytes: ByteBuf,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Lock {
+    /// The `fcntl` that takes it without waiting, or `None` for `flock`.
+    command: Option<i32>,
+    is_exclusive: bool,
+    start: i64,
+    /// Zero is to the end.
+    len: i64,
+}
+
+impl SavedDescriptors {
+    pub fn uses_stream(&self, number: i32) -> bool {
+        self.descriptions.iter().any(|it| matches!(it.object, Object::Stream(n) if n == number))
+    }
+}

@@ -1,0 +1,227 @@
+//! Making an epoch's descriptors, once the files are back.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io::Write;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rustix::event::{EventfdFlags, epoll, eventfd};
+use rustix::fs::{self, FlockOperation, Mode, OFlags, SealFlags, SeekFrom};
+use rustix::net::{self, AddressFamily, SendFlags, Shutdown, SocketFlags, SocketType};
+use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
+use tessellate_linux::calls::Fd;
+use tessellate_sys::descriptor::lock_range;
+use tessellate_types::Tid;
+
+use super::{Lock, Object, SavedDescription, SavedDescriptors};
+use crate::Host;
+use crate::epoch::Rollback;
+use crate::files::description::Made;
+use crate::files::made_up::MadeUpFile;
+use crate::files::mapped::Mapped;
+use crate::files::{Description, Files, Table, reopen};
+use crate::given::Role;
+use crate::streams::Pipes;
+use crate::undo::Tracker;
+
+impl Files {
+    /// For a job at its start.
+    pub fn first(job: Tid, host: &Host, pipes: &Pipes, tracker: &Arc<Tracker>) -> Result<Files> {
+        let mut table = host.given.start.table();
+        for (number, slot) in host.given.slots() {
+            let file = match slot.role {
+                _ if slot.leader != number => table.get(Fd(slot.leader)).expect("it came first"),
+                Role::Held | Role::Replayed => Description::new(pipes[&number].try_clone()?)?,
+                Role::Passed => host.given.describe(number)?,
+                Role::Read | Role::Written => {
+                    if let Some(offset) = slot.first_offset {
+                        fs::seek(&slot.file, SeekFrom::Start(offset))?;
+                    }
+                    host.given.describe(number)?
+                }
+            };
+            // Now, so that every checkpoint holds it, and the next launcher can be given another.
+            if slot.role == Role::Written && slot.leader == number {
+                let tracked = tracker.ledger.lock().track(&file)?;
+                tracked.state.lock().given.get_or_insert(number);
+                host.given.update(number, |slot| slot.key = Some(tracked.key));
+                let _ = file.tracked.set(tracker.will_write(&file)?);
+            }
+            table.put(Fd(number), file, false);
+        }
+        Ok(Files::resumed(job, table, host, tracker))
+    }
+
+    fn resumed(job: Tid, table: Table, host: &Host, tracker: &Arc<Tracker>) -> Files {
+        let rollback = Rollback { host: host.clone(), tracker: tracker.clone() };
+        Files::with(job, table, host.given.start.umask, Some(rollback))
+    }
+}
+
+/// Holds both ends of each pipe and socket pair, until the guest has those that it had.
+struct Builder<'a> {
+    saved: &'a SavedDescriptors,
+    host: &'a Host,
+    tracker: &'a Tracker,
+    streams: &'a Pipes,
+    pipes: BTreeMap<u64, (OwnedFd, OwnedFd)>,
+    sockets: BTreeMap<u64, OwnedFd>,
+}
+
+impl SavedDescriptors {
+    pub fn rebuild(
+        &self,
+        job: Tid,
+        host: &Host,
+        streams: &Pipes,
+        tracker: &Arc<Tracker>,
+    ) -> Result<Files> {
+        let (pipes, sockets) = Default::default();
+        let mut builder = Builder { saved: self, host, tracker, streams, pipes, sockets };
+        let all = self.descriptions.iter().map(|saved| builder.open(saved));
+        let all = all.collect::<Result<Vec<_>>>()?;
+        for (saved, file) in self.descriptions.iter().zip(&all) {
+            let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
+            saved.complete(file, &all).with_context(name)?;
+        }
+        let mut table = Table::new(all[self.cwd].clone(), self.umask, self.limit);
+        table.has_posix_locks = self.has_posix_locks;
+        for &(fd, index, close_on_exec) in &self.slots {
+            table.put(fd, all[index].clone(), close_on_exec);
+        }
+        let mut files = Files::resumed(job, table, host, tracker);
+        for &(reader, writer, was_shared) in &self.mapped {
+            let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));
+            files.mapped.push(Mapped { reader, writer, was_shared });
+        }
+        *files.image.get_mut() = self.loaded.clone();
+        *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());
+        Ok(files)
+    }
+}
+
+impl Builder<'_> {
+    fn open(&mut self, saved: &SavedDescription) -> Result<Arc<Description>> {
+        let flags = OFlags::from_bits_retain(saved.flags);
+        let access = flags & (OFlags::ACCMODE | OFlags::PATH | OFlags::SYNC);
+        // Opening one end of a pipe must not wait for the other.
+        let at_once = access | OFlags::NONBLOCK;
+        let (real, made) = match saved.object {
+            Object::Named(ref name) => {
+                let how = at_once | OFlags::NOCTTY | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
+                let opened = fs::open(&**name, how, Mode::empty());
+                (opened.with_context(|| format!("opening {}", name.display()))?, None)
+            }
+            Object::File { key, given, .. } => {
+                let file = self.tracker.ledger.lock().named[&key].clone();
+                let is_same =
+                    |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
+                if let Some(number) = given.filter(is_same) {
+                    return self.host.given.describe(number);
+                }
+                let description = Description::new(reopen(&file.handle, access)?)?;
+                let _ = description.orphan.set(file);
+                return Ok(description);
+            }
+            Object::Passed(number) => return self.host.given.describe(number),
+            Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
+            Object::Pipe(id) => (reopen(self.pipe(id)?, at_once)?, None),
+            Object::Socket { own, peer, kind, ref bytes, .. } => {
+                let (real, peer) = self.socket(own, peer, kind, bytes)?;
+                (real, Some(Made::Socket { peer }))
+            }
+            Object::Counter { count, is_semaphore } => {
+                let mut flags = EventfdFlags::CLOEXEC;
+                flags.set(EventfdFlags::SEMAPHORE, is_semaphore);
+                let real = eventfd(0, flags)?;
+                rustix::io::write(&real, &count.to_ne_bytes())?;
+                (real, Some(Made::Counter { is_semaphore }))
+            }
+            Object::Epoll(_) => (epoll::create(epoll::CreateFlags::CLOEXEC)?, Some(Made::Epoll)),
+            Object::MadeUp { ref path, ref text, has_been_read } => {
+                return Ok(MadeUpFile::open(path.to_vec(), flags, text, has_been_read)?);
+            }
+        };
+        Ok(Description::made(real, made)?)
+    }
+
+    fn pipe(&mut self, id: u64) -> Result<&OwnedFd> {
+        Ok(match self.pipes.entry(id) {
+            Entry::Occupied(entry) => &entry.into_mut().0,
+            Entry::Vacant(entry) => {
+                let (saved, (reader, writer)) =
+                    (&self.saved.pipes[&id], pipe_with(PipeFlags::CLOEXEC)?);
+                fcntl_setpipe_size(&writer, saved.capacity)?;
+                let mut writer = std::fs::File::from(writer);
+                writer.write_all(&saved.bytes)?;
+                &entry.insert((reader, writer.into())).0
+            }
+        })
+    }
+
+    /// Returns the socket, and the number of its new peer's inode.
+    fn socket(&mut self, own: u64, peer: u64, kind: u32, bytes: &[u8]) -> Result<(OwnedFd, u64)> {
+        if !self.sockets.contains_key(&own) {
+            let kind = SocketType::from_raw(kind);
+            let ends = net::socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None)?;
+            self.sockets.extend([(own, ends.0), (peer, ends.1)]);
+        }
+        let (own, peer) = (&self.sockets[&own], &self.sockets[&peer]);
+        if !bytes.is_empty() {
+            let count = net::send(peer, bytes, SendFlags::DONTWAIT)?;
+            ensure!(count == bytes.len(), "a socket has no room for what it held");
+        }
+        Ok((own.try_clone()?, fs::fstat(peer)?.st_ino))
+    }
+}
+
+impl SavedDescription {
+    /// The steps that need every description to be open.
+    fn complete(&self, file: &Description, all: &[Arc<Description>]) -> Result<()> {
+        *file.unread.lock() = self.unread.to_vec();
+        let flags = OFlags::from_bits_retain(self.flags);
+        if flags.contains(OFlags::PATH) {
+            return Ok(());
+        }
+        match self.object {
+            Object::Passed(_) => return Ok(()),
+            Object::File { seals: Some(seals), .. } => {
+                // Only one that may write can add them, and only a memfd's were the guest's doing.
+                let _ = fs::fcntl_add_seals(file, SealFlags::from_bits_retain(seals));
+            }
+            Object::Socket { is_shut: true, .. } => net::shutdown(file, Shutdown::Read)?,
+            Object::Epoll(ref watched) => {
+                for &(index, event) in watched {
+                    let events = epoll::EventFlags::from_bits_retain(event.events);
+                    epoll::add(file, &all[index], epoll::EventData::new_u64(event.data), events)?;
+                }
+            }
+            _ => {}
+        }
+        fs::fcntl_setfl(file, flags)?;
+        if let Some(offset) = self.offset {
+            fs::seek(file, SeekFrom::Start(offset))?;
+        }
+        self.locks.iter().try_for_each(|lock| lock.take(file)).context("taking its lock again")
+    }
+}
+
+impl Lock {
+    fn take(&self, file: &Description) -> std::io::Result<()> {
+        let (kind, operation) = match self.is_exclusive {
+            true => (libc::F_WRLCK, FlockOperation::NonBlockingLockExclusive),
+            false => (libc::F_RDLCK, FlockOperation::NonBlockingLockShared),
+        };
+        let Some(command) = self.command else { return Ok(fs::flock(file, operation)?) };
+        let mut range = libc::flock {
+            l_type: kind as i16,
+            l_whence: libc::SEEK_SET as i16,
+            l_start: self.start,
+            l_len: self.len,
+            l_pid: 0,
+        };
+        lock_range(file.as_fd(), command, &mut range)
+    }
+}

@@ -1,0 +1,132 @@
+//! What the launcher was given, and keeps from one epoch to the next.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+use tessellate_types::{Epoch, Tid};
+
+use crate::given::Given;
+use crate::process::{self, Table};
+use crate::streams::Streams;
+use crate::undo::{Fence, Tracker};
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// For undo records. It must be this job's alone, and the same for each of its launchers.
+    /// Without one a temporary directory is used, and nothing is synced.
+    pub directory: Option<PathBuf>,
+    /// It is safe to run again a child process that has run before.
+    pub rerun_children: bool,
+    /// How many bytes of piped standard output earlier launchers delivered, if the user knows.
+    pub output_received: Option<u64>,
+}
+
+/// A launcher has one for all its epochs. A handle; clones share it.
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+pub struct Shared {
+    pub(crate) settings: Settings,
+    pub(crate) given: Given,
+    pub(crate) streams: Streams,
+    directory: PathBuf,
+    first_process: Table,
+    last_tracker: Mutex<Option<Arc<Tracker>>>,
+    /// Its name, and a lock that lasts as long as this launcher does.
+    sign_of_life: (PathBuf, File),
+    _temporary: Option<TempDir>,
+}
+
+impl std::ops::Deref for Host {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Host {
+    /// The guest gets the descriptors, working directory and limits of this process.
+    pub fn new(settings: Settings) -> Result<Host> {
+        Host::with_descriptors(settings, tessellate_sys::descriptor::take_inherited()?)
+    }
+
+    pub fn with_descriptors(settings: Settings, descriptors: Vec<(i32, OwnedFd)>) -> Result<Host> {
+        let (directory, temporary) = match &settings.directory {
+            Some(directory) => (directory.clone(), None),
+            None => {
+                let temporary = TempDir::with_prefix("tessellate-")?;
+                (temporary.path().join("undo"), Some(temporary))
+            }
+        };
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+        made.with_context(|| format!("making {}", directory.display()))?;
+        let directory = directory.canonicalize()?;
+        let prefix = format!("launcher-{}-", boot_id());
+        let (lock, name) =
+            tempfile::Builder::new().prefix(&prefix).tempfile_in(&directory)?.keep()?;
+        // Where there are no locks, a successor cannot take it either, and assumes that we live.
+        let _ = lock.try_lock();
+        let host = Host(Arc::new(Shared {
+            settings,
+            given: Given::new(descriptors)?,
+            streams: Streams::default(),
+            directory,
+            first_process: process::first_table(Tid(std::process::id() as i32), "".as_ref()),
+            last_tracker: Mutex::default(),
+            sign_of_life: (name, lock),
+            _temporary: temporary,
+        }));
+        // Each file that the job has written takes two descriptors of ours.
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        Ok(host)
+    }
+
+    pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
+        Fence::raise(&self.directory, epoch, self.settings.directory.is_some())
+    }
+
+    pub(crate) fn first_process(&self, program: &Path) -> Table {
+        let mut table = self.first_process.clone();
+        table.process(table.job).name_after(program);
+        table
+    }
+
+    pub(crate) fn remember(&self, tracker: Arc<Tracker>) {
+        *self.last_tracker.lock() = Some(tracker);
+    }
+
+    /// Only once, since a restore that fails leaves files other than as the tracker knew them.
+    pub(crate) fn take_last_tracker(&self) -> Option<Arc<Tracker>> {
+        self.last_tracker.lock().take()
+    }
+
+    /// Whether it is certain that no other launcher of this job can wake up inside a `write`.
+    pub(crate) fn is_only_launcher(&self) -> Result<bool> {
+        let of_this_kernel = format!("launcher-{}-", boot_id());
+        let is_unlocked = |path: &Path| File::open(path).is_ok_and(|file| file.try_lock().is_ok());
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_other = name.starts_with("launcher-") && path != self.sign_of_life.0;
+            if is_other && !(name.starts_with(&of_this_kernel) && is_unlocked(&path)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Processes with the same one see each other's writes, synced or not.
+pub(crate) fn boot_id() -> String {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    id.expect("/proc is mounted").trim().to_owned()
+}

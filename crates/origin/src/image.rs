@@ -1,0 +1,61 @@
+//! What a checkpoint holds of the origin.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Block, Segment, Usage};
+
+use crate::files::SavedDescriptors;
+use crate::process::Table;
+use crate::streams::{SavedInput, SavedOutput};
+use crate::undo::{Location, SavedFiles};
+
+/// Changes whenever any saved type does.
+pub(crate) const VERSION: u32 = 1;
+
+/// Where a [`Cut`](crate::Cut) puts its bulk.
+pub trait Sink {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<Block>;
+}
+
+pub trait Source {
+    /// Exactly the bytes that were appended, or an error.
+    fn read(&mut self, block: &Block) -> io::Result<Vec<u8>>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OriginImage {
+    pub(crate) version: u32,
+    pub(crate) process: ProcessImage,
+    pub(crate) files: SavedFiles,
+    /// By the launcher's number for each stream.
+    pub(crate) outputs: BTreeMap<i32, SavedOutput>,
+    pub(crate) inputs: BTreeMap<i32, SavedInput>,
+}
+
+/// The part that is complete as soon as the cut is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ProcessImage {
+    pub table: Table,
+    pub program: Location,
+    pub usage: Usage,
+    pub descriptors: SavedDescriptors,
+}
+
+impl OriginImage {
+    /// All that a restore reads. Many were written for earlier checkpoints.
+    pub fn segments(&self) -> BTreeSet<Segment> {
+        self.blocks().map(|block| block.segment).collect()
+    }
+
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.files.blocks().chain(self.outputs.values().flat_map(|output| &output.blocks))
+    }
+}
+
+impl std::fmt::Debug for OriginImage {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("OriginImage").field("mark", &self.files.mark).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,147 @@
+//! Pipes, sockets and terminals that lead outside the job, and so cannot be rolled back.
+//!
+//! The guest gets a pipe of ours in place of each. Whatever it does with that (reopens it as
+//! `/dev/stdout`, polls it, hands it to a child), the bytes pass through here.
+
+mod held;
+mod progress;
+mod replayed;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+pub use held::{HeldOutput, SavedOutput};
+use parking_lot::Mutex;
+pub use replayed::{ReplayedInput, SavedInput};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FallocateFlags, fallocate, fstat};
+
+use crate::Host;
+use crate::files::Inode;
+use crate::given::Role;
+use crate::image::{OriginImage, Source};
+use crate::undo::Fence;
+
+/// Our end of the guest's pipe for each stream, by the launcher's number for the stream.
+pub type Pipes = BTreeMap<i32, OwnedFd>;
+type Cuts = (BTreeMap<i32, (Arc<HeldOutput>, u64)>, BTreeMap<i32, SavedInput>);
+
+#[derive(Default)]
+pub struct Streams {
+    outputs: Mutex<BTreeMap<i32, Arc<HeldOutput>>>,
+    inputs: Mutex<BTreeMap<i32, Arc<ReplayedInput>>>,
+    /// Of this epoch's pipes.
+    numbers: Mutex<BTreeMap<Inode, i32>>,
+}
+
+impl Streams {
+    pub fn number_of(&self, pipe: Inode) -> Option<i32> {
+        self.numbers.lock().get(&pipe).copied()
+    }
+
+    /// Nothing is taken from an input until the guest shows an interest in it.
+    pub fn is_wanted(&self, pipe: Inode) {
+        let Some(number) = self.number_of(pipe) else { return };
+        self.inputs.lock().get(&number).into_iter().for_each(ReplayedInput::start);
+    }
+}
+
+impl Host {
+    /// Returns each stream to where the image has it, and makes the guest's pipes.
+    pub(crate) fn attach_streams(
+        &self,
+        fence: &Arc<Fence>,
+        image: Option<&OriginImage>,
+        mut source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Pipes> {
+        let (outputs, inputs) = match image {
+            Some(image) => (image.outputs.clone(), image.inputs.clone()),
+            None => (self.streams_at_start(Role::Held), self.streams_at_start(Role::Replayed)),
+        };
+        let mut pipes = Pipes::new();
+        for (number, saved) in inputs {
+            let mut known = self.streams.inputs.lock();
+            let input = match known.entry(number) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let real = self.given.get(number).ok().map(|slot| slot.file);
+                    let is_open = image.is_none_or(|it| it.process.descriptors.uses_stream(number));
+                    entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
+                }
+            };
+            pipes.insert(number, input.attach(saved.position)?);
+        }
+        for (number, saved) in outputs {
+            let mut known = self.streams.outputs.lock();
+            let output = match known.entry(number) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let received = self.settings.output_received.filter(|_| number == 1);
+                    let output = HeldOutput::new(self.given.get(number)?.file, number, fence)?;
+                    output.take_over(&saved, received, source.as_deref_mut())?;
+                    entry.insert(output)
+                }
+            };
+            pipes.insert(number, output.attach(fence, saved.end)?);
+        }
+        let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
+        *self.streams.numbers.lock() = inodes.collect::<Result<_>>()?;
+        Ok(pipes)
+    }
+
+    fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {
+        let slots = self.given.slots().into_values().filter(|slot| slot.role == role);
+        slots.map(|slot| (slot.leader, T::default())).collect()
+    }
+
+    pub(crate) fn cut_streams(&self) -> Result<Cuts> {
+        let mut cuts = Cuts::default();
+        for (&number, output) in self.streams.outputs.lock().iter() {
+            cuts.0.insert(number, (output.clone(), output.cut()?));
+        }
+        for (&number, input) in self.streams.inputs.lock().iter() {
+            cuts.1.insert(number, input.cut()?);
+        }
+        Ok(cuts)
+    }
+
+    pub(crate) fn commit_streams(&self, image: &OriginImage) {
+        for (number, output) in self.streams.outputs.lock().iter() {
+            output.commit(image.outputs[number].end);
+        }
+        for (number, input) in self.streams.inputs.lock().iter() {
+            input.commit(image.inputs[number].position);
+        }
+    }
+
+    /// All at once, since one reader may be waiting on several.
+    pub(crate) fn release_everything(&self) -> Result<()> {
+        let (outputs, _) = self.cut_streams()?;
+        outputs.values().for_each(|(output, end)| output.commit(*end));
+        let released = outputs.values().try_for_each(|(output, _)| output.await_release());
+        released.context("releasing the program's output")
+    }
+}
+
+fn stream_name(number: i32) -> String {
+    match number {
+        libc::STDIN_FILENO => "standard input".into(),
+        libc::STDOUT_FILENO => "standard output".into(),
+        _ => format!("descriptor {number}"),
+    }
+}
+
+/// Waits only briefly, so that the caller notices if it is no longer needed.
+fn becomes_ready(file: impl AsFd, wanted: PollFlags) -> bool {
+    const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+    poll(&mut [PollFd::new(&file, wanted)], Some(&PATIENCE)) == Ok(1)
+}
+
+/// Gives back the disk space of a spool's first bytes, where the file system can.
+fn discard(spool: &File, len: u64) {
+    let _ = fallocate(spool, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, len);
+}

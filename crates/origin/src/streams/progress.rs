@@ -1,0 +1,71 @@
+//! How much held output has been released, kept where the next launcher can find it.
+//!
+//! Writing to a pipe and noting that we did cannot be one step. So the note comes before and
+//! after, and a successor that finds only the first knows that it does not know.
+
+use std::fs::{self, File};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::host::boot_id;
+use crate::undo::{Fence, frame, unframe};
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    boot_id: String,
+    done: u64,
+    /// The end of the write that is under way, or else `done`.
+    attempt: u64,
+    /// No write goes beyond this. Only this is synced ahead.
+    limit: u64,
+}
+
+pub struct Progress {
+    file: File,
+    note: Note,
+    is_durable: bool,
+}
+
+impl Progress {
+    /// Each launcher has its own file, so one that wakes late cannot spoil its successor's.
+    pub fn create(fence: &Fence, number: i32) -> Result<Progress> {
+        let name = format!("{}{:010}", prefix(number), fence.epoch.0);
+        let file =
+            File::options().create(true).write(true).truncate(false).open(fence.own(name))?;
+        fence.sync_directory()?;
+        let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0 };
+        Ok(Progress { file, note, is_durable: fence.is_durable })
+    }
+
+    /// What the last launcher may have released in all, if it left a note.
+    pub fn read_last(fence: &Fence, number: i32) -> Result<Option<RangeInclusive<u64>>> {
+        for name in fence.list(&prefix(number))?.iter().rev() {
+            let bytes = fs::read(fence.own(format!("{}{name}", prefix(number))))?;
+            if bytes.is_empty() {
+                continue;
+            }
+            let Some((note, _)) = unframe::<Note>(&bytes) else { return Ok(None) };
+            let most = if note.boot_id == boot_id() { note.attempt } else { note.limit };
+            return Ok(Some(note.done..=most));
+        }
+        Ok(None)
+    }
+
+    /// A `limit` other than the last one is synced, and so is reaching it.
+    pub fn note(&mut self, done: u64, attempt: u64, limit: u64) -> Result<()> {
+        let needs_sync = self.is_durable && (limit != self.note.limit || done == limit);
+        (self.note.done, self.note.attempt, self.note.limit) = (done, attempt, limit);
+        self.file.write_all_at(&frame(&self.note), 0)?;
+        if needs_sync {
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+fn prefix(number: i32) -> String {
+    format!("released-{number}-")
+}

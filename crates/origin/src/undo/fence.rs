@@ -1,0 +1,118 @@
+//! Keeps a launcher that has been replaced from changing any name, whenever it wakes.
+//!
+//! Each epoch has a symbolic link to `/` in the undo directory, and changes names only by paths
+//! that lead through it. A successor removes the link first of all. No clock is involved: the
+//! kernel checks the epoch, in the same call that makes the change.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tessellate_types::Epoch;
+
+const PREFIX: &str = "epoch-";
+const FINISHED: &str = "finished";
+
+pub struct Fence {
+    pub epoch: Epoch,
+    /// Whether a launcher might need the directory after this machine has lost power.
+    pub is_durable: bool,
+    directory: PathBuf,
+    link: PathBuf,
+}
+
+impl Fence {
+    pub fn raise(directory: &Path, epoch: Epoch, is_durable: bool) -> Result<Fence> {
+        let link = directory.join(format!("{PREFIX}{}", epoch.0));
+        let fence = Fence { epoch, is_durable, directory: directory.to_owned(), link };
+        match symlink("/", &fence.link) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => made.with_context(|| format!("making {}", fence.link.display()))?,
+        }
+        if let Err(error) = fence.remove_others() {
+            let _ = fs::remove_file(&fence.link);
+            return Err(error);
+        }
+        Ok(fence)
+    }
+
+    /// Ours is there already, so of two launchers that race, at least one sees the other.
+    fn remove_others(&self) -> Result<()> {
+        let ensure_unfinished = || {
+            ensure!(!self.directory.join(FINISHED).exists(), "the job has already ended");
+            Ok(())
+        };
+        ensure_unfinished()?;
+        let epochs: Vec<u32> = self.list(PREFIX)?.iter().flat_map(|it| it.parse()).collect();
+        ensure!(epochs.iter().all(|&it| it <= self.epoch.0), "another launcher has taken over");
+        for older in epochs.iter().filter(|&&it| it < self.epoch.0) {
+            remove_if_there(&self.directory.join(format!("{PREFIX}{older}")))?;
+        }
+        ensure_unfinished()
+    }
+
+    /// If this passes, any successor will see all that we wrote to the directory before it.
+    pub fn check(&self) -> Result<()> {
+        fs::symlink_metadata(&self.link).map(drop).context("another launcher has taken over")
+    }
+
+    /// The way to an absolute path.
+    pub fn through(&self, path: &Path) -> PathBuf {
+        let mut fenced = self.link.clone().into_os_string();
+        fenced.push(path);
+        fenced.into()
+    }
+
+    /// The way to a file in the undo directory.
+    pub fn own(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.through(&self.directory.join(name))
+    }
+
+    /// What follows `prefix` in the directory's names, sorted.
+    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let name = entry?.file_name();
+            names.extend(name.to_string_lossy().strip_prefix(prefix).map(String::from));
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    pub fn scratch_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(&self.directory)
+    }
+
+    pub fn sync(&self, file: &File) -> io::Result<()> {
+        if self.is_durable { file.sync_data() } else { Ok(()) }
+    }
+
+    pub fn sync_directory(&self) -> io::Result<()> {
+        if self.is_durable { File::open(&self.directory)?.sync_all() } else { Ok(()) }
+    }
+
+    /// From now on nobody rolls the job back.
+    pub fn mark_finished(&self) -> Result<()> {
+        self.check()?;
+        File::create(self.own(FINISHED))?;
+        self.sync_directory()?;
+        self.check()
+    }
+
+    /// The mark stays, for a launcher that wakes after the job has ended.
+    pub fn clear_directory(&self) -> Result<()> {
+        for name in self.list("")?.into_iter().filter(|name| name != FINISHED) {
+            remove_if_there(&self.directory.join(name))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn remove_if_there(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,123 @@
+//! The undo log: how things were before the job first changed them, a file for each generation.
+//!
+//! Records hold states, not operations. So a thing's state at a cut is its first record since that
+//! cut, and applying the log twice is the same as applying it once.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::fence::{Fence, remove_if_there};
+use super::saved::{Entry, Key, Location, Mark, SavedFile};
+
+const PREFIX: &str = "log-";
+/// Holds the mark before which the log has been discarded.
+const FLOOR: &str = "floor";
+const CHECKSUM_LEN: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Name(Location, Entry),
+    /// Without its content, which is in an image, or kept, or still in place.
+    File(Key, SavedFile),
+    /// A child process was started with this program.
+    Child(String),
+    /// The job did this, which cannot be undone.
+    Irreversible(String),
+}
+
+pub struct Log {
+    fence: Arc<Fence>,
+    pub mark: Mark,
+    file: Option<File>,
+    unwritten: Vec<Record>,
+}
+
+impl Log {
+    pub fn new(fence: Arc<Fence>, mark: Mark) -> Log {
+        Log { fence, mark, file: None, unwritten: Vec::new() }
+    }
+
+    pub fn add(&mut self, record: Record) {
+        self.unwritten.push(record);
+    }
+
+    /// The change that the records describe may be made once this has succeeded.
+    pub fn flush(&mut self) -> Result<()> {
+        if !self.unwritten.is_empty() {
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => {
+                    let path = self.fence.own(format!("{PREFIX}{}", self.mark));
+                    let opened = File::options().create(true).append(true).open(path);
+                    self.fence.check()?;
+                    self.fence.sync_directory()?;
+                    none.insert(opened?)
+                }
+            };
+            file.write_all(&frame(&std::mem::take(&mut self.unwritten)))?;
+            self.fence.sync(file)?;
+        }
+        self.fence.check()
+    }
+}
+
+/// Oldest first.
+pub fn read_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for name in fence.list(PREFIX)?.into_iter().filter(|name| *name >= mark.to_string()) {
+        let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
+        let mut rest = &bytes[..];
+        while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
+            records.extend(batch);
+            rest = after;
+        }
+        // The last batch may be torn, and then its change was never made.
+        let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
+        ensure!(!more_follows, "the undo log {PREFIX}{name} is damaged");
+    }
+    Ok(records)
+}
+
+/// `None` if there is no log at all.
+pub fn floor(fence: &Fence) -> Result<Option<Mark>> {
+    let path = fence.own(FLOOR);
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    Ok(Some(unframe(&fs::read(path)?).context("the undo log's floor is damaged")?.0))
+}
+
+pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
+    let draft = fence.own(format!("{FLOOR}-draft"));
+    remove_if_there(&draft)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(&frame(&mark))?;
+    fence.sync(&file)?;
+    fs::rename(draft, fence.own(FLOOR))?;
+    fence.sync_directory()?;
+    for name in fence.list(PREFIX)?.into_iter().filter(|name| *name < mark.to_string()) {
+        fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
+    }
+    Ok(())
+}
+
+/// A length, a checksum and the value.
+pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("records are plain data");
+    let len = (body.len() as u64).to_le_bytes();
+    [&len, &blake3::hash(&body).as_bytes()[..CHECKSUM_LEN], &body].concat()
+}
+
+/// The value at the start, if it is whole, and what follows it.
+pub fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_at_checked(CHECKSUM_LEN)?;
+    let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*len) as usize)?;
+    blake3::hash(body).as_bytes().starts_with(checksum).then_some(())?;
+    Some((postcard::from_bytes(body).ok()?, rest))
+}

@@ -1,0 +1,122 @@
+//! Makes the job's files return to a checkpoint along with its memory.
+//!
+//! Two things share the work. An *image* holds the content of every file that the job had written
+//! by its cut. The *undo log* is written ahead of each first change since a cut, and covers what no
+//! image can know: names and files that the job had not touched yet.
+//!
+//! Lock order: the ledger, then one file's state.
+
+mod cut;
+mod fence;
+mod file;
+mod inputs;
+mod kept;
+mod ledger;
+mod log;
+mod restore;
+mod saved;
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+pub use cut::{FilesCut, OpenFiles};
+pub use fence::Fence;
+pub use file::{EVERYTHING, Tracked};
+pub use ledger::Ledger;
+pub use log::{frame, unframe};
+use parking_lot::{Condvar, Mutex};
+pub use restore::Plan;
+use rustix::fs::fstat;
+pub use saved::{Key, Location, SavedFiles};
+use tessellate_linux::{Errno, Interrupted};
+
+use self::inputs::Identity;
+use self::log::Record;
+use crate::Events;
+use crate::cancel::Cancel;
+use crate::files::Inode;
+
+pub struct Tracker {
+    pub fence: Arc<Fence>,
+    /// Held across each change to a name, so that paths stay true.
+    pub ledger: Mutex<Ledger>,
+    save_ended: Condvar,
+    failure: OnceLock<String>,
+    events: Arc<dyn Events>,
+}
+
+impl Tracker {
+    /// A change that cannot be recorded halts the job. Failing only the guest's call would let it
+    /// carry on to a different answer.
+    pub fn or_halt<T>(&self, record: impl FnOnce() -> Result<T>) -> Result<T, Errno> {
+        self.check().and_then(|()| record()).map_err(|error| {
+            let why = format!("cannot record how to undo the job's changes to files: {error:#}");
+            if self.failure.set(why.clone()).is_ok() {
+                self.events.halt(&why);
+            }
+            Errno(libc::EIO)
+        })
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let Some(why) = self.failure.get() else { return Ok(()) };
+        bail!("{why}")
+    }
+
+    /// `None` for a file that is not rolled back.
+    pub fn will_write(&self, file: impl AsFd) -> Result<Option<Arc<Tracked>>> {
+        let mut ledger = self.ledger.lock();
+        let name = Location::of(&file);
+        if name.as_ref().is_some_and(Location::is_kernels) {
+            return Ok(None);
+        }
+        let tracked = ledger.track(file)?;
+        ledger.will_write(&tracked, name)?;
+        Ok(Some(tracked))
+    }
+
+    pub fn was_opened(&self, file: impl AsFd) {
+        let name = Location::of(&file).filter(|name| !name.is_kernels());
+        if let (Some(name), Ok(status)) = (name, fstat(file)) {
+            let inputs = &mut self.ledger.lock().inputs;
+            inputs.entry(name).or_insert(Identity::of(&status)).refresh(&status);
+        }
+    }
+
+    /// Whether one of the file's links is ours, and not for the guest to count.
+    pub fn has_link_to(&self, inode: Inode) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.known(inode).is_some_and(|file| ledger.kept.has_link(file.key))
+    }
+
+    pub fn irreversible(&self, what: String) -> Result<(), Errno> {
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            ledger.irreversible(what);
+            ledger.log.flush()
+        })
+    }
+
+    /// A child's writes give no warning, so none may run while files are being saved.
+    pub fn await_save(&self, cancel: &Cancel) -> Result<(), Interrupted> {
+        let mut ledger = self.ledger.lock();
+        while ledger.is_saving {
+            cancel.check()?;
+            self.save_ended.wait_for(&mut ledger, Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
+    pub fn will_start_child(&self, program: String) -> Result<(), Errno> {
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            ledger.kept.doubt_copies();
+            if !std::mem::replace(&mut ledger.child_ran, true) {
+                ledger.log.add(Record::Child(program));
+            }
+            ledger.log.flush()
+        })
+    }
+}

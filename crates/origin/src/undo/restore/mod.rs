@@ -1,0 +1,194 @@
+//! Returning files and names to a cut.
+//!
+//! Every step makes something what the plan says, whatever it was, and none changes what the plan
+//! is made from. So a restore can be cut short anywhere and started again. All content is rebuilt
+//! before any name changes, so a damaged checkpoint destroys nothing.
+
+mod content;
+mod names;
+
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::file::State;
+use super::kept::{self, Form};
+use super::ledger::Ledger;
+use super::log::{self, Record};
+use super::saved::{Attributes, Entry, Key, Location, Mark, SavedFile, SavedFiles};
+use super::{Fence, Tracker, inputs};
+use crate::image::Source;
+use crate::{Events, Host};
+
+pub struct Plan<'a> {
+    host: &'a Host,
+    fence: &'a Arc<Fence>,
+    image: Option<&'a SavedFiles>,
+    names: BTreeMap<Location, Entry>,
+    files: BTreeMap<Key, Wanted>,
+    child_ran: bool,
+    has_log: bool,
+}
+
+struct Wanted {
+    saved: SavedFile,
+    names: Vec<Location>,
+    /// Whether the job has done anything to it since the cut.
+    is_logged: bool,
+    kept: Option<Form>,
+}
+
+/// Modes are not set yet: the guest may have a file open that it could not open again.
+pub struct Restored {
+    pub tracker: Arc<Tracker>,
+    files: Vec<(Arc<super::Tracked>, Attributes)>,
+    others: Vec<(Location, Attributes)>,
+}
+
+impl<'a> Plan<'a> {
+    /// Changes nothing, and fails if the job has done something that cannot be undone.
+    pub fn read(
+        host: &'a Host,
+        fence: &'a Arc<Fence>,
+        image: Option<&'a SavedFiles>,
+    ) -> Result<Plan<'a>> {
+        let mark = image.map_or(Mark::default(), |image| image.mark);
+        let floor = log::floor(fence)?;
+        ensure!(floor <= Some(mark), "the job's files have been committed at a later checkpoint");
+        let mut names = image.map(|image| image.names.clone()).unwrap_or_default();
+        let wanted = |saved| Wanted { saved, names: Vec::new(), is_logged: false, kept: None };
+        let saved = image.into_iter().flat_map(|image| image.files.clone());
+        let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
+        let mut child_ran = false;
+        for record in log::read_since(fence, mark)? {
+            match record {
+                Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
+                Record::File(key, saved) => {
+                    let file = files.entry(key).or_insert(wanted(saved));
+                    (file.is_logged, file.kept) = (true, kept::find(fence, key));
+                }
+                Record::Child(_) if host.settings.rerun_children => child_ran = true,
+                Record::Child(program) => bail!(
+                    "since its last checkpoint the job has run {program}, whose effects cannot be \
+                     undone; if it is safe to run again, say so with --rerun-children"
+                ),
+                Record::Irreversible(what) => {
+                    bail!("since its last checkpoint the job {what}, which cannot be undone")
+                }
+            }
+        }
+        // The job made these after the cut.
+        files.retain(|_, it| {
+            !it.saved.is_written || it.saved.content.is_some() || it.kept.is_some()
+        });
+        for (location, entry) in &mut names {
+            let Entry::File(key) = entry else { continue };
+            match files.get_mut(key) {
+                Some(file) => file.names.push(location.clone()),
+                None => *entry = Entry::Absent,
+            }
+        }
+        let has_log = floor.is_some() || image.is_none();
+        Ok(Plan { host, fence, image, names, files, child_ran, has_log })
+    }
+
+    pub fn carry_out(
+        self,
+        mut source: Option<&mut (dyn Source + '_)>,
+        events: Arc<dyn Events>,
+    ) -> Result<Restored> {
+        if !self.has_log {
+            events.warn(
+                "the undo log is gone, so files that the job first touched after its last \
+                 checkpoint, if any, stay as they are",
+            );
+        }
+        let last = self.host.take_last_tracker();
+        let mut staged = BTreeMap::new();
+        for (&key, wanted) in &self.files {
+            let file = self.stage(key, wanted, last.as_deref(), source.as_deref_mut(), &*events);
+            let name = wanted.names.first().or(wanted.saved.last_name.as_ref());
+            let name = name.map_or("a file".into(), |name| name.to_string_lossy());
+            staged.extend(file.with_context(|| format!("restoring {name}"))?.map(|it| (key, it)));
+        }
+        for (location, entry) in &self.names {
+            let placed = self.place(location, entry, &mut staged, &*events);
+            placed.with_context(|| format!("restoring {}", location.display()))?;
+        }
+        let trusts_times = last.is_some();
+        drop(last);
+        let handles = staged.into_iter().map(|(key, file)| (key, (file.handle, file.given)));
+        let restored = self.track(handles.collect(), events)?;
+        if let Some(image) = self.image {
+            // The times of the inputs that the job changed must be back first.
+            let is_input = |it: &&(Arc<super::Tracked>, _)| !it.0.state.lock().is_written;
+            let mut changed = restored.files.iter().filter(is_input);
+            changed.try_for_each(|(file, attributes)| attributes.apply(&file.handle))?;
+            inputs::check(&image.inputs, self.child_ran, trusts_times)?;
+        }
+        log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;
+        Ok(restored)
+    }
+
+    /// Each file keeps its key, so that the records of the epochs before stay true.
+    fn track(
+        &self,
+        handles: BTreeMap<Key, (OwnedFd, Option<i32>)>,
+        events: Arc<dyn Events>,
+    ) -> Result<Restored> {
+        let (mut ledger, mut files) = (Ledger::new(self.fence), Vec::new());
+        for (key, (handle, given)) in handles {
+            let saved = &self.files[&key].saved;
+            let mut state = State::default();
+            (state.is_written, state.given) = (saved.content.is_some(), given);
+            let file = ledger.insert(key, handle, state)?;
+            ledger.named.insert(key, file.clone());
+            files.push((file, saved.attributes));
+        }
+        for (&key, wanted) in &self.files {
+            if let Some(form) = wanted.kept {
+                ledger.kept.adopt(key, form, ledger.named.get(&key).cloned(), ledger.log.mark);
+            }
+        }
+        if let Some(image) = self.image {
+            (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
+            // A file that went to one of the launcher's descriptors may have a new name.
+            for (file, _) in files.iter().filter(|(file, _)| file.state.lock().given.is_some()) {
+                ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
+                ledger
+                    .names
+                    .extend(Location::of(&file.handle).map(|it| (it, Entry::File(file.key))));
+            }
+        }
+        let others = self.names.iter().filter_map(|(location, entry)| match entry {
+            Entry::Absent | Entry::File(_) => None,
+            Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) => {
+                Some((location.clone(), *it))
+            }
+        });
+        let tracker = Arc::new(Tracker {
+            fence: self.fence.clone(),
+            ledger: ledger.into(),
+            save_ended: Default::default(),
+            failure: Default::default(),
+            events,
+        });
+        Ok(Restored { tracker, files, others: others.collect() })
+    }
+}
+
+impl Restored {
+    pub fn finish(self) -> Result<()> {
+        self.tracker.fence.check()?;
+        for (file, attributes) in self.files {
+            attributes.apply(&file.handle).with_context(|| format!("{}", file.name().display()))?;
+        }
+        for (location, attributes) in self.others.iter().rev() {
+            let applied = location.find()?.map(|found| attributes.apply(found)).transpose();
+            applied.with_context(|| format!("restoring the mode of {}", location.display()))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Making each name lead to what it did, directories before what is in them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, symlink};
+
+use anyhow::Result;
+use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, chmod, fstat, linkat, mknodat, renameat_with};
+use rustix::io::Errno;
+
+use super::Plan;
+use super::content::{Staged, leads_to};
+use crate::Events;
+use crate::files::{Inode, Kind, magic_link};
+use crate::undo::saved::{Entry, Key, Location};
+
+impl Plan<'_> {
+    pub(super) fn place(
+        &self,
+        location: &Location,
+        entry: &Entry,
+        files: &mut BTreeMap<Key, Staged>,
+        events: &dyn Events,
+    ) -> Result<()> {
+        let (fenced, found) = (self.fence.through(location), location.status()?);
+        let is_of_type =
+            |mode: u32| found.is_some_and(|it| (it.st_mode ^ mode) & libc::S_IFMT == 0);
+        match entry {
+            Entry::Absent => self.clear(location, events)?,
+            Entry::File(key) => {
+                let staged = files.get_mut(key).expect("a file with a name is staged");
+                self.place_file(location, staged, events)?;
+            }
+            Entry::Directory(it) if is_of_type(it.mode) => self.unlock_directory(location)?,
+            Entry::Directory(_) => {
+                self.clear(location, events)?;
+                DirBuilder::new().mode(0o700).create(fenced)?;
+            }
+            Entry::Symlink(target, it)
+                if is_of_type(it.mode) && Location::from(fs::read_link(&fenced)?) == *target => {}
+            Entry::Symlink(target, _) => {
+                self.clear(location, events)?;
+                symlink(&**target, fenced)?;
+            }
+            Entry::Special(_, it) if is_of_type(it.mode) => {}
+            Entry::Special(device, it) => {
+                self.clear(location, events)?;
+                mknodat(CWD, fenced, it.file_type(), Mode::RUSR | Mode::WUSR, *device)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn place_file(&self, name: &Location, file: &mut Staged, events: &dyn Events) -> Result<()> {
+        if let Some(twin) = &mut file.twin {
+            return self.place_file(name, twin, events);
+        }
+        // One that was given to us has its own name, and the old one's directory is not here.
+        let is_elsewhere = file.given.is_some() && !name.parent().is_some_and(|it| it.is_dir());
+        if is_elsewhere || leads_to(name, Inode::of(&fstat(&file.handle)?)) {
+            return Ok(());
+        }
+        self.clear(name, events)?;
+        let fenced = self.fence.through(name);
+        match file.draft.take() {
+            Some(draft) => fs::rename(draft, fenced)?,
+            None => linkat(CWD, magic_link(&file.handle), CWD, fenced, AtFlags::SYMLINK_FOLLOW)?,
+        }
+        Ok(())
+    }
+
+    /// Removes the name. What the job did not put in a directory is set aside, never deleted.
+    fn clear(&self, location: &Location, events: &dyn Events) -> Result<()> {
+        let Some(status) = location.status()? else { return Ok(()) };
+        let fenced = self.fence.through(location);
+        if Kind::of(&status) != Kind::Directory {
+            return Ok(fs::remove_file(fenced)?);
+        }
+        self.unlock_directory(location)?;
+        for entry in fs::read_dir(&fenced)?.collect::<Result<Vec<_>, _>>()? {
+            let inner = Location::from(location.join(entry.file_name()));
+            if self.names.contains_key(&inner) {
+                self.clear(&inner, events)?;
+            }
+        }
+        match rustix::fs::rmdir(&fenced) {
+            Err(Errno::NOTEMPTY) => self.set_aside(location, events),
+            removed => Ok(removed?),
+        }
+    }
+
+    fn set_aside(&self, directory: &Location, events: &dyn Events) -> Result<()> {
+        let name = format!("tessellate-set-aside-{}-{}", self.fence.epoch.0, {
+            directory.status()?.map_or(0, |status| status.st_ino)
+        });
+        let aside = directory.with_file_name(name);
+        let (from, to) = (self.fence.through(directory), self.fence.through(&aside));
+        renameat_with(CWD, from, CWD, to, RenameFlags::empty())?;
+        events.warn(&format!(
+            "{} held files that the job did not make, and is now {}",
+            directory.display(),
+            aside.display()
+        ));
+        Ok(())
+    }
+
+    /// Its proper mode is set last of all.
+    pub(super) fn unlock_directory(&self, directory: &Location) -> Result<()> {
+        let mode = Mode::from_raw_mode(directory.status()?.map_or(0, |status| status.st_mode));
+        if !mode.contains(Mode::RWXU) {
+            // It may be somebody else's, and then the job did not lock it.
+            let _ = chmod(self.fence.through(directory), mode | Mode::RWXU);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! How files and names are described, in the undo log and in images.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fmt;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Stat, Timespec, Uid};
+use rustix::io::{Errno, Result};
+use serde::{Deserialize, Serialize};
+use tessellate_types::Block;
+
+use super::inputs::Identity;
+use crate::files::magic_link;
+
+/// Names a cut, and the generation of changes that follows it. An epoch starts with cut 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub epoch: u32,
+    pub cut: u32,
+}
+
+/// Sorts as the mark does.
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:010}-{:010}", self.epoch, self.cut)
+    }
+}
+
+/// Names a regular file for the whole job, whatever its inode and names become.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    pub epoch: u32,
+    pub serial: u64,
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.serial)
+    }
+}
+
+/// A path that can be saved whatever its encoding. A directory sorts before what is in it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Location(OsString);
+
+impl<T: Into<PathBuf>> From<T> for Location {
+    fn from(path: T) -> Location {
+        Location(path.into().into_os_string())
+    }
+}
+
+impl std::ops::Deref for Location {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        self.0.as_ref()
+    }
+}
+
+impl Location {
+    /// Marks what is at the name, if it can be reached without following a link.
+    pub fn find(&self) -> Result<Option<OwnedFd>> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        match fs::openat2(fs::CWD, &**self, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::NAMETOOLONG) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    pub fn status(&self) -> Result<Option<Stat>> {
+        self.find()?.map(fs::fstat).transpose()
+    }
+
+    /// The name by which a file was opened, unless that has been removed or it never had one.
+    pub fn of(file: impl AsFd) -> Option<Location> {
+        let location = Location::from(std::fs::read_link(magic_link(&file)).ok()?);
+        let is_stale = location.0.as_encoded_bytes().ends_with(b" (deleted)")
+            && location.status().ok()?.map(|it| it.st_ino) != Some(fs::fstat(file).ok()?.st_ino);
+        (location.is_absolute() && !is_stale).then_some(location)
+    }
+
+    /// Whether it is a view of the kernel, which is neither an input nor an output.
+    pub fn is_kernels(&self) -> bool {
+        self.starts_with("/proc") || self.starts_with("/sys")
+    }
+}
+
+/// What a name leads to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    Absent,
+    File(Key),
+    Directory(Attributes),
+    Symlink(Location, Attributes),
+    /// A FIFO, socket or device, with its number.
+    Special(u64, Attributes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// With the file's type.
+    pub mode: u32,
+    owner: (u32, u32),
+    accessed: (i64, i64),
+    modified: (i64, i64),
+}
+
+impl Attributes {
+    pub fn of(status: &Stat) -> Attributes {
+        Attributes {
+            mode: status.st_mode,
+            owner: (status.st_uid, status.st_gid),
+            accessed: (status.st_atime, status.st_atime_nsec as i64),
+            modified: (status.st_mtime, status.st_mtime_nsec as i64),
+        }
+    }
+
+    pub fn file_type(&self) -> FileType {
+        FileType::from_raw_mode(self.mode)
+    }
+
+    /// Only the mode must succeed: a copy of somebody else's file cannot be given back to them.
+    pub fn apply(&self, file: impl AsFd) -> Result<()> {
+        let now = Attributes::of(&fs::fstat(&file)?);
+        if now.owner != self.owner {
+            let (user, group) = (Uid::from_raw(self.owner.0), Gid::from_raw(self.owner.1));
+            let _ = fs::chownat(&file, "", Some(user), Some(group), AtFlags::EMPTY_PATH);
+        }
+        if now.modified != self.modified {
+            let [last_access, last_modification] = [self.accessed, self.modified]
+                .map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
+            let times = fs::Timestamps { last_access, last_modification };
+            let _ = fs::utimensat(&file, "", &times, AtFlags::EMPTY_PATH);
+        }
+        if fs::fstat(&file)?.st_mode != self.mode && self.file_type() != FileType::Symlink {
+            fs::chmod(magic_link(file), Mode::from_raw_mode(self.mode))?;
+        }
+        Ok(())
+    }
+}
+
+/// By their index in the file. The rest is zeroes.
+pub type Blocks = BTreeMap<u64, Block>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedFile {
+    pub len: u64,
+    pub attributes: Attributes,
+    /// Whether the job had written it by then. If not, it may be the only copy of someone's data.
+    pub is_written: bool,
+    pub content: Option<Arc<Blocks>>,
+    /// The launcher's descriptor that it was given as.
+    pub given: Option<i32>,
+    /// What `/proc` called it, if it had no name.
+    pub last_name: Option<Location>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedFiles {
+    pub mark: Mark,
+    /// Those that the job has touched, and that exist.
+    pub names: BTreeMap<Location, Entry>,
+    pub files: BTreeMap<Key, SavedFile>,
+    pub inputs: BTreeMap<Location, Identity>,
+}
+
+impl SavedFiles {
+    pub fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.files.values().flat_map(|file| &file.content).flat_map(|blocks| blocks.values())
+    }
+}
