@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tessellate_net::{Credentials, Error, Membership};
+use tessellate_net::{Credentials, Error, Membership, monotonic_now};
 use tessellate_node::{LocalDaemon, Tenancy};
 use tessellate_types::{Epoch, JobId, NodeId};
 
@@ -86,7 +86,7 @@ fn name(membership: &Membership, node: NodeId) -> String {
 
 fn start_workers(membership: &Membership, credentials: &Credentials) -> Result<Vec<Tenancy>> {
     let start = |&node: &NodeId| {
-        Tenancy::begin(node, membership, credentials)
+        Tenancy::begin(node, membership, credentials, monotonic_now())
             .with_context(|| format!("cannot use {}", name(membership, node)))
     };
     let nodes: Vec<_> = NodeId::all(membership.addresses.len().try_into()?).collect();

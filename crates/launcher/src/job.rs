@@ -6,12 +6,13 @@
 use std::collections::HashSet;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tessellate_linux::calls::{Call, Caller};
-use tessellate_net::{Handler, Lane, Mesh, decode, encoded_size};
+use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Events, Origin};
 use tessellate_types::{JobTime, NodeId, Tid, Usage};
 use tessellate_wire::{CallId, LEASE, NodeReport, NodeStats, Progress, ToLauncher, ToWorker};
@@ -21,6 +22,8 @@ use crate::tell_user;
 
 /// Larger replies would hold up pokes and small calls.
 const LARGEST_URGENT_REPLY: usize = 16 << 10;
+/// Giving a node up halts the job, so one that may be alive is waited for this long.
+const LONGEST_STALL: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub enum Event {
@@ -39,7 +42,7 @@ pub enum Event {
 pub enum Trouble {
     /// The worker gave up, and said why.
     Failed(String),
-    /// A connection to it broke.
+    /// It is dead, or has long been out of reach.
     Lost(String),
     Silent,
 }
@@ -94,6 +97,12 @@ impl Job {
         let _ = self.events.send(event);
     }
 
+    fn on_loss(&self, peer: NodeId, loss: &Loss, why: String) {
+        if !matches!(loss, Loss::Unreachable(silence) if *silence < LONGEST_STALL) {
+            self.report(Event::Trouble(peer, Trouble::Lost(why)));
+        }
+    }
+
     fn warn(&self, text: &str) {
         if self.warnings.lock().insert(text.into()) {
             tell_user(format_args!("warning: {text}"));
@@ -132,7 +141,9 @@ impl Handler for Job {
                 self.usage.lock()[from.index()] = usage;
                 self.report(Event::Heartbeat(from));
             }
-            Ok(ToLauncher::Lost(peer, why)) => self.on_lost(peer, format!("for {from}, {why}")),
+            Ok(ToLauncher::Lost(peer, loss)) => {
+                self.on_loss(peer, &loss, format!("for {from}, {loss}"))
+            }
             Ok(ToLauncher::Hello(report)) => self.report(Event::Hello(from, report)),
             Ok(ToLauncher::Ready) => self.report(Event::Ready(from)),
             Ok(ToLauncher::Finished(stats)) => self.report(Event::Finished(from, stats)),
@@ -141,8 +152,8 @@ impl Handler for Job {
         }
     }
 
-    fn on_lost(&self, peer: NodeId, why: String) {
-        self.report(Event::Trouble(peer, Trouble::Lost(why)));
+    fn on_lost(&self, peer: NodeId, loss: Loss) {
+        self.on_loss(peer, &loss, loss.to_string());
     }
 }
 

@@ -10,7 +10,7 @@ use anyhow::Result;
 use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH};
 use signal_hook::iterator::Signals;
 use tessellate_linux::{Cluster, Program};
-use tessellate_net::{IoThreads, Mesh};
+use tessellate_net::{IoThreads, Mesh, monotonic_now};
 use tessellate_origin::Origin;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{NodeStats, ToWorker};
@@ -37,7 +37,8 @@ pub fn run(options: &Options) -> Result<u8> {
 
     let mut fleet = Fleet::start(&options.nodes, &options.credentials, options.job_dir.as_deref())?;
     let (events, event_queue) = mpsc::channel();
-    let mesh = Mesh::for_launcher(fleet.membership.clone(), options.credentials.clone());
+    let mesh =
+        Mesh::for_launcher(fleet.membership.clone(), options.credentials.clone(), monotonic_now());
     let job = Arc::new(Job::new(mesh, events));
     let urgent = fleet.workers.len().div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
     job.mesh.start(job.clone(), IoThreads { urgent, ..IoThreads::default() })?;

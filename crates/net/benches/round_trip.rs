@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tessellate_net::{Handler, Lane, Mesh, SlowLink, decode};
+use tessellate_net::{Handler, Lane, Loss, Mesh, SlowLink, decode};
 use tessellate_types::NodeId;
 
 use crate::cluster::Setup;
@@ -56,7 +56,7 @@ impl Handler for Player {
         }
     }
 
-    fn on_lost(&self, _: NodeId, _: String) {}
+    fn on_lost(&self, _: NodeId, _: Loss) {}
 }
 
 fn measure(link: &str, slow_link: Option<SlowLink>, case: Case) {

@@ -23,13 +23,24 @@ pub enum Error {
     Io(io::Error),
 }
 
+impl Error {
+    /// Whether the address answered, and has no node of this cluster behind it.
+    pub fn is_deserted(&self) -> bool {
+        match self {
+            Error::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
+            _ => matches!(self, Error::WrongKey | Error::Version { .. } | Error::Stranger),
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Silent,
-            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => {
-                Error::Closed
-            }
+            ErrorKind::UnexpectedEof
+            | ErrorKind::ConnectionReset
+            | ErrorKind::ConnectionAborted
+            | ErrorKind::BrokenPipe => Error::Closed,
             _ => Error::Io(error),
         }
     }

@@ -5,7 +5,8 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
-use crate::mesh::inbox::Inbox;
+use crate::mesh::header::{Header, Kind, Preamble};
+use crate::mesh::inbox::{Feed, Inbox, Tally};
 use crate::secure::frame::{self, Cipher};
 use crate::secure::handshake::{GREETING_BYTES, Greeting, LENGTH_AT, Offer};
 use crate::{Credentials, Key, Purpose, decode};
@@ -39,6 +40,7 @@ fn damage(greeting: &mut Greeting, mask: &[u8]) -> bool {
 }
 
 /// However a stream is cut into reads, exactly the frames before its first wrong byte arrive.
+/// A second connection that starts from the beginning brings exactly the rest.
 pub fn frames(input: &[u8]) {
     let Some((&read_size, script)) = input.split_first() else { return };
     let (mut sealer, mut honest, mut sent) = (Cipher::new(KEY), Vec::new(), Vec::new());
@@ -52,7 +54,8 @@ pub fn frames(input: &[u8]) {
             3 => stream.extend_from_within(at..stream.len().min(at + 512)),
             _ => {
                 let message = vec![b; a.into()];
-                let frame = frame::append(&mut honest, &message);
+                let header = Header { received: 0, kind: Kind::Message };
+                let frame = frame::append(&mut honest, &(header, &message));
                 sealer.seal(frame);
                 stream.extend_from_slice(frame);
                 sent.push((honest.len(), message));
@@ -61,21 +64,27 @@ pub fn frames(input: &[u8]) {
     }
 
     let intact = honest.iter().zip(&stream).take_while(|(a, b)| a == b).count();
-    let due = sent.into_iter().take_while(|(end, _)| *end <= intact).map(|(_, message)| message);
-    assert_eq!(receive(&stream, usize::from(read_size) + 1), Vec::from_iter(due));
+    let (due, rest) = sent.split_at(sent.partition_point(|(end, _)| *end <= intact));
+    let (mut inbox, tally) = (Inbox::default(), Tally::default());
+    for (bytes, expected) in [(stream, due), (honest, rest)] {
+        let received = receive(&mut inbox, &tally, &bytes, usize::from(read_size) + 1);
+        assert!(received.iter().eq(expected.iter().map(|(_, message)| message)));
+    }
 }
 
-/// The messages that an inbox delivers before its first error.
-fn receive(stream: &[u8], read_size: usize) -> Vec<Vec<u8>> {
+/// The messages that an inbox delivers from a new connection, before its first error.
+fn receive(inbox: &mut Inbox, tally: &Tally, stream: &[u8], read_size: usize) -> Vec<Vec<u8>> {
     // One connection for all inputs, or a campaign would run out of ports.
     thread_local!(static WIRE: (TcpStream, Arc<TcpStream>) = connection());
     WIRE.with(|(near, far)| {
-        let (mut inbox, mut spare) = (Inbox::new(far.clone(), Cipher::new(KEY)), Vec::new());
-        let mut messages = Vec::new();
-        let _ = stream.chunks(read_size).try_for_each(|piece| {
+        inbox.feed = Some(Feed::new(0, far.clone(), Cipher::new(KEY)));
+        let (mut bytes, mut spare, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+        Cipher::new(KEY).seal(frame::append(&mut bytes, &Preamble { key: KEY, position: 0 }));
+        bytes.extend_from_slice(stream);
+        let _ = bytes.chunks(read_size).try_for_each(|piece| {
             (&*near).write_all(piece).unwrap();
             while far.peek(&mut [0; 256]).unwrap() < piece.len() {}
-            inbox.read(&mut spare, |_, bytes| messages.push(decode(bytes).unwrap()))
+            inbox.read(tally, &mut spare, |_, _, bytes| messages.push(decode(bytes).unwrap()))
         });
         messages
     })

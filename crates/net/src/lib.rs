@@ -17,7 +17,7 @@ mod secure;
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
-    Handler, Introduction, IoThreads, Lane, Membership, Mesh, Seat, SlowLink, monotonic_now,
+    Handler, Introduction, IoThreads, Lane, Loss, Membership, Mesh, Seat, SlowLink, monotonic_now,
 };
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};
 

@@ -1,29 +1,43 @@
 //! The daemon: one thread at the port, and one for each worker and each client of the store.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
 use std::process::{self, Child};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
 
 use crate::child;
-use crate::tenancy::Started;
-use crate::worker::Assignment;
+use crate::tenancy::{Claim, GRACE_SECONDS, SILENCE_LIMIT, Started};
 
 struct Daemon {
     credentials: Credentials,
     store: Option<Store>,
-    workers: Mutex<HashMap<Seat, Hatch>>,
+    workers: Mutex<HashMap<Seat, Arc<Tenant>>>,
+}
+
+/// A worker.
+struct Tenant {
+    seat: Seat,
+    token: u64,
+    pid: u32,
+    pidfd: OwnedFd,
+    process: Mutex<Child>,
+    hatch: Hatch,
+    /// Its launcher's open connections. There may be two, if one died without our knowing yet.
+    connections: AtomicU64,
+    /// Since one was last opened, the seconds in which there was none.
+    seconds_alone: AtomicU64,
 }
 
 /// Serves any number of jobs, one after another or at once, until the process is killed.
@@ -37,7 +51,7 @@ pub fn serve(
     loop {
         match gate.admit().context("cannot listen")? {
             (Purpose::Mesh(call), session) => {
-                call.pass_on(session, daemon.workers.lock().get(&call.to));
+                call.pass_on(session, daemon.workers.lock().get(&call.to).map(|it| &it.hatch));
             }
             (Purpose::Store, session) => {
                 let daemon = daemon.clone();
@@ -46,7 +60,7 @@ pub fn serve(
             }
             (Purpose::Control, session) => {
                 let daemon = daemon.clone();
-                // A failure of either kind closes the connection, and the launcher reports that.
+                // A failure of either kind closes the connection, and the launcher tries again.
                 let _ = thread::Builder::new().spawn(move || daemon.host(session));
             }
         }
@@ -54,41 +68,99 @@ pub fn serve(
 }
 
 impl Daemon {
-    /// Runs one worker for the launcher at the other end of `session`.
+    /// Serves one control connection. If that starts a worker, this thread must outlive it.
     fn host(&self, mut session: Session) -> Result<()> {
-        session.keep_alive()?;
+        session.keep_alive(SILENCE_LIMIT)?;
         session.send(&process::id())?;
-        let assignment: Assignment = session.receive()?;
-        let seat = assignment.membership.seat(assignment.node);
-        let mut worker = match self.start(seat, assignment) {
-            Ok(worker) => worker,
+        let (tenant, is_new) = match self.find_or_start(session.receive()?) {
+            Ok(found) => found,
             Err(error) => return Ok(session.send(&Started::Err(format!("{error:#}")))?),
         };
-        let watched = watch(&mut session, &worker);
-        self.workers.lock().remove(&seat);
-        session.send(&child::end(&mut worker))?;
-        watched
+        tenant.connections.fetch_add(1, Ordering::SeqCst);
+        tenant.seconds_alone.store(0, Ordering::SeqCst);
+        if tenant.attend(&mut session).is_ok() {
+            return Ok(session.send(&self.evict(&tenant))?);
+        }
+        tenant.connections.fetch_sub(1, Ordering::SeqCst);
+        drop(session);
+        if is_new {
+            tenant.await_end_or_abandonment();
+            self.evict(&tenant);
+        }
+        Ok(())
     }
 
-    fn start(&self, seat: Seat, assignment: Assignment) -> Result<Child> {
+    /// Also says whether it is new.
+    fn find_or_start(&self, claim: Claim) -> Result<(Arc<Tenant>, bool)> {
+        let Claim { assignment, token, may_start } = claim;
+        let seat = assignment.membership.seat(assignment.node);
         let mut workers = self.workers.lock();
-        let Entry::Vacant(vacancy) = workers.entry(seat) else {
-            bail!("it already runs {} of this job", seat.node);
-        };
+        match workers.get(&seat) {
+            Some(tenant) if tenant.token == token => return Ok((tenant.clone(), false)),
+            Some(_) => bail!("it already runs {} of this job", seat.node),
+            None if !may_start => bail!("its daemon no longer knows of it"),
+            None => {}
+        }
+        // Their launcher may have died just now, and the new worker needs their memory.
+        let is_outdated = |old: &Seat| old.job == seat.job && old.epoch < seat.epoch;
+        for tenant in workers.values().filter(|tenant| is_outdated(&tenant.seat)) {
+            let _ = pidfd_send_signal(&tenant.pidfd, Signal::KILL);
+        }
+
         let mut command = child::command("worker");
         tessellate_sys::leave_room_for_window(&mut command);
         let store = self.store.as_ref().map(|store| store.path().as_os_str());
-        let (worker, hatch) = child::spawn(command, &(assignment, &self.credentials, store), None)?;
-        vacancy.insert(hatch);
-        Ok(worker)
+        let (mut worker, hatch) =
+            child::spawn(command, &(assignment, &self.credentials, store), None)?;
+        let pidfd = pidfd_open(Pid::from_child(&worker), PidfdFlags::empty())
+            .inspect_err(|_| drop(child::end(&mut worker)))?;
+        let (pid, process) = (worker.id(), Mutex::new(worker));
+        let (connections, seconds_alone) = Default::default();
+        let tenant = Arc::new(Tenant {
+            seat,
+            token,
+            pid,
+            pidfd,
+            process,
+            hatch,
+            connections,
+            seconds_alone,
+        });
+        workers.insert(seat, tenant.clone());
+        Ok((tenant, true))
+    }
+
+    /// Says how the worker ended. Callers are told that it is gone only once it is.
+    fn evict(&self, tenant: &Arc<Tenant>) -> String {
+        let how = child::end(&mut tenant.process.lock());
+        self.workers.lock().retain(|_, other| !Arc::ptr_eq(other, tenant));
+        how
     }
 }
 
-/// Returns when the worker has ended or the launcher has gone.
-fn watch(session: &mut Session, worker: &Child) -> Result<()> {
-    session.send(&Started::Ok(worker.id()))?;
-    let worker = pidfd_open(Pid::from_child(worker), PidfdFlags::empty())?;
-    let mut either = [PollFd::new(session, PollFlags::IN), PollFd::new(&worker, PollFlags::IN)];
-    retry_on_intr(|| poll(&mut either, None))?;
-    Ok(())
+impl Tenant {
+    /// Returns when the worker has ended or the launcher wants it to. Fails if the connection does.
+    fn attend(&self, session: &mut Session) -> Result<()> {
+        session.send(&Started::Ok(self.pid))?;
+        let mut either =
+            [PollFd::new(session, PollFlags::IN), PollFd::new(&self.pidfd, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut either, None))?;
+        if either[1].revents().is_empty() {
+            session.receive::<()>()?;
+        }
+        Ok(())
+    }
+
+    /// Seconds are counted one by one, so that a pause of this daemon is not held against anyone.
+    fn await_end_or_abandonment(&self) {
+        let second = Timespec { tv_sec: 1, tv_nsec: 0 };
+        while self.seconds_alone.load(Ordering::SeqCst) < GRACE_SECONDS {
+            if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&second)) == Ok(1) {
+                return;
+            }
+            if self.connections.load(Ordering::SeqCst) == 0 {
+                self.seconds_alone.fetch_add(1, Ordering::SeqCst);
+            }
+        }
+    }
 }

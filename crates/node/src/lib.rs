@@ -5,9 +5,10 @@
 //! ```
 //!
 //! A daemon owns its machine's one port. A launcher asks it for a worker over a control
-//! connection, and the worker lives exactly as long as that connection and that daemon do. Calls
-//! for a worker are authenticated by the daemon and then handed over whole, so the daemon is on no
-//! message's path. It knows nothing of pages or threads.
+//! connection. The worker lives no longer than that daemon, and only briefly without such a
+//! connection. Calls for a worker are authenticated by the daemon and then handed over whole, so
+//! the daemon is on no message's path. It serves the node's store too. It knows nothing of pages
+//! or threads.
 
 mod child;
 mod daemon;

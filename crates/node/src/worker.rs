@@ -11,7 +11,7 @@ use tessellate_types::{JobTime, NodeId};
 use crate::child;
 
 /// What the launcher asks of a daemon, and the daemon of the worker that it starts.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Assignment {
     pub node: NodeId,
     pub membership: Membership,

@@ -13,7 +13,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::Upload;
 use crate::disk::{Directory, Spool, format, uncache_behind};
-use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request};
+use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Client, Inventory};
 
 /// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
@@ -73,7 +73,7 @@ impl Store {
 
     /// Answers one client until it hangs up. A node that has no store says so.
     pub fn serve(store: Option<&Store>, mut session: Session) -> Result<(), tessellate_net::Error> {
-        session.keep_alive()?;
+        session.keep_alive(TRANSFER_PATIENCE)?;
         session.set_patience(CLIENT_PATIENCE)?;
         session.send(&store.map(drop).ok_or(Cause::NoStore))?;
         let Some(store) = store else { return Ok(()) };

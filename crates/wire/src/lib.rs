@@ -12,6 +12,7 @@ pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
+use tessellate_net::Loss;
 use tessellate_types::{CpuModel, NodeId, Tid, Usage};
 
 /// Chosen by a worker, to match a reply with its call.
@@ -59,8 +60,8 @@ pub enum ToLauncher {
     },
     Checkpoint(Progress),
     Warning(String),
-    /// A connection to a peer broke. The worker stays, and whatever needs that peer stalls.
-    Lost(NodeId, String),
+    /// A peer is dead or cannot be reached. The worker stays, and whatever needs that peer stalls.
+    Lost(NodeId, Loss),
     /// The job cannot go on. The worker exits.
     Failed(String),
     Finished(NodeStats),

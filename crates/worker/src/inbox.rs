@@ -4,7 +4,7 @@ use std::process;
 use std::sync::OnceLock;
 
 use serde::de::DeserializeOwned;
-use tessellate_net::{Handler, Lane};
+use tessellate_net::{Handler, Lane, Loss};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Authority, Effect, Reply};
 use tessellate_types::NodeId;
@@ -54,12 +54,18 @@ impl Handler for Inbox {
         }
     }
 
-    fn on_lost(&self, peer: NodeId, why: String) {
-        if peer == NodeId::LAUNCHER {
-            // The job is over, one way or another, and there is nobody to tell.
+    fn on_lost(&self, peer: NodeId, loss: Loss) {
+        if peer == NodeId::LAUNCHER && loss.is_known_dead() {
+            // The job is over. If the launcher is only out of reach, our daemon decides.
             process::exit(0);
         }
-        self.surroundings.mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Lost(peer, why));
+        if peer != NodeId::LAUNCHER {
+            self.surroundings.mesh.send(
+                NodeId::LAUNCHER,
+                Lane::Urgent,
+                &ToLauncher::Lost(peer, loss),
+            );
+        }
     }
 }
 

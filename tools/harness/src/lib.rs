@@ -19,6 +19,7 @@ mod etcd;
 mod mode;
 mod outcome;
 mod paths;
+mod proxy;
 mod run;
 mod stats;
 
@@ -27,5 +28,6 @@ pub use etcd::EtcdCluster;
 pub use mode::Mode;
 pub use outcome::{Outcome, Status};
 pub use paths::{repository, tessellate_binary};
+pub use proxy::Proxy;
 pub use run::Run;
 pub use stats::{FaultLatency, NodeStats, Stats};

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use rustix::time::{ClockId, clock_gettime};
 use tessellate_types::JobTime;
 
-/// This machine's `CLOCK_MONOTONIC`. On the launching machine, the job clock starts from it.
+/// This machine's `CLOCK_MONOTONIC`. A new job's clock starts from it.
 pub fn monotonic_now() -> JobTime {
     let time = clock_gettime(ClockId::Monotonic);
     JobTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
@@ -15,9 +15,8 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// With no reading to start from, it is this machine's clock.
-    pub fn new(start: Option<JobTime>) -> Clock {
-        Clock { offset_ns: start.map_or(0, offset_to_reach).into() }
+    pub fn new(start: JobTime) -> Clock {
+        Clock { offset_ns: offset_to_reach(start).into() }
     }
 
     pub fn now(&self) -> JobTime {

@@ -4,19 +4,24 @@
 //! it to the worker, which answers with a [`Verdict`]. If two workers dial each other at once, the
 //! lower-numbered one's call is kept. So both always use the same connection, and TCP's
 //! acknowledgements ride on replies.
+//!
+//! A broken connection is replaced in the same way, by whichever end can dial. Streams are right
+//! over any series of connections, so a welcomed call simply displaces the last. Should the two
+//! ends settle on different ones, each has closed the other's, and they dial again.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{io, thread};
+use std::{fmt, io, thread};
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::NodeId;
 
-use super::{Handler, Lane, Route, Seat, Shared};
+use super::{Handler, Lane, Loss, Route, Seat, Shared};
 use crate::{Error, Hatch, Purpose, Session};
 
-/// Longer than the launcher waits for a silent node, so that it is the one to give up.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// For the first attempt. Later ones get up to four times as long, in case the peer is only busy.
+const PATIENCE: Duration = Duration::from_secs(2);
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(500);
 const DIALS_AT_ONCE: usize = 16;
 
 /// Who calls whom. It is part of the handshake, so every frame of a connection belongs to one job
@@ -53,7 +58,10 @@ pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()>
         thread::Builder::new().name("net-accept".into()).spawn(move || {
             let error = std::iter::repeat_with(|| shared.accept_one()).find_map(Result::err);
             let error = error.expect("only an error ends it");
-            handler.on_lost(shared.id, format!("its daemon can hand it no connection: {error}"));
+            if !shared.is_closed() {
+                let why = format!("its daemon can hand it no connection: {error}");
+                handler.on_lost(shared.id, Loss::Deserted(why));
+            }
         })?;
     }
     let queue = shared.dial_queue.lock().take().expect("a mesh is started once");
@@ -64,17 +72,17 @@ pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()>
 
 impl Shared {
     /// Gives each dial a thread, so that one slow peer does not hold up the rest.
-    fn dial_all(&self, queue: mpsc::Receiver<Route>, handler: &dyn Handler) {
+    fn dial_all(&self, queue: mpsc::Receiver<Option<Route>>, handler: &dyn Handler) {
         let (finished, free_slot) = mpsc::channel();
         thread::scope(|scope| {
-            for (started, route) in queue.into_iter().enumerate() {
+            for (started, route) in queue.into_iter().map_while(|route| route).enumerate() {
                 if started >= DIALS_AT_ONCE {
                     free_slot.recv().expect("we hold a sender");
                 }
                 let finished = finished.clone();
                 scope.spawn(move || {
-                    if let Err(why) = self.dial(route) {
-                        handler.on_lost(route.peer, why);
+                    if let Some(loss) = self.dial(route) {
+                        handler.on_lost(route.peer, loss);
                     }
                     finished.send(()).expect("the receiver outlives the scope");
                 });
@@ -82,26 +90,38 @@ impl Shared {
         });
     }
 
-    fn dial(&self, route: Route) -> Result<(), String> {
+    /// Makes one attempt, and orders the next if that is needed.
+    fn dial(&self, route: Route) -> Option<Loss> {
+        let outbox = &self.channel(route).outbox;
+        let attempts = outbox.lock().dial.attempts;
+        thread::sleep(LONGEST_BACK_OFF.min(Duration::from_millis((1 << attempts.min(10)) - 1)));
+        let is_needed = outbox.lock().needs_connection();
+        let outcome = if is_needed { self.call(route, attempts) } else { Ok(None) };
+
+        let mut outbox = outbox.lock();
+        outbox.dial.is_under_way = false;
+        outbox.dial.attempts = outbox.dial.attempts.saturating_add(1);
+        match outcome {
+            Ok(Some(session)) => self.attach(route, &mut outbox, session),
+            Ok(None) => self.demand(route, &mut outbox),
+            Err(loss) => return outbox.close().then_some(loss),
+        }
+        None
+    }
+
+    /// `None` if another attempt might do better.
+    fn call(&self, route: Route, attempts: u32) -> Result<Option<Session>, Loss> {
         let address = &self.membership.addresses[route.peer.index()];
         let to = self.membership.seat(route.peer);
         let purpose = Purpose::Mesh(Introduction { from: self.id, to, lane: route.lane });
-        let outcome = Session::dial(address, &self.credentials, purpose, PATIENCE);
-
-        let mut outbox = self.channel(route).outbox.lock();
-        let error = match outcome {
-            // The peer's own call got here first.
-            _ if !outbox.is_dialling() => return Ok(()),
-            Ok((_, Verdict::Crossed)) => return Ok(()),
-            Ok((session, Verdict::Welcome)) => {
-                self.attach(route, &mut outbox, session);
-                return Ok(());
-            }
-            Ok((_, Verdict::Refused(why))) => Error::Refused(why),
-            Err(error) => error,
-        };
-        outbox.close();
-        Err(format!("cannot connect to {address}: {error}"))
+        let patience = PATIENCE * (1 + attempts / 4).min(4);
+        let explain = |why: &dyn fmt::Display| format!("cannot connect to {address}: {why}");
+        match Session::dial(address, &self.credentials, purpose, patience) {
+            Ok((session, Verdict::Welcome)) => Ok(Some(session)),
+            Ok((_, Verdict::Refused(why))) => Err(Loss::Ended(explain(&why))),
+            Err(error) if error.is_deserted() => Err(Loss::Deserted(explain(&error))),
+            Ok((_, Verdict::Crossed)) | Err(_) => Ok(None),
+        }
     }
 
     /// Waits for the daemon to hand over a call, and answers it.
@@ -116,13 +136,11 @@ impl Shared {
 
         let route = Route { peer: from, lane };
         let mut outbox = self.channel(route).outbox.lock();
-        let verdict = if outbox.is_idle() || (outbox.is_dialling() && from < self.id) {
-            Verdict::Welcome
-        } else if outbox.is_dialling() || outbox.is_open() {
-            Verdict::Crossed
-        } else {
-            Verdict::Refused("an earlier connection broke".into())
-        };
+        if outbox.is_closed {
+            return Ok(());
+        }
+        let is_crossed = outbox.dial.is_under_way && outbox.needs_connection() && self.id < from;
+        let verdict = if is_crossed { Verdict::Crossed } else { Verdict::Welcome };
         // A new socket has room, so this does not wait. If it fails, the caller tries again.
         if session.send(&verdict).is_ok() && matches!(verdict, Verdict::Welcome) {
             self.attach(route, &mut outbox, session);

@@ -1,58 +1,156 @@
-//! The receiving half of a route.
+//! The receiving half of a route. It belongs to one I/O thread.
 
 use std::mem;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use tessellate_types::JobTime;
 
-use crate::Error;
+use super::header::{Header, Kind, Preamble};
 use crate::secure::frame::{self, Cipher};
+use crate::{Error, decode};
 
 /// Enough to read a whole extent, and what follows it, in one call.
 const READ_BYTES: usize = 512 << 10;
 
-pub struct Inbox {
-    pub socket: Arc<TcpStream>,
-    opener: Cipher,
+/// What the receiving half tells the rest, without a lock. Each only grows.
+#[derive(Default)]
+pub struct Tally {
+    /// In the peer's stream: the end of the last whole frame.
+    pub received: AtomicU64,
+    /// Counts the reads that brought any of the peer's stream.
+    pub heard: AtomicU64,
+    /// Counts the arrivals that the peer is waiting to hear of.
+    pub owed: AtomicU64,
+    /// In our stream: what the peer has.
+    pub acknowledged: AtomicU64,
+}
+
+impl Tally {
+    /// `owed`, and a `received` that is no older.
+    pub fn to_acknowledge(&self) -> (u64, u64) {
+        (self.owed.load(Acquire), self.received.load(Relaxed))
+    }
+}
+
+/// One connection's receiving side.
+pub struct Feed {
+    number: u32,
+    socket: Arc<TcpStream>,
+    /// Opens the preamble, and is then gone.
+    opener: Option<Cipher>,
+    /// Bytes yet to come that an earlier connection brought.
+    repeated: u64,
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
 }
 
+impl Feed {
+    pub fn new(number: u32, socket: Arc<TcpStream>, opener: Cipher) -> Feed {
+        Feed { number, socket, opener: Some(opener), repeated: 0, partial: Vec::new() }
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    pub feed: Option<Feed>,
+    /// The key that the peer's stream began with, and the cipher as it now stands.
+    stream: Option<([u8; 32], Cipher)>,
+}
+
 impl Inbox {
-    pub fn new(socket: Arc<TcpStream>, opener: Cipher) -> Inbox {
-        Inbox { socket, opener, partial: Vec::new() }
+    pub fn is_fed_by(&self, connection: u32) -> bool {
+        self.feed.as_ref().is_some_and(|feed| feed.number == connection)
     }
 
-    /// Reads once, and delivers each message from where it was read.
+    /// Reads once, and delivers each new frame from where it was read. After an error the feed is
+    /// gone, and another can take up the stream from the last whole frame.
     ///
-    /// `spare` is the I/O thread's empty buffer. An inbox keeps it only while it holds part of a
+    /// `spare` is the I/O thread's empty buffer. A feed keeps it only while it holds part of a
     /// frame, so a quiet connection has no buffer and a large frame is never copied together.
     pub fn read(
         &mut self,
+        tally: &Tally,
         spare: &mut Vec<u8>,
-        mut deliver: impl FnMut(JobTime, &[u8]),
+        deliver: impl FnMut(JobTime, Kind, &[u8]),
     ) -> Result<(), Error> {
-        let mut buffer = mem::take(if self.partial.is_empty() { spare } else { &mut self.partial });
+        let mut feed = self.feed.take().expect("only a fed inbox is read");
+        let mut buffer = mem::take(if feed.partial.is_empty() { spare } else { &mut feed.partial });
         let wanted = frame::size(&buffer)?.unwrap_or(0).max(READ_BYTES);
         buffer.reserve_exact(wanted - buffer.len());
-        match recv(&self.socket, spare_capacity(&mut buffer), RecvFlags::DONTWAIT) {
+        match recv(&feed.socket, spare_capacity(&mut buffer), RecvFlags::DONTWAIT) {
             Ok((0, _)) => return Err(Error::Closed),
             Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
             Err(errno) => return Err(errno.into()),
         }
 
         let mut unread = &mut buffer[..];
-        while let Some(frame) = frame::size(unread)?.and_then(|size| unread.split_off_mut(..size)) {
-            let (stamp, message) = self.opener.open(frame)?;
-            deliver(stamp, message);
+        if self.greet(&mut feed, tally, &mut unread)? && !unread.is_empty() {
+            tally.heard.fetch_add(1, Relaxed);
+            let skipped = feed.repeated.min(unread.len() as u64);
+            (unread, feed.repeated) = (&mut unread[skipped as usize..], feed.repeated - skipped);
+            self.open_frames(tally, &mut unread, deliver)?;
+            if skipped > 0 || !unread.is_empty() {
+                // On a slow network the next whole frame can outlast the sender's patience.
+                tally.owed.fetch_add(1, Release);
+            }
         }
         let left = unread.len();
         buffer.drain(..buffer.len() - left);
-        *(if left == 0 { spare } else { &mut self.partial }) = buffer;
+        *(if left == 0 { spare } else { &mut feed.partial }) = buffer;
+        self.feed = Some(feed);
         Ok(())
     }
+
+    /// Takes the preamble, and says whether that is done.
+    fn greet(
+        &mut self,
+        feed: &mut Feed,
+        tally: &Tally,
+        unread: &mut &mut [u8],
+    ) -> Result<bool, Error> {
+        if let Some(opener) = &mut feed.opener {
+            let Some(frame) = next_frame(unread)? else { return Ok(false) };
+            let Preamble { key, position } = decode(opener.open(frame)?.1)?;
+            let (known, _) = self.stream.get_or_insert_with(|| (key, Cipher::new(key)));
+            // Otherwise it is not the process that we have been talking to.
+            let repeated = tally.received.load(Relaxed).checked_sub(position);
+            feed.repeated = repeated.filter(|_| *known == key).ok_or(Error::Forged)?;
+            feed.opener = None;
+        }
+        Ok(true)
+    }
+
+    fn open_frames(
+        &mut self,
+        tally: &Tally,
+        unread: &mut &mut [u8],
+        mut deliver: impl FnMut(JobTime, Kind, &[u8]),
+    ) -> Result<(), Error> {
+        let (_, opener) = self.stream.as_mut().expect("the preamble gave the key");
+        let mut position = tally.received.load(Relaxed);
+        while let Some(frame) = next_frame(unread)? {
+            position += frame.len() as u64;
+            let (stamp, body) = opener.open(frame)?;
+            let (Header { received, kind }, message) =
+                postcard::take_from_bytes(body).expect("the same build sealed it");
+            // Before the handler runs, so that its reply carries the acknowledgement.
+            tally.acknowledged.store(received, Relaxed);
+            tally.received.store(position, Relaxed);
+            if kind != Kind::Ack {
+                tally.owed.fetch_add(1, Release);
+            }
+            deliver(stamp, kind, message);
+        }
+        Ok(())
+    }
+}
+
+fn next_frame<'a>(unread: &mut &'a mut [u8]) -> Result<Option<&'a mut [u8]>, Error> {
+    Ok(frame::size(unread)?.and_then(|size| unread.split_off_mut(..size)))
 }

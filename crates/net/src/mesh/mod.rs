@@ -4,30 +4,42 @@
 //! costs its sender one `send`, on the calling thread, and its receiver one `epoll_wait` and one
 //! `recv`, on the thread that runs the handler.
 //!
-//! Lock order: an [`Inbox`], then whatever the handler takes, then an [`Outbox`].
+//! A route outlives its connections. What is sent is kept until the peer acknowledges it, and a
+//! new connection takes up each [stream] where the last left it. So messages arrive once and in
+//! order, and a break is only a delay.
+//!
+//! Lock order: whatever the handler takes, then an [`Outbox`], then the pollers.
 
 mod clock;
 mod connect;
+pub(crate) mod header;
 pub(crate) mod inbox;
+mod loss;
 mod outbox;
 mod poller;
 mod slow_link;
+mod stream;
+mod upkeep;
 
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
+use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Epoch, JobId, JobTime, NodeId};
 
 pub use clock::monotonic_now;
 pub use connect::Introduction;
+pub use loss::Loss;
 pub use slow_link::SlowLink;
 
-use crate::{Credentials, Error, Hatch, Session};
+use crate::{Credentials, Error, Hatch, Session, encoded_size};
 use clock::Clock;
-use inbox::Inbox;
+use header::Kind;
+use inbox::Tally;
 use outbox::Outbox;
 use poller::Pollers;
 use slow_link::Shaper;
@@ -47,9 +59,10 @@ impl Lane {
 /// Called on the mesh's own threads, several at once. While it runs, other messages wait.
 pub trait Handler: Send + Sync + 'static {
     fn on_message(&self, from: NodeId, bytes: &[u8]);
-    /// A lane to `peer` broke, or could not be opened. What arrived on that lane has been
-    /// delivered, and what is sent on it is dropped. Called at most once for each lane.
-    fn on_lost(&self, peer: NodeId, why: String);
+    /// Called for each lane that is in use. If the peer is known to be dead, that is once, and
+    /// what is sent on the lane is dropped from then on. If it is unreachable, that is after 8 s,
+    /// and every 8 s for as long as it stays so.
+    fn on_lost(&self, peer: NodeId, loss: Loss);
 }
 
 /// The threads that receive: `urgent` of them, which share the peers out, and one for bulk.
@@ -91,7 +104,7 @@ impl Membership {
     }
 }
 
-/// A handle: clones share the connections. Its threads last as long as the process.
+/// A handle: clones share the connections. Its threads last until it is closed.
 #[derive(Clone)]
 pub struct Mesh(Arc<Shared>);
 
@@ -103,12 +116,15 @@ struct Shared {
     shaper: Option<Shaper>,
     /// Two for each node, then two for the launcher.
     channels: Vec<Channel>,
-    pollers: OnceLock<Pollers>,
+    /// From when it starts until it is closed.
+    pollers: Mutex<Option<Pollers>>,
+    closed: AtomicBool,
     /// Where a worker's daemon hands connections in.
     hatch: Option<Hatch>,
-    to_dial: mpsc::Sender<Route>,
+    /// `None` ends the dialling thread.
+    to_dial: mpsc::Sender<Option<Route>>,
     /// Taken by the dialling thread when it starts.
-    dial_queue: Mutex<Option<mpsc::Receiver<Route>>>,
+    dial_queue: Mutex<Option<mpsc::Receiver<Option<Route>>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -117,18 +133,18 @@ struct Route {
     lane: Lane,
 }
 
-/// Both directions of one route. It outlives its connection, so that a second one could carry on
-/// where the first broke.
+/// Both directions of one route. The inbox itself is with an I/O thread.
 struct Channel {
     route: Route,
     outbox: Mutex<Outbox>,
-    inbox: Mutex<Option<Inbox>>,
+    tally: Tally,
 }
 
 impl Mesh {
     /// The launcher cannot be dialled, so it dials every worker on both lanes once it starts.
-    pub fn for_launcher(membership: Membership, credentials: Credentials) -> Mesh {
-        let shared = Shared::new(NodeId::LAUNCHER, membership, credentials, Clock::new(None), None);
+    /// The job clock goes on from `now`.
+    pub fn for_launcher(membership: Membership, credentials: Credentials, now: JobTime) -> Mesh {
+        let shared = Shared::new(NodeId::LAUNCHER, membership, credentials, Clock::new(now), None);
         for node in NodeId::all(shared.nodes()) {
             for lane in Lane::ALL {
                 let channel = shared.channel(Route { peer: node, lane });
@@ -147,10 +163,10 @@ impl Mesh {
         launched: JobTime,
         hatch: Hatch,
     ) -> Result<Mesh, Error> {
-        let clock = Clock::new(membership.slow_link.is_none().then_some(launched));
-        let shared = Shared::new(id, membership, credentials, clock, Some(hatch));
-        let is_open =
-            |lane| shared.channel(Route { peer: NodeId::LAUNCHER, lane }).outbox.lock().is_open();
+        let shared = Shared::new(id, membership, credentials, Clock::new(launched), Some(hatch));
+        let is_open = |lane| {
+            shared.channel(Route { peer: NodeId::LAUNCHER, lane }).outbox.lock().is_connected()
+        };
         while !Lane::ALL.into_iter().all(is_open) {
             shared.accept_one()?;
         }
@@ -161,6 +177,7 @@ impl Mesh {
     /// The mesh's threads inherit the caller's signal mask and cores.
     pub fn start(&self, handler: Arc<dyn Handler>, threads: IoThreads) -> io::Result<()> {
         poller::start(&self.0, &handler, &threads)?;
+        upkeep::start(&self.0, &handler)?;
         connect::start(&self.0, &handler)
     }
 
@@ -181,30 +198,46 @@ impl Mesh {
     pub fn send(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
         let (shared, route) = (&*self.0, Route { peer: to, lane });
         assert_ne!(to, shared.id, "a message to oneself does not belong on the network");
-        let mut outbox = shared.channel(route).outbox.lock();
-        outbox.push(message, |bytes| match shared.shaper_for(to) {
-            None => shared.clock.now(),
-            Some(shaper) => shaper.depart(lane, shared.clock.now(), bytes),
-        });
+        let Channel { outbox, tally, .. } = shared.channel(route);
+        // Times are read under the lock, so that they follow the frames' order.
+        let mut outbox = outbox.lock();
+        let kind = match shared.shaper_for(to) {
+            None => Kind::Message,
+            Some(shaper) => Kind::Delayed(shaper.depart(lane, encoded_size(message))),
+        };
+        outbox.push(tally, shared.clock.now(), kind, message);
         shared.demand(route, &mut outbox);
     }
 
-    /// Waits until the kernel has everything that was sent, and says whether that was in time.
+    /// Waits until every living peer has what was sent to it, and says whether that was in time.
     pub fn flush(&self, patience: Duration) -> bool {
         let deadline = Instant::now() + patience;
-        let pending = |channel: &&Channel| !channel.outbox.lock().write();
-        while self.0.channels.iter().filter(pending).count() > 0 {
-            if Instant::now() > deadline {
-                return false;
-            }
+        let is_waiting = |channel: &&Channel| channel.outbox.lock().is_waiting(&channel.tally);
+        let mut waiting: Vec<_> = self.0.channels.iter().filter(is_waiting).collect();
+        waiting.iter().for_each(|it| it.outbox.lock().signal(&it.tally, Kind::Ping));
+        while !waiting.is_empty() && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
+            waiting.retain(is_waiting);
         }
-        true
+        waiting.is_empty()
     }
 
-    /// Breaks every connection, as the end of the process would.
+    /// Tells the peers that it can reach, and lets go of its threads, its descriptors and the
+    /// handler. It does not wait: a call of the handler may still be under way, and so may a dial.
     pub fn close(&self) {
-        self.0.channels.iter().for_each(|channel| channel.outbox.lock().close());
+        let shared = &*self.0;
+        shared.closed.store(true, Ordering::Release);
+        for Channel { outbox, tally, .. } in &shared.channels {
+            let mut outbox = outbox.lock();
+            if outbox.is_connected() {
+                outbox.signal(tally, Kind::Farewell);
+            }
+            outbox.close();
+        }
+        *shared.pollers.lock() = None;
+        // Both fail only if this is the second time.
+        let _ = shared.to_dial.send(None);
+        let _ = shared.hatch.as_ref().map(|hatch| shutdown(&hatch.0, Shutdown::Both));
     }
 }
 
@@ -220,7 +253,7 @@ impl Shared {
         let channels = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
-            .map(|route| Channel { route, outbox: Mutex::default(), inbox: Mutex::default() })
+            .map(|route| Channel { route, outbox: Mutex::default(), tally: Tally::default() })
             .collect();
         let (to_dial, dial_queue) = mpsc::channel();
         Shared {
@@ -230,7 +263,8 @@ impl Shared {
             credentials,
             clock,
             channels,
-            pollers: OnceLock::new(),
+            pollers: Mutex::default(),
+            closed: AtomicBool::new(false),
             hatch,
             to_dial,
             dial_queue: Mutex::new(Some(dial_queue)),
@@ -239,6 +273,10 @@ impl Shared {
 
     fn nodes(&self) -> u16 {
         self.membership.addresses.len() as u16
+    }
+
+    fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::Acquire)
     }
 
     fn is_member(&self, peer: NodeId) -> bool {
@@ -260,21 +298,27 @@ impl Shared {
         self.shaper.as_ref().filter(|_| machine(peer) != machine(self.id))
     }
 
-    /// Has the route dialled, unless that is done or under way.
+    /// Has the route dialled, if that is needed and not under way.
     fn demand(&self, route: Route, outbox: &mut Outbox) {
-        if outbox.begin_dialling() {
-            self.to_dial.send(route).expect("the dialling thread never ends");
+        if outbox.needs_connection() && !outbox.dial.is_under_way && route.peer != NodeId::LAUNCHER
+        {
+            outbox.dial.is_under_way = true;
+            // The dialling thread ends only when the mesh is closed.
+            let _ = self.to_dial.send(Some(route));
         }
     }
 
     /// Makes `session` the route's connection.
     fn attach(&self, route: Route, outbox: &mut Outbox, session: Session) {
-        let socket = Arc::new(session.socket);
-        // Against the lock order, but no one looks at an inbox before its socket is watched.
-        *self.channel(route).inbox.lock() = Some(Inbox::new(socket.clone(), session.opener));
-        outbox.open(socket, session.sealer);
-        if let Some(pollers) = self.pollers.get() {
-            outbox.watch(pollers.watch_for(route, self.index(route)));
+        if !outbox.is_closed {
+            outbox.connect(&self.channel(route).tally, session);
+            self.watch(route, outbox);
+        }
+    }
+
+    fn watch(&self, route: Route, outbox: &mut Outbox) {
+        if let Some(pollers) = &*self.pollers.lock() {
+            outbox.watch(|connection| pollers.watch_for(route, self.index(route), connection));
         }
     }
 }

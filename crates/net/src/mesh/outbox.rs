@@ -1,131 +1,166 @@
-//! The sending half of a route.
+//! The sending half of a route, and the connection that it has for now.
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use tessellate_types::JobTime;
 
+use super::header::{Header, Kind};
+use super::inbox::{Feed, Tally};
 use super::poller::Watch;
-use crate::secure::frame::{self, Cipher};
-
-/// An empty buffer keeps this much room, so that a large read or a few extents can be sent without
-/// allocating.
-const KEPT_CAPACITY: usize = 4 << 20;
+use super::stream::Stream;
+use crate::Session;
+use crate::secure::frame::Cipher;
 
 #[derive(Default)]
 pub struct Outbox {
-    state: State,
-    /// Whole frames. They are sealed if, and only if, the connection is open.
-    frames: Vec<u8>,
-    /// How much of `frames` the kernel has taken.
-    written: usize,
+    /// Made on first use.
+    stream: Option<Stream>,
+    /// Where the last frame ends that must be acknowledged.
+    awaited: u64,
+    /// [`Tally::owed`], when the last frame was made.
+    answered: u64,
+    connection: Option<Connection>,
+    /// How many there have been. It tells news of this one from news of an earlier one.
+    connections: u32,
+    /// The peer is dead, or the mesh closed.
+    pub is_closed: bool,
+    pub dial: Dial,
 }
 
 #[derive(Default)]
-enum State {
-    #[default]
-    Idle,
-    Dialling,
-    Open(Connection),
-    Broken,
+pub struct Dial {
+    pub is_under_way: bool,
+    /// Since a connection last brought something new.
+    pub attempts: u32,
+    /// [`Tally::received`] at the last break.
+    received: u64,
+    /// The connection may have died without a word. It is kept until there is another.
+    pub is_suspect: bool,
 }
 
 struct Connection {
     socket: Arc<TcpStream>,
-    sealer: Cipher,
+    /// Until the I/O thread takes it.
+    opener: Option<Cipher>,
     /// Set once an I/O thread looks after the socket.
     watch: Option<Watch>,
+    /// How far into the stream the kernel has got.
+    written: u64,
     /// The socket was full, and the I/O thread will write when it has room.
     congested: bool,
 }
 
 impl Outbox {
-    pub fn is_idle(&self) -> bool {
-        matches!(self.state, State::Idle)
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
     }
 
-    pub fn is_dialling(&self) -> bool {
-        matches!(self.state, State::Dialling)
+    pub fn needs_connection(&self) -> bool {
+        !self.is_closed && (self.connection.is_none() || self.dial.is_suspect)
     }
 
-    pub fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(_))
+    pub fn is_waiting(&self, tally: &Tally) -> bool {
+        !self.is_closed && tally.acknowledged.load(Relaxed) < self.awaited
     }
 
-    /// Says whether the caller is the one who must dial.
-    pub fn begin_dialling(&mut self) -> bool {
-        let first = self.is_idle();
-        if first {
-            self.state = State::Dialling;
+    /// Sends an acknowledgement by itself, if one is owed.
+    pub fn acknowledge(&mut self, tally: &Tally) {
+        if tally.owed.load(Relaxed) > self.answered {
+            self.signal(tally, Kind::Ack);
         }
-        first
     }
 
-    /// `stamp` is told the frame's size. It runs under the lock, so stamps follow the frames' order.
-    pub fn push(&mut self, message: &impl Serialize, stamp: impl FnOnce(usize) -> JobTime) {
-        if matches!(self.state, State::Broken) {
+    pub fn push(&mut self, tally: &Tally, stamp: JobTime, kind: Kind, message: &impl Serialize) {
+        if self.is_closed {
             return;
         }
-        let frame = frame::append(&mut self.frames, message);
-        frame::stamp(frame, stamp(frame.len()));
-        if let State::Open(connection) = &mut self.state {
-            connection.sealer.seal(frame);
-            if !connection.congested {
-                self.write();
-            }
+        self.trim(tally);
+        let (owed, received) = tally.to_acknowledge();
+        let stream = self.stream.get_or_insert_with(Stream::new);
+        stream.push(stamp, Header { received, kind }, message);
+        self.answered = owed;
+        if kind != Kind::Ack {
+            self.awaited = stream.end();
+        }
+        if self.connection.as_ref().is_some_and(|connection| !connection.congested) {
+            self.write();
         }
     }
 
-    pub fn open(&mut self, socket: Arc<TcpStream>, mut sealer: Cipher) {
-        let mut waiting = &mut self.frames[..];
-        while let Some(size) = frame::size(waiting).expect("we built these frames") {
-            sealer.seal(waiting.split_off_mut(..size).expect("they are whole"));
+    /// Sends a frame with no message.
+    pub fn signal(&mut self, tally: &Tally, kind: Kind) {
+        self.push(tally, JobTime::default(), kind, &());
+    }
+
+    /// A connection must go on from where it is, even through bytes that an earlier one delivered.
+    pub fn trim(&mut self, tally: &Tally) {
+        let written = self.connection.as_ref().map_or(u64::MAX, |connection| connection.written);
+        if let Some(stream) = &mut self.stream {
+            stream.forget_before(tally.acknowledged.load(Relaxed).min(written));
         }
-        self.state = State::Open(Connection { socket, sealer, watch: None, congested: false });
+    }
+
+    /// Takes the place of any other connection, and starts again from the last acknowledgement.
+    pub fn connect(&mut self, tally: &Tally, mut session: Session) {
+        let written = tally.acknowledged.load(Relaxed);
+        // A new socket has room. If it has broken already, the receiving half will find that out.
+        let _ = session.send(&self.stream.get_or_insert_with(Stream::new).preamble(written));
+        let (socket, opener) = (Arc::new(session.socket), Some(session.opener));
+        self.connection =
+            Some(Connection { socket, opener, watch: None, written, congested: false });
+        self.connections += 1;
+        self.dial.is_suspect = false;
         self.write();
     }
 
-    /// Puts an open connection in an I/O thread's care.
-    pub fn watch(&mut self, watch: Watch) {
-        if let State::Open(connection) = &mut self.state {
+    /// Puts the connection in an I/O thread's care. `watch` is told its number.
+    pub fn watch(&mut self, watch: impl FnOnce(u32) -> Watch) {
+        if let Some(connection) = self.connection.as_mut().filter(|it| it.watch.is_none()) {
+            let watch = connection.watch.insert(watch(self.connections));
             watch.add(&connection.socket, connection.congested);
-            connection.watch = Some(watch);
         }
     }
 
-    /// Writes what the socket will take, and says whether nothing is left.
-    pub fn write(&mut self) -> bool {
-        if let State::Open(connection) = &mut self.state {
-            if self.written < self.frames.len() {
-                self.written += connection.send(&self.frames[self.written..]);
-            }
-            connection.set_congested(self.written < self.frames.len());
-            self.compact();
-        }
-        self.frames.is_empty()
+    /// The connection's receiving side, once.
+    pub fn take_feed(&mut self) -> Option<Feed> {
+        let connection = self.connection.as_mut()?;
+        Some(Feed::new(self.connections, connection.socket.clone(), connection.opener.take()?))
     }
 
-    /// The receiving half will see the connection end, and report it.
-    pub fn close(&mut self) {
-        if let State::Open(connection) = &self.state {
-            // This fails only if the connection is gone already.
-            let _ = connection.socket.shutdown(Shutdown::Both);
+    /// Drops the connection of that number, unless it has been replaced.
+    pub fn disconnect(&mut self, number: u32, received: u64) {
+        if number == self.connections {
+            self.connection = None;
         }
-        *self = Outbox { state: State::Broken, ..Outbox::default() };
+        if std::mem::replace(&mut self.dial.received, received) < received {
+            self.dial.attempts = 0;
+        }
     }
 
-    /// Moves a backlog only when that frees more than it copies.
-    fn compact(&mut self) {
-        if self.written > self.frames.len() / 2 {
-            self.frames.drain(..self.written);
-            self.written = 0;
+    /// Writes what the socket will take.
+    pub fn write(&mut self) {
+        let Some((connection, stream)) = self.connection.as_mut().zip(self.stream.as_ref()) else {
+            return;
+        };
+        let mut is_full = false;
+        while !is_full && connection.written < stream.end() {
+            let bytes = stream.at(connection.written);
+            let sent = connection.send(bytes);
+            connection.written += sent as u64;
+            is_full = sent < bytes.len();
         }
-        if self.frames.is_empty() {
-            self.frames.shrink_to(KEPT_CAPACITY);
-        }
+        connection.set_congested(is_full);
+    }
+
+    /// For good. Says whether it was open.
+    pub fn close(&mut self) -> bool {
+        (self.connection, self.stream) = (None, None);
+        !std::mem::replace(&mut self.is_closed, true)
     }
 }
 
@@ -137,7 +172,7 @@ impl Connection {
             Ok(sent) => sent,
             Err(Errno::AGAIN) => 0,
             Err(_) => {
-                // The receiving half reports the loss, after the peer's last words.
+                // The receiving half sees the break, after the peer's last words.
                 let _ = self.socket.shutdown(Shutdown::Both);
                 bytes.len()
             }
@@ -149,5 +184,15 @@ impl Connection {
             watch.change(&self.socket, congested);
         }
         self.congested = congested;
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Some(watch) = &self.watch {
+            watch.remove(&self.socket);
+        }
+        // This fails only if the connection is gone already.
+        let _ = self.socket.shutdown(Shutdown::Both);
     }
 }

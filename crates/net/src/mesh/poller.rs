@@ -3,33 +3,49 @@
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
+use rustc_hash::FxHashMap;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::retry_on_intr;
-use tessellate_types::JobTime;
+use tessellate_types::NodeId;
 
+use super::header::Kind;
+use super::inbox::Inbox;
 use super::slow_link::{DelayLine, Delivery};
-use super::{Channel, Handler, IoThreads, Lane, Route, Shared};
+use super::{Channel, Handler, IoThreads, Lane, Loss, Route, Shared};
+use crate::Error;
 
-/// Any other token is a channel's index.
-const TIMER: u64 = u64::MAX;
+/// Any other token is a connection's number, and in its lower half a channel's index.
+const WAKE: u64 = u64::MAX;
 const EVENTS_AT_ONCE: usize = 64;
+/// With no reply to ride on, an acknowledgement goes by itself after this much. That bounds what
+/// the sender keeps.
+const ACK_EVERY_BYTES: u64 = 1 << 20;
 
-/// Each I/O thread's epoll instance.
+/// Each I/O thread's epoll instance. Dropping this wakes the threads.
 pub struct Pollers {
     urgent: Vec<Arc<OwnedFd>>,
     bulk: Arc<OwnedFd>,
+    bell: Arc<OwnedFd>,
 }
 
 impl Pollers {
-    pub fn watch_for(&self, route: Route, channel: usize) -> Watch {
+    pub fn watch_for(&self, route: Route, channel: usize, connection: u32) -> Watch {
         let epoll = match route.lane {
             Lane::Urgent => &self.urgent[route.peer.index() % self.urgent.len()],
             Lane::Bulk => &self.bulk,
         };
-        Watch { epoll: epoll.clone(), token: channel as u64 }
+        Watch { epoll: epoll.clone(), token: u64::from(connection) << 32 | channel as u64 }
+    }
+}
+
+impl Drop for Pollers {
+    fn drop(&mut self) {
+        rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("the bell is rung once");
     }
 }
 
@@ -49,6 +65,10 @@ impl Watch {
         epoll::modify(&self.epoll, socket, EventData::new_u64(self.token), interest(wants_room))
             .expect("an open connection is watched");
     }
+
+    pub fn remove(&self, socket: &TcpStream) {
+        epoll::delete(&self.epoll, socket).expect("an open connection is watched");
+    }
 }
 
 /// Level-triggered, so a read need not be followed by another that finds nothing.
@@ -61,9 +81,10 @@ pub fn start(
     handler: &Arc<dyn Handler>,
     threads: &IoThreads,
 ) -> io::Result<()> {
-    assert!(threads.urgent > 0 && shared.pollers.get().is_none(), "a mesh is started once");
+    assert!(threads.urgent > 0 && shared.pollers.lock().is_none(), "a mesh is started once");
+    let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
     let spawn = |lane| {
-        let poller = Poller::new(shared.clone(), handler.clone())?;
+        let poller = Poller::new(shared.clone(), handler.clone(), bell.clone())?;
         let (epoll, on_start) = (poller.epoll.clone(), threads.on_start.clone());
         thread::Builder::new().name(format!("net-{lane:?}").to_lowercase()).spawn(move || {
             on_start(lane);
@@ -73,10 +94,8 @@ pub fn start(
     };
     let urgent = (0..threads.urgent).map(|_| spawn(Lane::Urgent)).collect::<Result<_, _>>()?;
     let bulk = spawn(Lane::Bulk)?;
-    let pollers = shared.pollers.get_or_init(|| Pollers { urgent, bulk });
-    for (index, channel) in shared.channels.iter().enumerate() {
-        channel.outbox.lock().watch(pollers.watch_for(channel.route, index));
-    }
+    *shared.pollers.lock() = Some(Pollers { urgent, bulk, bell });
+    shared.channels.iter().for_each(|it| shared.watch(it.route, &mut it.outbox.lock()));
     Ok(())
 }
 
@@ -84,76 +103,105 @@ struct Poller {
     shared: Arc<Shared>,
     handler: Arc<dyn Handler>,
     epoll: Arc<OwnedFd>,
+    /// It would leave the epoll instance if it were closed.
+    _bell: Arc<OwnedFd>,
+    /// By channel.
+    inboxes: FxHashMap<usize, Inbox>,
     spare_buffer: Vec<u8>,
     /// Only with a slow link.
     delay_line: Option<DelayLine>,
 }
 
 impl Poller {
-    fn new(shared: Arc<Shared>, handler: Arc<dyn Handler>) -> io::Result<Poller> {
+    fn new(
+        shared: Arc<Shared>,
+        handler: Arc<dyn Handler>,
+        bell: Arc<OwnedFd>,
+    ) -> io::Result<Poller> {
         let epoll = Arc::new(epoll::create(CreateFlags::CLOEXEC)?);
         let delay_line = shared.shaper.as_ref().map(|_| DelayLine::new()).transpose()?;
-        if let Some(line) = &delay_line {
-            epoll::add(&epoll, &line.timer, EventData::new_u64(TIMER), EventFlags::IN)?;
+        for waker in delay_line.iter().map(|line| &line.timer).chain([&*bell]) {
+            epoll::add(&epoll, waker, EventData::new_u64(WAKE), EventFlags::IN)?;
         }
-        Ok(Poller { shared, handler, epoll, spare_buffer: Vec::new(), delay_line })
+        let (inboxes, spare_buffer) = Default::default();
+        Ok(Poller { shared, handler, epoll, _bell: bell, inboxes, spare_buffer, delay_line })
     }
 
-    fn run(mut self) -> ! {
+    fn run(mut self) {
         let shared = self.shared.clone();
         let mut events = Vec::with_capacity(EVENTS_AT_ONCE);
-        loop {
+        while !shared.is_closed() {
             retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), None))
                 .expect("the epoll instance is valid");
-            for event in events.drain(..).filter(|event| { event.data }.u64() != TIMER) {
-                let (channel, flags) =
-                    (&shared.channels[{ event.data }.u64() as usize], event.flags);
+            let events = events.drain(..).map(|event| ({ event.data }.u64(), event.flags));
+            for (token, flags) in events.filter(|&(token, _)| token != WAKE) {
+                let channel = &shared.channels[token as u32 as usize];
                 if flags.contains(EventFlags::OUT) {
                     channel.outbox.lock().write();
                 }
                 if flags != EventFlags::OUT {
-                    self.read(channel);
+                    self.read(channel, (token >> 32) as u32);
                 }
             }
             self.release_delayed();
         }
     }
 
-    fn read(&mut self, channel: &Channel) {
-        let Poller { shared, handler, delay_line, .. } = self;
-        let route = channel.route;
+    fn read(&mut self, Channel { route, outbox, tally }: &Channel, connection: u32) {
+        let Poller { shared, handler, delay_line, inboxes, spare_buffer, .. } = self;
+        let inbox = inboxes.entry(shared.index(*route)).or_default();
+        if !inbox.is_fed_by(connection) {
+            // Either it is new, and the next event finds it here; or it has been replaced.
+            inbox.feed = outbox.lock().take_feed().or(inbox.feed.take());
+            return;
+        }
+
         let mut delay = shared.shaper_for(route.peer).zip(delay_line.as_mut());
-        let mut slot = channel.inbox.lock();
-        let inbox = slot.as_mut().expect("a watched channel has an inbox");
-        let outcome =
-            inbox.read(&mut self.spare_buffer, |stamp: JobTime, bytes| match &mut delay {
-                Some((shaper, line)) => line.hold_message(shaper, route, stamp, bytes),
-                None => {
-                    shared.clock.witness(stamp);
-                    handler.on_message(route.peer, bytes);
+        let (before, mut pinged, mut parted) = (tally.received.load(Relaxed), false, false);
+        let outcome = inbox.read(tally, spare_buffer, |stamp, kind, bytes| {
+            shared.clock.witness(stamp);
+            match (kind, &mut delay) {
+                _ if shared.is_closed() => {}
+                (Kind::Delayed(left), Some((shaper, line))) => {
+                    line.hold_message(shaper, *route, left, bytes)
                 }
-            });
-        if let Err(why) = outcome {
-            channel.outbox.lock().close();
-            epoll::delete(&self.epoll, &inbox.socket).expect("the socket was watched");
-            *slot = None;
-            match delay {
-                Some((shaper, line)) => line.hold_loss(shaper, route, why.to_string()),
-                None => handler.on_lost(route.peer, why.to_string()),
+                (Kind::Message | Kind::Delayed(_), _) => handler.on_message(route.peer, bytes),
+                (Kind::Ack, _) => {}
+                (Kind::Ping, _) => pinged = true,
+                (Kind::Farewell, _) => parted = true,
             }
+        });
+
+        let after = tally.received.load(Relaxed);
+        if parted && outbox.lock().close() {
+            inbox.feed = None;
+            match delay {
+                Some((shaper, line)) => line.hold_farewell(shaper, *route),
+                None => report_farewell(&**handler, route.peer),
+            }
+        } else if outcome.is_err() {
+            let mut outbox = outbox.lock();
+            outbox.disconnect(connection, after);
+            shared.demand(*route, &mut outbox);
+        } else if pinged || before / ACK_EVERY_BYTES < after / ACK_EVERY_BYTES {
+            outbox.lock().acknowledge(tally);
         }
     }
 
-    /// All clocks are one here, and a message is held past its stamp, so none needs raising.
     fn release_delayed(&mut self) {
         let Some((shaper, line)) = self.shared.shaper.as_ref().zip(self.delay_line.as_mut()) else {
             return;
         };
-        while let Some((peer, delivery)) = line.release(shaper) {
+        while let Some((peer, delivery)) = line.release(shaper).filter(|_| !self.shared.is_closed())
+        {
             match delivery {
                 Delivery::Message(bytes) => self.handler.on_message(peer, &bytes),
-                Delivery::Loss(why) => self.handler.on_lost(peer, why),
+                Delivery::Farewell => report_farewell(&*self.handler, peer),
             }
         }
     }
+}
+
+fn report_farewell(handler: &dyn Handler, peer: NodeId) {
+    handler.on_lost(peer, Loss::Ended(Error::Closed.to_string()));
 }

@@ -61,9 +61,9 @@ impl Shaper {
         Shaper { link, outward: Mutex::default(), inward: Mutex::default() }
     }
 
-    /// When the last byte of a frame leaves.
-    pub fn depart(&self, lane: Lane, now: JobTime, bytes: usize) -> JobTime {
-        self.outward.lock().pass(lane, now, self.cost(bytes))
+    /// When the last byte of a message leaves, by the host's clock.
+    pub fn depart(&self, lane: Lane, bytes: usize) -> JobTime {
+        self.outward.lock().pass(lane, monotonic_now(), self.cost(bytes + OVERHEAD_BYTES))
     }
 
     /// When a frame is in, whose last byte reaches the card at `arrival`. The two cards work at
@@ -82,7 +82,7 @@ impl Shaper {
 
 pub enum Delivery {
     Message(Vec<u8>),
-    Loss(String),
+    Farewell,
 }
 
 struct Held {
@@ -111,11 +111,11 @@ impl DelayLine {
         self.hold(left + shaper.link.round_trip / 2, route, Delivery::Message(bytes.to_vec()));
     }
 
-    /// The news of a loss follows the messages that came before it.
-    pub fn hold_loss(&mut self, shaper: &Shaper, route: Route, why: String) {
+    /// It follows the messages that came before it.
+    pub fn hold_farewell(&mut self, shaper: &Shaper, route: Route) {
         let arrival = monotonic_now() + shaper.link.round_trip / 2;
         let last = self.held.last_key_value().map_or(arrival, |(&(due, _), _)| due);
-        self.hold(arrival.max(last), route, Delivery::Loss(why));
+        self.hold(arrival.max(last), route, Delivery::Farewell);
     }
 
     fn hold(&mut self, arrival: JobTime, route: Route, delivery: Delivery) {
@@ -130,7 +130,7 @@ impl DelayLine {
             let bytes = match &held.delivery {
                 _ if held.landed => return Some((held.route.peer, held.delivery)),
                 Delivery::Message(bytes) => bytes.len() + OVERHEAD_BYTES,
-                Delivery::Loss(_) => 0,
+                Delivery::Farewell => 0,
             };
             let due = shaper.land(held.route.lane, arrival, bytes);
             self.held.insert((due, order), Held { landed: true, ..held });

@@ -11,6 +11,7 @@
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
+use ring::rand::{SystemRandom, generate};
 use serde::{Deserialize, Serialize};
 use tessellate_types::JobTime;
 
@@ -27,6 +28,10 @@ pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// GCM's security bound wears with the bytes under one key, and a job moves terabytes. Both ends
 /// replace the key with its hash after this many, far inside what TLS 1.3 allows (RFC 8446, 5.5).
 const BYTES_PER_KEY: u64 = if cfg!(any(test, fuzzing)) { 1 << 10 } else { 1 << 34 };
+
+pub fn random_key() -> [u8; 32] {
+    generate(&SystemRandom::new()).expect("the kernel has random bytes").expose()
+}
 
 /// Appends a frame that is not yet stamped or sealed, and returns it.
 pub fn append<'a>(buffer: &'a mut Vec<u8>, message: &impl Serialize) -> &'a mut [u8] {
@@ -82,33 +87,39 @@ impl Cipher {
     }
 
     pub fn seal(&mut self, frame: &mut [u8]) {
-        let nonce = self.next_nonce(frame.len());
+        let nonce = self.nonce();
+        self.count(frame.len());
         let (length, rest) = frame.split_at_mut(LENGTH_BYTES);
         let (body, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
         let sealed = self.schedule.seal_in_place_separate_tag(nonce, Aad::from(length), body);
         tag.copy_from_slice(sealed.expect("a frame is within GCM's size limit").as_ref());
     }
 
-    /// `frame` is as long as [`size`] says. Returns its stamp and its message.
+    /// `frame` is as long as [`size`] says. Returns its stamp and its message. A failure leaves the
+    /// cipher as it was, ready for a sound copy of the same frame.
     pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> Result<(JobTime, &'a [u8]), Error> {
-        let nonce = self.next_nonce(frame.len());
+        let (nonce, frame_bytes) = (self.nonce(), frame.len());
         let (length, rest) = frame.split_at_mut(LENGTH_BYTES);
         let opened = self.schedule.open_in_place(nonce, Aad::from(length), rest);
         let body = opened.map_err(|_| Error::Forged)?;
+        self.count(frame_bytes);
         let (stamp, message) = body.split_first_chunk().ok_or(Error::Forged)?;
         Ok((JobTime(u64::from_le_bytes(*stamp)), message))
     }
 
-    fn next_nonce(&mut self, frame_bytes: usize) -> Nonce {
+    fn nonce(&mut self) -> Nonce {
         if self.state.bytes_under_key >= BYTES_PER_KEY {
             let key = digest(&SHA256, &self.state.key).as_ref().try_into().expect("32 bytes");
             *self = Cipher::resume(CipherState { key, bytes_under_key: 0, ..self.state });
         }
         let mut nonce = [0; 12];
         nonce[4..].copy_from_slice(&self.state.frames.to_be_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn count(&mut self, frame_bytes: usize) {
         self.state.frames += 1;
         self.state.bytes_under_key += frame_bytes as u64;
-        Nonce::assume_unique_for_key(nonce)
     }
 }
 

@@ -1,8 +1,9 @@
 use std::fmt;
 
 use ring::digest::{SHA256, digest};
-use ring::rand::{SystemRandom, generate};
 use serde::{Deserialize, Serialize};
+
+use super::frame::random_key;
 
 /// The cluster's shared secret. A node runs code for whoever holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -10,7 +11,7 @@ pub struct Key(pub(super) [u8; 32]);
 
 impl Key {
     pub fn generate() -> Key {
-        Key(generate(&SystemRandom::new()).expect("the kernel has random bytes").expose())
+        Key(random_key())
     }
 
     /// Any random bytes will do, as text or not. They are not stretched: a password is too weak.

@@ -1,7 +1,7 @@
 //! An authenticated connection, used with blocking calls.
 
 use std::io::{self, ErrorKind, Read};
-use std::net::{Shutdown, TcpStream, ToSocketAddrs};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -89,18 +89,13 @@ impl Session {
         self.socket.set_read_timeout(patience).and(self.socket.set_write_timeout(patience))
     }
 
-    /// Has the kernel break the connection after two minutes without a sign of the other machine.
-    pub fn keep_alive(&self) -> io::Result<()> {
-        sockopt::set_tcp_keepidle(&self.socket, Duration::from_secs(60))?;
-        sockopt::set_tcp_keepintvl(&self.socket, Duration::from_secs(10))?;
-        sockopt::set_tcp_keepcnt(&self.socket, 6)?;
+    /// Has the kernel break the connection after this long without a sign of the other machine.
+    /// It is at least five seconds. A process that is only paused still gives signs.
+    pub fn keep_alive(&self, limit: Duration) -> io::Result<()> {
+        sockopt::set_tcp_keepidle(&self.socket, limit * 2 / 5)?;
+        sockopt::set_tcp_keepintvl(&self.socket, limit / 5)?;
+        sockopt::set_tcp_user_timeout(&self.socket, limit.as_millis() as u32)?;
         Ok(sockopt::set_socket_keepalive(&self.socket, true)?)
-    }
-
-    /// Tells the other end that nothing more will come. It can still answer.
-    pub fn hang_up(&self) {
-        // This fails only if the connection is gone already.
-        let _ = self.socket.shutdown(Shutdown::Write);
     }
 
     /// Gives the connection to the process at the other end of `hatch`.

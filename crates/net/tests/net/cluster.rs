@@ -25,16 +25,26 @@ pub struct Setup {
     pub slow_link: Option<SlowLink>,
     /// What each worker's clock reads at first.
     pub clock: fn(NodeId) -> JobTime,
+    /// Given a node's address, the one at which others dial it.
+    pub detour: Box<dyn Fn(String) -> String>,
 }
 
 impl Setup {
     pub fn of(nodes: u16) -> Setup {
-        Setup { nodes, slow_link: None, clock: |_| monotonic_now() }
+        Setup {
+            nodes,
+            slow_link: None,
+            clock: |_| monotonic_now(),
+            detour: Box::new(|address| address),
+        }
     }
 
     /// Returns the workers' meshes and then the launcher's, each with the handler made for it.
     pub fn start<H: Handler>(self, mut handler: impl FnMut(&Mesh) -> H) -> (Membership, Vec<Mesh>) {
-        let (gates, addresses): (Vec<_>, _) = (0..self.nodes).map(|_| open_gate()).unzip();
+        let (gates, addresses): (Vec<_>, _) = (0..self.nodes)
+            .map(|_| open_gate())
+            .map(|(gate, address)| (gate, (self.detour)(address)))
+            .unzip();
         let membership =
             Membership { job: JobId(1), epoch: Epoch(1), addresses, slow_link: self.slow_link };
         let mut started = |mesh: Mesh| {
@@ -45,7 +55,8 @@ impl Setup {
         let hatches: Vec<_> = (NodeId::all(self.nodes).zip(gates))
             .map(|(node, gate)| (node, start_daemon(gate, &membership, node)))
             .collect();
-        let launcher = started(Mesh::for_launcher(membership.clone(), credentials()));
+        let launcher =
+            started(Mesh::for_launcher(membership.clone(), credentials(), monotonic_now()));
         let workers = hatches.into_iter().map(|(node, hatch)| {
             let clock = (self.clock)(node);
             started(

@@ -1,5 +1,6 @@
 //! The transport, from outside.
 
+mod breaks;
 mod cluster;
 mod gate;
 mod mesh;

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_bytes::Bytes;
-use tessellate_net::{Handler, IoThreads, Lane, Membership, Mesh, monotonic_now};
+use tessellate_net::{Handler, IoThreads, Lane, Loss, Membership, Mesh, monotonic_now};
 use tessellate_types::{Epoch, NodeId};
 
 use crate::cluster::{Setup, credentials};
 use crate::recorder::start;
 
 /// Mostly small, and now and then larger than a read or a socket's buffer.
-fn body(number: u64) -> Vec<u8> {
+pub fn body(number: u64) -> Vec<u8> {
     let length = if number % 97 == 1 { 700_000 } else { number * 131 % 9000 };
     (0..length).map(|index| (index + number) as u8).collect()
 }
@@ -68,7 +68,7 @@ impl Handler for Dam {
         let _ = self.sizes.send(bytes.len());
     }
 
-    fn on_lost(&self, _: NodeId, _: String) {}
+    fn on_lost(&self, _: NodeId, _: Loss) {}
 }
 
 #[test]
@@ -108,7 +108,10 @@ fn a_loss_is_reported_after_the_last_words() {
     assert!(members[0].mesh.flush(Duration::from_secs(30)));
     members[0].mesh.close();
     (0..50).for_each(|number| assert_eq!(members[1].letter().number, number));
-    assert_eq!(members[1].news().err(), Some((NodeId(0), "the connection closed".into())));
+    assert_eq!(
+        members[1].news().err(),
+        Some((NodeId(0), Loss::Ended("the connection closed".into())))
+    );
 }
 
 struct Mourner(mpsc::Sender<String>);
@@ -116,15 +119,19 @@ struct Mourner(mpsc::Sender<String>);
 impl Handler for Mourner {
     fn on_message(&self, _: NodeId, _: &[u8]) {}
 
-    fn on_lost(&self, _: NodeId, why: String) {
-        let _ = self.0.send(why);
+    fn on_lost(&self, _: NodeId, why: Loss) {
+        let _ = self.0.send(why.to_string());
     }
 }
 
 #[test]
 fn an_earlier_epoch_reaches_no_worker() {
     let (membership, _members) = start(Setup::of(1));
-    let stale = Mesh::for_launcher(Membership { epoch: Epoch(0), ..membership }, credentials());
+    let stale = Mesh::for_launcher(
+        Membership { epoch: Epoch(0), ..membership },
+        credentials(),
+        monotonic_now(),
+    );
     let (mourner, losses) = mpsc::channel();
     stale.start(Arc::new(Mourner(mourner)), IoThreads::default()).unwrap();
     for _ in Lane::ALL {

@@ -1,10 +1,11 @@
 //! A handler that lets a test wait for what a mesh receives.
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use serde_bytes::Bytes;
-use tessellate_net::{Handler, Lane, Membership, Mesh, decode};
+use tessellate_net::{Handler, IoThreads, Lane, Loss, Membership, Mesh, decode};
 use tessellate_types::{JobTime, NodeId};
 
 use crate::cluster::Setup;
@@ -21,7 +22,7 @@ pub struct Letter {
 }
 
 /// A letter, or a loss.
-type News = Result<Letter, (NodeId, String)>;
+type News = Result<Letter, (NodeId, Loss)>;
 
 struct Recorder(Mesh, Sender<News>);
 
@@ -32,7 +33,7 @@ impl Handler for Recorder {
         let _ = self.1.send(Ok(Letter { from, lane, number, body: body.into(), received }));
     }
 
-    fn on_lost(&self, peer: NodeId, why: String) {
+    fn on_lost(&self, peer: NodeId, why: Loss) {
         let _ = self.1.send(Err((peer, why)));
     }
 }
@@ -43,6 +44,13 @@ pub struct Member {
 }
 
 impl Member {
+    /// Starts a mesh that belongs to no [`Setup`].
+    pub fn of(mesh: Mesh) -> Member {
+        let (recorder, news) = channel();
+        mesh.start(Arc::new(Recorder(mesh.clone(), recorder)), IoThreads::default()).unwrap();
+        Member { mesh, news }
+    }
+
     pub fn post(&self, to: u16, lane: Lane, number: u64, body: &[u8]) {
         self.mesh.send(NodeId(to), lane, &(lane, number, Bytes::new(body)));
     }

@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use tessellate_harness::Proxy;
 
 use crate::live::{DAEMON, LiveJob, WORKER, signal};
 use crate::support::{Daemon, KeyFile, assert_refused, eventually, is_alive, tessellate};
@@ -40,6 +43,33 @@ fn jobs_that_share_daemons_do_not_share_their_fate() {
 
     lucky.assert_finishes();
     cluster.run_job().assert_finishes();
+}
+
+#[test]
+fn broken_connections_only_stall_a_job() {
+    let cluster = Cluster::start();
+    let proxies = cluster.daemons.each_ref().map(|daemon| Proxy::to(&daemon.address));
+    let hosts = proxies.each_ref().map(|proxy| proxy.address.as_str()).join(",");
+    let options = ["--hosts", &hosts, "--key", &cluster.key.path, "--migrate-every", "5ms"];
+    let mut job = LiveJob::start(&options);
+    // For longer than a daemon waits for a launcher that does not come back.
+    let (began, mut broken) = (Instant::now(), 0);
+    while began.elapsed() < Duration::from_secs(20) {
+        broken += proxies.iter().map(Proxy::reset).sum::<usize>();
+        sleep(Duration::from_millis(50));
+    }
+    assert!(broken > 500, "{broken}");
+    job.assert_finishes();
+}
+
+#[test]
+fn a_killed_launchers_workers_are_gone_within_twenty_seconds() {
+    let cluster = Cluster::start();
+    let (job, killed) = (cluster.run_job(), Instant::now());
+    signal(job.launcher.0.id(), Signal::KILL);
+    let is_over = || !job.pids.iter().any(|node| is_alive(node[WORKER]));
+    eventually("the workers to end", || is_over().then_some(()));
+    assert!(killed.elapsed() < Duration::from_secs(20));
 }
 
 #[test]

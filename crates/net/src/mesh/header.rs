@@ -1,0 +1,35 @@
+//! What the mesh says for itself, beside the messages.
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::JobTime;
+
+/// Begins every frame of a stream.
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    /// How much of the opposite stream has arrived, in bytes of whole frames.
+    pub received: u64,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// A message follows.
+    Message,
+    /// A message follows, which leaves the slow link's card at this time.
+    Delayed(JobTime),
+    /// There was nothing for the acknowledgement to ride on. It is not itself waited for.
+    Ack,
+    /// Asks for an acknowledgement at once.
+    Ping,
+    /// The sender has closed its mesh.
+    Farewell,
+}
+
+/// What each end sends first on a connection, under the connection's own keys. Its stream follows.
+#[derive(Serialize, Deserialize)]
+pub struct Preamble {
+    /// What the stream has been sealed with since its first frame.
+    pub key: [u8; 32],
+    /// Where in the stream this connection takes it up.
+    pub position: u64,
+}
