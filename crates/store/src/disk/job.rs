@@ -53,8 +53,8 @@ impl JobShelf<'_> {
 
     pub fn collect(&self, sweep: &Sweep) -> Result<(), Cause> {
         let lock = self.lock()?;
-        self.step(self.ledger()?, |ledger| ledger.raise_fence(sweep.epoch))?;
-        self.delete(lock, |segment| sweep.condemns(segment))
+        let step = |ledger: &mut Ledger| ledger.raise_fence(sweep.epoch).map(drop);
+        self.step_and_delete(lock, self.ledger()?, step, |segment| sweep.condemns(segment))
     }
 
     /// The ledger stays, to refuse whoever wakes up later.
@@ -63,11 +63,8 @@ impl JobShelf<'_> {
             return Ok(());
         }
         let lock = self.lock()?;
-        match self.step(self.load()?.unwrap_or_default(), |ledger| ledger.close(epoch)) {
-            // It was agreed to, and making room matters more than recording that.
-            Ok(()) | Err(Cause::Full) => self.delete(lock, |_| true),
-            failure => failure,
-        }
+        let ledger = self.load()?.unwrap_or_default();
+        self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)
     }
 
     /// Whether [`JobShelf::publish`] would succeed now. A copy may replace a damaged one.
@@ -158,14 +155,36 @@ impl JobShelf<'_> {
         Ok(segments)
     }
 
-    /// Freeing a large file's blocks is slow. It happens at the last close, after the lock.
-    fn delete(&self, lock: File, condemned: impl Fn(&Segment) -> bool) -> Result<(), Cause> {
+    fn step_and_delete(
+        &self,
+        lock: File,
+        before: Ledger,
+        step: impl Fn(&mut Ledger) -> Result<(), Refusal>,
+        condemned: impl Fn(&Segment) -> bool,
+    ) -> Result<(), Cause> {
+        match self.step(before, &step) {
+            // The step is allowed, but there is no room to record it until we have made some.
+            Err(Cause::Full) => {
+                self.unlink(condemned)?;
+                self.sync()?;
+                self.step(before, &step)
+            }
+            Err(cause) => Err(cause),
+            Ok(()) => {
+                let _unlinked = self.unlink(condemned)?;
+                drop(lock);
+                Ok(())
+            }
+        }
+    }
+
+    /// Freeing a large file's blocks is slow. It happens when what this returns is dropped.
+    fn unlink(&self, condemned: impl Fn(&Segment) -> bool) -> io::Result<Vec<File>> {
         let mut unlinked = Vec::new();
         for segment in self.segments()?.into_keys().filter(condemned) {
-            unlinked.push(File::open(self.path_of(segment)));
+            unlinked.extend(File::open(self.path_of(segment)));
             fs::remove_file(self.path_of(segment))?;
         }
-        drop(lock);
-        Ok(())
+        Ok(unlinked)
     }
 }

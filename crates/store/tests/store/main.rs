@@ -1,6 +1,7 @@
 //! Real stores in temporary directories, reached over loopback.
 
 mod fencing;
+mod full_disk;
 mod reading;
 mod site;
 mod writing;
