@@ -57,6 +57,19 @@ pub enum Mark {
     MappingRequestHeldUp,
     ChangeAtTwoAuthorities,
 
+    StoppedInFault,
+    StoppedInWait,
+    StoppedInMigration,
+    OfferRefused,
+    RoundGivenUp,
+    CutBeforeDone,
+    CutDuringHold,
+    PreservedBeforeChange,
+    PieceReused,
+    Committed,
+    RestartedOnOtherNodes,
+    NoRoomToLoad,
+
     HeldUpByPause,
     HeldUpByBrokenLink,
 }

@@ -114,7 +114,7 @@ impl Model for Search {
         if scenario.rights_lent {
             state.cluster.lend_rights();
         }
-        let mut starts = (0..scenario.plan.threads.len()).map(Event::Run).map(Memo::new);
+        let mut starts = scenario.plan.first_events().map(Memo::new);
         let plain = Scenario { want: PageSet::EMPTY, ..scenario.clone() };
         let mut parked = Vec::new();
         for start in starts.by_ref().take(scenario.setting_up) {
@@ -177,6 +177,10 @@ impl Driver for Choices<'_> {
         }
     }
 
+    fn start_afresh(&mut self, _: u16) {
+        self.pending.clear();
+    }
+
     fn note(&mut self, mark: Mark) {
         self.coverage.note(mark);
     }
@@ -193,8 +197,8 @@ impl Driver for Choices<'_> {
         0
     }
 
-    fn adopter(&mut self) -> NodeId {
-        NodeId(self.scenario.plan.budgets.len() as u16 - 1)
+    fn adopter(&mut self, nodes: u16) -> NodeId {
+        NodeId(nodes - 1)
     }
 
     /// The one store that could do harm, just after a copy, happens regardless.

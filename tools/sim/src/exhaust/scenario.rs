@@ -2,7 +2,7 @@ use tessellate_types::{Addr, NodeId, PageSet};
 
 use crate::coverage::Mark;
 use crate::model::program::Op;
-use crate::model::{Disturbance, Plan};
+use crate::model::{Disturbance, Fate, Plan};
 
 /// A situation small enough to search. Threads are numbered in the order that they are added.
 #[derive(Clone, Debug)]
@@ -63,6 +63,17 @@ impl Scenario {
 
     pub(super) fn budget(mut self, node: usize, frames: u32) -> Scenario {
         self.plan.budgets[node] = frames;
+        self
+    }
+
+    pub(super) fn rounds(mut self, rounds: impl Into<Vec<Fate>>) -> Scenario {
+        self.plan.rounds = rounds.into();
+        self
+    }
+
+    /// It may crash once a checkpoint is committed, and carry on with nodes of these budgets.
+    pub(super) fn restarting_with(mut self, budgets: impl Into<Vec<u32>>) -> Scenario {
+        self.plan.restarts.push(budgets.into());
         self
     }
 

@@ -19,8 +19,10 @@ impl Step<'_> {
             let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
             frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
         };
+        let (modified, exposed) = (has.resident & has.writable, allowing(Access::Write));
+        // A cut leaves Modified pages protected.
         let agree = allowing(Access::Read) == has.resident
-            && allowing(Access::Write) == has.resident & has.writable;
+            && (exposed == modified || node.keeper.has_cut && modified.covers(exposed));
         require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
 
         for claim in node.claims.values().filter(|claim| claim.need.extent == extent) {
@@ -60,6 +62,9 @@ impl Step<'_> {
 impl Cluster {
     /// What must hold once nothing is left to happen.
     pub fn audit(&self) -> Result<(), String> {
+        if !self.launcher.is_idle() {
+            return Err("a checkpoint round never ends".to_owned());
+        }
         if let Some(id) = self.threads.iter().position(|thread| thread.state != State::Finished) {
             return Err(format!("thread {id} never finishes: {:?}", self.threads[id]));
         }

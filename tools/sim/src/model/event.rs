@@ -35,6 +35,12 @@ pub enum Event {
     /// The end of a hold.
     Unpin(NodeId, Ticket),
     TimeOut(Ticket),
+    /// A node takes the launcher's next step in a checkpoint round.
+    Order(NodeId),
+    /// The background saver reaches an extent.
+    Preserve(NodeId, Extent),
+    /// A loader of a checkpoint takes its next step.
+    Load(usize),
     Disturb(Disturbance),
 }
 
@@ -45,6 +51,10 @@ pub enum Disturbance {
     Prefetch(NodeId, Goal, Extent, PageSet),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
+    /// The plan's next round begins.
+    Checkpoint,
+    /// The plan's next restart.
+    Crash,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -63,6 +73,8 @@ pub enum Note {
 pub trait Driver {
     /// The event must happen once, at some later time.
     fn post(&mut self, event: Event);
+    /// Nothing that was posted will happen, and there are now this many nodes.
+    fn start_afresh(&mut self, nodes: u16);
     fn note(&mut self, mark: Mark);
 
     /// The pages to ask for, or to fill, besides those that are needed.
@@ -70,7 +82,7 @@ pub trait Driver {
     fn withhold(&mut self) -> PageSet;
     /// A number below `count`.
     fn pick(&mut self, count: usize) -> usize;
-    fn adopter(&mut self) -> NodeId;
+    fn adopter(&mut self, nodes: u16) -> NodeId;
     /// Whether another thread of the node stores just now, in the middle of a protocol step.
     fn races(&mut self) -> bool;
     /// Whether a hold may end before the thread has retried its instruction.

@@ -7,7 +7,7 @@ use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_types::{Extent, NodeId, Page, PageSet};
 
 use super::node::Claim;
-use super::page::{Content, first_content, pages_of};
+use super::page::{Content, first_content, pages_of, slots};
 use super::program::Op;
 use super::thread::{State, owner_of, ticket};
 use super::{Event, Step, ThreadId};
@@ -69,11 +69,14 @@ impl Step<'_> {
         let Some(Claim { need, pinned: false }) = claims.remove(&ticket) else {
             return self.oracle.fail(format!("{node} ended a fault that was over: {outcome:?}"));
         };
+        if outcome == Outcome::Pinned {
+            claims.insert(ticket, Claim { need, pinned: true });
+        }
         match outcome {
-            Outcome::Pinned => {
-                claims.insert(ticket, Claim { need, pinned: true });
-                self.make_ready(id);
+            _ if id >= self.threads.len() => {
+                self.on_loader_resolved(id - self.threads.len(), outcome)
             }
+            Outcome::Pinned => self.make_ready(id),
             Outcome::NoRoom => {
                 self.driver.note(Mark::NoRoomToAcquire);
                 self.threads[id].pins.pop();
@@ -92,7 +95,7 @@ impl Step<'_> {
                 Some((page.slot(), first_content(mapping)))
             })
             .collect();
-        let want = content.iter().map(|(slot, _)| PageSet::single(*slot)).collect();
+        let want = slots(&content);
         self.call(node, &[extent], |shard, host| shard.fill(host, extent, need, want, &content))
     }
 
@@ -100,19 +103,21 @@ impl Step<'_> {
     fn make_room(&mut self, id: ThreadId) {
         self.release_pins(id);
         self.make_ready(id);
+        let needed: Vec<Page> = self.op(id).words().iter().map(|(word, _)| word.page()).collect();
+        self.evict(self.threads[id].node, &needed);
+    }
 
-        let (from, words) = (self.threads[id].node, self.op(id).words());
+    pub(super) fn evict(&mut self, from: NodeId, needed: &[Page]) {
         let node = &self.nodes[from.index()];
-        let is_needed = |page: &Page| words.iter().any(|(word, _)| word.page() == *page);
         let victims: Vec<Page> =
-            node.memory.frames.keys().copied().filter(|page| !is_needed(page)).collect();
+            node.memory.frames.keys().copied().filter(|page| !needed.contains(page)).collect();
         if victims.is_empty() {
             return;
         }
         let victim = victims[self.driver.pick(victims.len())];
         let (extent, pages) = (victim.extent(), victim.as_set());
         if node.shard.holdings(extent).owned.covers(pages) {
-            let to = self.driver.adopter();
+            let to = self.driver.adopter(self.nodes.len() as u16);
             self.driver.post(Event::Adopt { from, to, extent, pages });
         } else {
             self.drop_spares(from, extent, pages);

@@ -116,7 +116,8 @@ impl Step<'_> {
             End::Mismatch => Mark::WaitMismatched,
             End::Blank => Mark::WaitFoundBlankPage,
             End::Cancelled if timed_out => Mark::TimedOut,
-            End::Cancelled => Mark::MigratedInWait,
+            End::Cancelled if bound_for.is_some() => Mark::MigratedInWait,
+            End::Cancelled => Mark::StoppedInWait,
         });
         match end {
             End::Blank | End::Cancelled if !timed_out => self.make_ready(id),

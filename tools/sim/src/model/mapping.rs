@@ -1,12 +1,11 @@
 //! Fetching rights, and changing mappings.
 
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Asker, Effect, Reply, Request, authorities};
 use tessellate_types::{Access, Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span};
 
-use super::node::Node;
 use super::thread::{State, owner_of, ticket};
-use super::{Cluster, Event, Memo, Note, Step, ThreadId};
+use super::{Cluster, Event, Note, Step, ThreadId};
 use crate::coverage::Mark;
 use crate::oracle::require;
 
@@ -22,12 +21,6 @@ pub struct Change {
     /// Revocations and discards under way. A `Revoked` can overtake the reply that announces it.
     awaited: i64,
     to_discard: Vec<Span>,
-}
-
-impl Node {
-    fn authority(&mut self, me: NodeId, nodes: u16) -> &mut Authority {
-        self.authority.get_or_insert_with(|| Memo::new(Authority::new(me, nodes)))
-    }
 }
 
 impl Cluster {

@@ -11,15 +11,20 @@ mod memo;
 mod node;
 pub mod page;
 pub mod program;
+mod restart;
+mod round;
 mod thread;
 
 use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
 pub use memo::Memo;
-use node::{Memory, ModelHost, News, Node};
+use node::{ModelHost, News, Node};
 use page::Content;
 use program::Op;
+use restart::Loader;
+pub use round::Fate;
+use round::Launcher;
 use tessellate_protocol::coherence::{Body, Goal, Message, Shard};
 use tessellate_types::{Addr, Extent, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
@@ -38,6 +43,10 @@ pub struct Plan {
     pub threads: Vec<(NodeId, Vec<Op>)>,
     /// What some words must hold at the end.
     pub totals: BTreeMap<Addr, u32>,
+    /// Checkpoint rounds, one after another.
+    pub rounds: Vec<Fate>,
+    /// The budgets of the nodes that carry on after each crash. Crashes begin with the first commit.
+    pub restarts: Vec<Vec<u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -45,29 +54,36 @@ pub struct Cluster {
     plan: Memo<Plan>,
     nodes: Vec<Memo<Node>>,
     threads: Vec<Thread>,
+    launcher: Memo<Launcher>,
+    loaders: Vec<Loader>,
     oracle: Oracle,
 }
 
 /// The cluster in the middle of an event.
 struct Step<'a> {
     plan: &'a Plan,
-    nodes: &'a mut [Memo<Node>],
+    nodes: &'a mut Vec<Memo<Node>>,
     threads: &'a mut [Thread],
+    launcher: &'a mut Memo<Launcher>,
+    loaders: &'a mut Vec<Loader>,
     oracle: &'a mut Oracle,
     driver: &'a mut dyn Driver,
 }
 
+impl Plan {
+    /// What a driver must post to set a cluster going. The threads come first, in order.
+    pub fn first_events(&self) -> impl Iterator<Item = Event> + use<> {
+        let round = self.rounds.first().map(|_| Event::Disturb(Disturbance::Checkpoint));
+        (0..self.threads.len()).map(Event::Run).chain(round)
+    }
+}
+
 impl Cluster {
-    /// No thread runs until it is given its first [`Event::Run`].
     pub fn new(plan: Plan) -> Cluster {
-        let count = plan.budgets.len() as u16;
-        let nodes = NodeId::all(count).zip(&plan.budgets).map(|(me, &budget)| {
-            let memory = Memory { budget, ..Memory::default() };
-            let shard = Shard::new(me, count);
-            Memo::new(Node { shard, memory, claims: BTreeMap::new(), authority: None })
-        });
         let mut cluster = Cluster {
-            nodes: nodes.collect(),
+            nodes: Node::cluster(&plan.budgets),
+            launcher: Memo::new(Launcher::default()),
+            loaders: Vec::new(),
             threads: plan.threads.iter().map(|(node, _)| Thread::new(*node)).collect(),
             oracle: Oracle::new(&plan.pages),
             plan: Memo::new(plan),
@@ -77,9 +93,12 @@ impl Cluster {
     }
 
     pub fn apply(&mut self, driver: &mut dyn Driver, event: Event) {
-        let Cluster { plan, nodes, threads, oracle } = self;
+        let scene = self.scene(&event);
+        let Cluster { plan, nodes, threads, launcher, loaders, oracle } = self;
         driver.note(Mark::Event);
-        Step { plan, nodes, threads, oracle, driver }.apply(event);
+        let mut step = Step { plan, nodes, threads, launcher, loaders, oracle, driver };
+        step.apply(event);
+        step.answer_if_ready(scene);
     }
 
     /// The first promise that was broken.
@@ -89,15 +108,19 @@ impl Cluster {
 
     /// The node on which this would happen now.
     pub fn scene(&self, event: &Event) -> NodeId {
-        use Disturbance::{DropSpares, ForgetRights, Migrate, Prefetch};
+        use Disturbance::{Checkpoint, Crash, DropSpares, ForgetRights, Migrate, Prefetch};
         match *event {
             Event::Coherence { to, .. } | Event::Mapping { to, .. } | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
+            | Event::Order(node)
+            | Event::Preserve(node, _)
             | Event::Disturb(Prefetch(node, ..) | DropSpares(node, ..) | ForgetRights(node)) => {
                 node
             }
             Event::Run(id) | Event::Disturb(Migrate(id, _)) => self.threads[id].node,
             Event::TimeOut(ticket) => self.threads[owner_of(ticket)].node,
+            Event::Load(index) => self.loaders[index].node,
+            Event::Disturb(Checkpoint | Crash) => NodeId(0),
         }
     }
 }
@@ -111,6 +134,11 @@ impl Step<'_> {
             Event::Run(id) => self.run(id),
             Event::Unpin(node, ticket) => self.release(node, ticket),
             Event::TimeOut(ticket) => self.time_out(ticket),
+            Event::Order(node) => self.take_order(node),
+            Event::Preserve(node, extent) => self.preserve(node, extent),
+            Event::Load(index) => self.load(index),
+            Event::Disturb(Disturbance::Checkpoint) => self.begin_round(),
+            Event::Disturb(Disturbance::Crash) => self.crash(),
             Event::Disturb(Disturbance::Migrate(id, to)) => self.migrate(id, to),
             Event::Disturb(Disturbance::Prefetch(node, goal, extent, pages)) => {
                 self.prefetch(node, goal, extent, pages);
@@ -143,6 +171,9 @@ impl Step<'_> {
     }
 
     fn prefetch(&mut self, node: NodeId, goal: Goal, extent: Extent, pages: PageSet) {
+        if self.nodes[node.index()].keeper.refusing_offers {
+            return self.driver.note(Mark::OfferRefused);
+        }
         let asked =
             self.call(node, &[extent], |shard, host| shard.prefetch(host, extent, goal, pages));
         self.driver.note_if(!asked.is_empty(), Mark::Prefetched);

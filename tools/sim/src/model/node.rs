@@ -11,6 +11,7 @@ use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
+use super::round::{Keeper, Part};
 use super::{Driver, Event, Memo};
 use crate::coverage::Mark;
 use crate::oracle::{Oracle, require};
@@ -23,6 +24,25 @@ pub struct Node {
     pub claims: BTreeMap<Ticket, Claim>,
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
+    pub keeper: Keeper,
+}
+
+impl Node {
+    pub fn cluster(budgets: &[u32]) -> Vec<Memo<Node>> {
+        let count = budgets.len() as u16;
+        let nodes = NodeId::all(count).zip(budgets).map(|(me, &budget)| Node {
+            shard: Shard::new(me, count),
+            memory: Memory { budget, ..Memory::default() },
+            claims: BTreeMap::new(),
+            authority: None,
+            keeper: Keeper::default(),
+        });
+        nodes.map(Memo::new).collect()
+    }
+
+    pub fn authority(&mut self, me: NodeId, nodes: u16) -> &mut Authority {
+        self.authority.get_or_insert_with(|| Memo::new(Authority::new(me, nodes)))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -31,6 +51,10 @@ pub struct Memory {
     pub reserved: u32,
     pub budget: u32,
     pub rights: Regions,
+    /// No thread here may run guest code.
+    pub halted: bool,
+    /// What has been saved of the cut so far.
+    pub saving: Option<Part>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -53,6 +77,13 @@ impl Memory {
     /// Whether the page tables let a thread do this without a fault.
     pub fn is_usable(&self, word: Addr, access: Access) -> bool {
         self.frames.get(&word.page()).is_some_and(|frame| frame.access >= access)
+    }
+
+    pub fn protect_all(&mut self, oracle: &mut Oracle) {
+        for (&page, frame) in &mut self.frames {
+            oracle.on_unmap(page, std::mem::replace(&mut frame.access, Access::Read));
+            oracle.on_map(page, frame.words, Access::Read);
+        }
     }
 
     /// Loads a word and, if `change` gives a value, stores that. Returns what it loaded.
@@ -91,6 +122,9 @@ pub struct ModelHost<'a> {
 impl ModelHost<'_> {
     /// Another thread of this node stores to each of these pages that it can.
     fn race(&mut self, extent: Extent, pages: PageSet) {
+        if self.memory.halted {
+            return;
+        }
         for word in pages_of(extent, pages).map(|page| word(page, RACED_WORD)) {
             let write = Access::Write;
             if self.memory.is_usable(word, write) && self.memory.has_right(word, write) {
@@ -200,8 +234,16 @@ impl Host for ModelHost<'_> {
         self.remap(extent, pages, |_| None);
     }
 
-    fn preserve(&mut self, _: Extent, _: PageSet) {
-        unreachable!("this model makes no cuts");
+    fn preserve(&mut self, extent: Extent, pages: PageSet) {
+        self.maybe_race(extent);
+        let content = self.copy(extent, pages);
+        let earlier = self.memory.saving.as_mut().map(|part| part.insert(extent, content));
+        require!(
+            self.oracle,
+            earlier == Some(None),
+            "{} preserved {extent:?} out of turn",
+            self.me
+        );
     }
 
     fn load(&mut self, word: Addr) -> u32 {

@@ -22,6 +22,10 @@ pub fn pages_of(extent: Extent, pages: PageSet) -> impl Iterator<Item = Page> {
     pages.slots().map(move |slot| extent.page(slot))
 }
 
+pub fn slots(content: &Content) -> PageSet {
+    content.iter().map(|(slot, _)| PageSet::single(*slot)).collect()
+}
+
 /// What a page holds at first, given the mapping that starts at it. Files differ from each other,
 /// so content that outlives its mapping is noticed.
 pub fn first_content(mapping: Mapping) -> Words {

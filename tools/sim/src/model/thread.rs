@@ -37,6 +37,7 @@ pub enum State {
     },
     Waking,
     Changing(Change),
+    Parked,
     Finished,
 }
 
@@ -64,6 +65,11 @@ impl<'a> Step<'a> {
     pub(super) fn run(&mut self, id: ThreadId) {
         let (op, thread) = (self.op(id), &self.threads[id]);
         let memory = &self.nodes[thread.node.index()].memory;
+        if memory.halted {
+            self.release_pins(id);
+            self.threads[id].state = State::Parked;
+            return;
+        }
         let words = op.words();
 
         if let Some(&(word, access)) = words.iter().find(|(at, how)| !memory.has_right(*at, *how)) {
@@ -149,9 +155,39 @@ impl<'a> Step<'a> {
         self.driver.post(Event::Run(id));
     }
 
+    pub(super) fn threads_on(&self, node: NodeId) -> Vec<ThreadId> {
+        let is_here = |thread: &Thread| thread.node == node && thread.state != State::Finished;
+        (0..self.threads.len()).filter(|id| is_here(&self.threads[*id])).collect()
+    }
+
+    /// Gets the thread on its way to parking. Any other system call has to finish first.
+    pub(super) fn interrupt(&mut self, id: ThreadId) {
+        match self.threads[id].state {
+            State::Faulting => {
+                self.driver.note(Mark::StoppedInFault);
+                self.release_pins(id);
+                self.make_ready(id);
+            }
+            State::Sleeping { bound_for, .. } => {
+                self.driver.note_if(bound_for.is_some(), Mark::StoppedInMigration);
+                self.leave(id);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn unpark(&mut self, id: ThreadId) {
+        if self.threads[id].state == State::Parked {
+            self.make_ready(id);
+        }
+    }
+
     /// A thread in any other system call finishes it where it is.
     pub(super) fn migrate(&mut self, id: ThreadId, to: NodeId) {
         let thread = &mut self.threads[id];
+        if self.nodes[thread.node.index()].memory.halted {
+            return;
+        }
         match &mut thread.state {
             State::Ready => {
                 self.driver.note_if(!thread.pins.is_empty(), Mark::MigratedHoldingPins);

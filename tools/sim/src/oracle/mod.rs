@@ -3,6 +3,7 @@
 //! The oracle shares no logic with the protocols. It is told what the hosts and threads see, at
 //! the moment that they see it, and objects to anything that one machine could not have done.
 
+mod checkpoint;
 mod futex;
 mod mapping;
 mod memory;

@@ -16,7 +16,7 @@ use weather::Weather;
 
 use crate::coverage::Coverage;
 use crate::failure::{self, Failure};
-use crate::model::{Cluster, Driver, Event, Plan};
+use crate::model::{Cluster, Driver, Plan};
 
 /// A run that needs more events than this for each instruction, after the storm, is taken to be
 /// going round in circles.
@@ -46,10 +46,12 @@ pub fn run(seed: u64, trace: bool) -> Result<Coverage, Failure> {
 fn run_plan(plan: Plan, random: Random, trace: bool) -> Result<Coverage, String> {
     let instructions: usize = plan.threads.iter().map(|(_, program)| program.len()).sum();
     let mut weather = Weather::new(&plan, instructions, random);
-    (0..plan.threads.len()).for_each(|id| weather.post(Event::Run(id)));
+    plan.first_events().for_each(|event| weather.post(event));
+    // A round is worth an instruction on each node, and a restart repeats everything.
+    let work = (instructions + plan.rounds.len() * plan.budgets.len()) * (1 + plan.restarts.len());
     let mut cluster = Cluster::new(plan);
 
-    for _ in 0..weather.storm_left() + PATIENCE * instructions {
+    for _ in 0..weather.storm_left() + PATIENCE * work {
         let Some(event) = weather.next(&cluster) else {
             return cluster.audit().map(|()| weather.coverage);
         };

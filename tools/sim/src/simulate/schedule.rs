@@ -39,6 +39,11 @@ impl Schedule {
         self.due.insert((time, self.added), entry);
     }
 
+    pub fn clear(&mut self) {
+        self.due.clear();
+        self.lanes.clear();
+    }
+
     pub fn pop(&mut self) -> Option<Entry> {
         let ((time, _), entry) = self.due.pop_first()?;
         self.now = time;

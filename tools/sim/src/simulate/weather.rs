@@ -34,6 +34,7 @@ struct Climate {
     run_time: Time,
     hold_time: Time,
     time_out: Time,
+    round_gap: Time,
     straggle: f64,
     want: f64,
     withhold: f64,
@@ -58,12 +59,13 @@ enum Outage {
 impl Climate {
     fn draw(random: &mut Random) -> Climate {
         let mut time = || [HOP / 10, HOP, 10 * HOP][random.random_range(0..3)];
-        let (run_time, hold_time, time_out) = (time(), time(), 10 * time());
+        let (run_time, hold_time, time_out, round_gap) = (time(), time(), 10 * time(), 20 * time());
         let mut chance = |most: f64| most * [0.0, 0.1, 0.5, 1.0][random.random_range(0..4)];
         Climate {
             run_time,
             hold_time,
             time_out,
+            round_gap,
             straggle: chance(0.2),
             want: chance(1.0),
             withhold: chance(1.0),
@@ -182,11 +184,18 @@ impl Driver for Weather {
             Event::Run(_) => self.climate.run_time,
             Event::Unpin(..) => self.climate.hold_time,
             Event::TimeOut(_) => self.climate.time_out,
+            Event::Disturb(Disturbance::Checkpoint) | Event::Preserve(..) => self.climate.round_gap,
+            Event::Disturb(Disturbance::Crash) => 4 * self.climate.round_gap,
             _ => 2 * HOP,
         };
         let longest =
             if self.random.random_bool(self.climate.straggle) { 20 * usual } else { usual };
         self.schedule.add(self.random.random_range(1..=longest), event);
+    }
+
+    fn start_afresh(&mut self, nodes: u16) {
+        self.schedule.clear();
+        self.nodes = nodes;
     }
 
     fn note(&mut self, mark: Mark) {
@@ -205,7 +214,7 @@ impl Driver for Weather {
         self.random.random_range(0..count)
     }
 
-    fn adopter(&mut self) -> NodeId {
+    fn adopter(&mut self, _: u16) -> NodeId {
         self.any_node()
     }
 

@@ -11,9 +11,9 @@ use tessellate_types::{
 };
 
 use super::Random;
-use crate::model::Plan;
 use crate::model::page::{RACED_WORD, word, zone_boundary};
 use crate::model::program::{self, Op};
+use crate::model::{Fate, Plan};
 
 /// The most pages in one instruction.
 const WIDEST: u32 = 3;
@@ -41,6 +41,7 @@ pub fn crowd(random: &mut Random) -> Plan {
         pages: [hot, arrived, all_here, written].map(Addr::page).into(),
         threads,
         totals: [(hot, 1), (arrived, nodes)].into(),
+        ..Plan::default()
     }
 }
 
@@ -54,14 +55,7 @@ pub fn mixed(random: &mut Random) -> Plan {
     let threads = random.random_range(2..=(3 * usize::from(nodes)).min(usize::from(nodes) + 12));
     let length = random.random_range(1..=(400 / threads).clamp(2, 40));
 
-    // Node 0 always has room, so that there is somewhere to evict to.
-    let tight = *[0.0, 0.0, 0.5, 0.8].choose(random).expect("not empty");
-    let mut budget = |node| match node > 0 && random.random_bool(tight) {
-        true => random.random_range(LEAST_BUDGET..2 * LEAST_BUDGET),
-        false => ROOMY,
-    };
-    let budgets = (0..nodes).map(&mut budget).collect();
-
+    let budgets = budgets(random, nodes);
     let mut writer = Writer::new(random, nodes);
     writer.plan.budgets = budgets;
     // Waits, requeues and time-outs seldom meet on one word when there is much else to do.
@@ -75,7 +69,32 @@ pub fn mixed(random: &mut Random) -> Plan {
         let program = writer.program(id, length, barrier);
         writer.plan.threads.push((node, program));
     }
-    writer.plan
+    let mut plan = writer.plan;
+    if random.random_bool(0.4) {
+        add_checkpoints(random, &mut plan);
+    }
+    plan
+}
+
+/// Node 0 always has room, so that there is somewhere to evict to.
+fn budgets(random: &mut Random, nodes: u16) -> Vec<u32> {
+    let tight = *[0.0, 0.0, 0.5, 0.8].choose(random).expect("not empty");
+    let budget = |node| match node > 0 && random.random_bool(tight) {
+        true => random.random_range(LEAST_BUDGET..2 * LEAST_BUDGET),
+        false => ROOMY,
+    };
+    (0..nodes).map(budget).collect()
+}
+
+fn add_checkpoints(random: &mut Random, plan: &mut Plan) {
+    for _ in 0..random.random_range(1..=8) {
+        let fates = [Fate::GivenUp, Fate::Uncommitted, Fate::Committed];
+        plan.rounds.push(fates[random.random_range(0..6).min(2)]);
+    }
+    for _ in 0..random.random_range(0..=2) {
+        let nodes = random.random_range(1..=plan.budgets.len() as u16 + 2);
+        plan.restarts.push(budgets(random, nodes));
+    }
 }
 
 struct Writer<'a> {

@@ -2,6 +2,8 @@
 //!
 //! It matters little where a page has its home, since messages to oneself are reordered too.
 
+mod checkpoints;
+
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::Request::{Exposed, Protect, Replace};
@@ -22,7 +24,7 @@ const O: Addr = Addr(P.0 - 4096);
 const P_AND_Q: PageSet = PageSet(0b11);
 
 pub fn scenarios() -> Vec<Scenario> {
-    [transfers(), evictions(), instructions(), mappings(), futexes()].concat()
+    [transfers(), evictions(), instructions(), mappings(), futexes(), checkpoints::all()].concat()
 }
 
 fn transfers() -> Vec<Scenario> {

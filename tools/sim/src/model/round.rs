@@ -1,0 +1,229 @@
+//! Checkpoint rounds: the launcher's steps, and each node's part in them.
+//!
+//! An answer reaches the launcher at once, since the next step can be delayed just as well.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tessellate_protocol::coherence::Piece;
+use tessellate_types::{Extent, NodeId, Region};
+
+use super::node::Node;
+use super::page::Content;
+use super::thread::{State, Thread};
+use super::{Disturbance, Event, Memo, Step};
+use crate::coverage::Mark;
+use crate::oracle::{Oracle, require};
+
+/// How a round ends.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Fate {
+    /// Threads resume without a cut.
+    GivenUp,
+    /// It is saved, and then thrown away.
+    Uncommitted,
+    Committed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Order {
+    Stop,
+    Settle,
+    Cut,
+    Resume,
+}
+
+/// What one node saved.
+pub type Part = BTreeMap<Extent, Content>;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct Image {
+    /// The round's place in the plan.
+    pub round: usize,
+    pub parts: BTreeMap<NodeId, Part>,
+    pub regions: BTreeMap<NodeId, Vec<Region>>,
+    pub threads: Vec<Thread>,
+    /// The truth at the moment of the cut. The nodes never see it.
+    pub truth: Oracle,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Launcher {
+    /// The round that is under way, or comes next.
+    pub round: usize,
+    pub crashes: usize,
+    /// The step that some nodes have yet to answer, and how many.
+    awaited: Option<(Order, u16)>,
+    saving: Option<Image>,
+    pub committed: Option<Memo<Image>>,
+}
+
+/// A node's progress through a round.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Keeper {
+    inbox: VecDeque<Order>,
+    unanswered: Option<Order>,
+    pub refusing_offers: bool,
+    pub has_cut: bool,
+    pieces: Vec<Piece>,
+    /// The pieces that the background saver has yet to reach.
+    unvisited: BTreeSet<Extent>,
+    last_saved: Option<(usize, Part)>,
+}
+
+impl Launcher {
+    pub fn is_idle(&self) -> bool {
+        self.awaited.is_none() && self.saving.is_none()
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn plan_round(&mut self) {
+        if self.launcher.round < self.plan.rounds.len() {
+            self.driver.post(Event::Disturb(Disturbance::Checkpoint));
+        }
+    }
+
+    pub(super) fn begin_round(&mut self) {
+        self.order(Order::Stop);
+    }
+
+    fn order(&mut self, order: Order) {
+        self.launcher.awaited = (order != Order::Resume).then_some((order, self.node_count()));
+        for node in NodeId::all(self.node_count()) {
+            self.nodes[node.index()].keeper.inbox.push_back(order);
+            self.driver.post(Event::Order(node));
+        }
+    }
+
+    pub(super) fn take_order(&mut self, me: NodeId) {
+        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
+        let order = keeper.inbox.pop_front().expect("each order has its event");
+        keeper.unanswered = (order != Order::Resume).then_some(order);
+        memory.halted = order != Order::Resume;
+        keeper.refusing_offers = matches!(order, Order::Settle | Order::Cut);
+        match order {
+            Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
+            Order::Settle => {}
+            Order::Cut => self.cut(me),
+            Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
+        }
+    }
+
+    /// Answers the launcher at the first moment that the worker's own test would allow.
+    pub(super) fn answer_if_ready(&mut self, me: NodeId) {
+        let Node { keeper, shard, authority, .. } = &*self.nodes[me.index()];
+        let Some(order) = keeper.unanswered else { return };
+        let settled = shard.awaits_nothing() && authority.iter().all(|it| it.is_settled());
+        let parked = |id: &usize| self.threads[*id].state == State::Parked;
+        if (order == Order::Settle && !settled) || !self.threads_on(me).iter().all(parked) {
+            return;
+        }
+        self.nodes[me.index()].keeper.unanswered = None;
+        let (_, left) = self.launcher.awaited.as_mut().expect("an answer follows an order");
+        *left -= 1;
+        if *left == 0 {
+            self.on_all_answered(order);
+        }
+    }
+
+    fn on_all_answered(&mut self, order: Order) {
+        match (order, self.plan.rounds[self.launcher.round]) {
+            (Order::Stop, _) => self.order(Order::Settle),
+            (Order::Settle, Fate::GivenUp) => {
+                self.driver.note(Mark::RoundGivenUp);
+                self.order(Order::Resume);
+                self.end_round();
+            }
+            (Order::Settle, _) => {
+                self.launcher.saving = Some(Image {
+                    round: self.launcher.round,
+                    parts: BTreeMap::new(),
+                    regions: BTreeMap::new(),
+                    threads: self.threads.to_vec(),
+                    truth: self.oracle.at_cut(),
+                });
+                self.order(Order::Cut);
+            }
+            _ => {
+                self.order(Order::Resume);
+                self.commit_if_saved();
+            }
+        }
+    }
+
+    fn cut(&mut self, me: NodeId) {
+        let base = self.launcher.committed.as_ref().map(|image| image.round);
+        let Node { keeper, shard, memory, claims, authority } = &mut *self.nodes[me.index()];
+        self.driver.note_if(!shard.is_settled(), Mark::CutBeforeDone);
+        self.driver.note_if(!claims.is_empty(), Mark::CutDuringHold);
+
+        let previous = keeper.last_saved.take().filter(|(round, _)| Some(*round) == base);
+        let mut kept = previous.map(|(_, part)| part).unwrap_or_default();
+        // The worker forgets the chunks of segments that are mostly dead.
+        kept.retain(|_, _| self.driver.pick(4) < 3);
+
+        memory.protect_all(self.oracle);
+        keeper.has_cut = true;
+        keeper.pieces = shard.cut(|extent| kept.contains_key(&extent));
+        let changed = keeper.pieces.iter().filter(|piece| !piece.unchanged);
+        keeper.unvisited = changed.map(|piece| piece.extent).collect();
+        keeper.unvisited.iter().for_each(|extent| self.driver.post(Event::Preserve(me, *extent)));
+        kept.retain(|extent, _| keeper.pieces.iter().any(|p| p.unchanged && p.extent == *extent));
+        self.driver.note_if(!kept.is_empty(), Mark::PieceReused);
+        memory.saving = Some(kept);
+
+        let regions = authority.iter().flat_map(|authority| authority.save().0).collect();
+        self.image().regions.insert(me, regions);
+        self.report_if_saved(me);
+    }
+
+    /// The background saver reaches an extent.
+    pub(super) fn preserve(&mut self, me: NodeId, extent: Extent) {
+        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
+        keeper.unvisited.remove(&extent);
+        let early = memory.saving.as_ref().is_some_and(|part| part.contains_key(&extent));
+        self.driver.note_if(early, Mark::PreservedBeforeChange);
+        self.call(me, &[extent], |shard, host| shard.preserve(host, extent));
+        self.report_if_saved(me);
+    }
+
+    fn report_if_saved(&mut self, me: NodeId) {
+        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
+        if !keeper.unvisited.is_empty() {
+            return;
+        }
+        let part = memory.saving.take().expect("a part is reported once");
+        let saved = part.iter().map(|(extent, content)| (*extent, super::page::slots(content)));
+        let promised = keeper.pieces.drain(..).map(|piece| (piece.extent, piece.pages));
+        require!(self.oracle, saved.eq(promised), "{me} did not save the pieces that it cut");
+        keeper.last_saved = Some((self.launcher.round, part.clone()));
+        self.image().parts.insert(me, part);
+        self.commit_if_saved();
+    }
+
+    fn commit_if_saved(&mut self) {
+        if self.launcher.awaited.is_some() || self.image().parts.len() < self.nodes.len() {
+            return;
+        }
+        let mut image = self.launcher.saving.take().expect("a cut is being saved");
+        if let Err(violation) = image.truth.check_checkpoint(image.parts.values()) {
+            self.oracle.fail(violation);
+        }
+        if self.plan.rounds[image.round] == Fate::Committed {
+            self.driver.note(Mark::Committed);
+            if self.launcher.committed.replace(Memo::new(image)).is_none() {
+                self.plan_crash();
+            }
+        }
+        self.end_round();
+    }
+
+    fn end_round(&mut self) {
+        self.launcher.round += 1;
+        self.plan_round();
+    }
+
+    fn image(&mut self) -> &mut Image {
+        self.launcher.saving.as_mut().expect("a cut is being saved")
+    }
+}
