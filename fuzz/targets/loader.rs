@@ -3,4 +3,6 @@
 #[path = "../../crates/linux/tests/loader/trial.rs"]
 mod trial;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = trial::try_to_load(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    trial::try_to_load(input);
+});

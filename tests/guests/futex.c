@@ -1,8 +1,8 @@
 // The raw futex operations.
 //
-// A waiter that is stopped or migrated leaves its queue, and later waits again on the word that it
-// first named. So no single wake is sure to find anyone: what must succeed is retried, and what
-// must never happen is checked on every try.
+// A waiter that is stopped or migrated leaves its queue and later waits again, or wakes early if it
+// had been requeued. So no single wake is sure to find anyone: what must succeed is retried, and
+// what must never happen is checked on every try.
 #include "guest.h"
 #include <linux/futex.h>
 

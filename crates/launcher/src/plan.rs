@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
 use tessellate_types::{JobTime, PAGE_SIZE};
-use tessellate_wire::{NodeReport, Plan};
+use tessellate_wire::{Consistency, NodeReport, Plan};
 
 use crate::Options;
 
@@ -27,8 +27,12 @@ pub fn make(
         })
         .collect();
     let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();
+    let cpus = |report: &NodeReport| match options.consistency {
+        Consistency::Native => report.cores,
+        Consistency::Sequential => 1,
+    };
     let cluster = Cluster {
-        cpus: reports.iter().map(|report| report.cores).sum(),
+        cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         cpu_model: tessellate_sys::cpu::common(&models).map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
@@ -37,7 +41,7 @@ pub fn make(
     let mut next_cpu = 0;
     let plan = |(report, memory_budget_bytes): (&NodeReport, u64)| {
         let first_cpu = next_cpu;
-        next_cpu += report.cores;
+        next_cpu += cpus(report);
         Plan {
             nodes: reports.len() as u16,
             cluster: cluster.clone(),

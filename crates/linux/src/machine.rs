@@ -82,8 +82,9 @@ pub trait Machine {
     /// The mapped parts of `span`, in ascending order.
     fn regions(&mut self, span: Span) -> Vec<Region>;
     /// Copies between two mappings with the same backing, skipping pages that were never touched.
+    /// It discards the originals as it goes, so that there need not be room for both.
     /// `from` must be readable and `to` writable.
-    fn copy_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno>;
+    fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno>;
     /// From the start of the `brk` heap to the break. Only remembered: it maps nothing.
     fn heap(&mut self) -> Span;
     fn set_heap(&mut self, heap: Span);

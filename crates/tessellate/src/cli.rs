@@ -82,7 +82,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "FILE", requires = "hosts")]
     pub key: Option<PathBuf>,
     /// The most guest memory that a node may hold [default: its share of 85% of what is free]
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory_budget)]
     pub memory_per_node: Option<u64>,
     #[arg(long, value_enum, default_value = "auto")]
     pub placement: Placement,

@@ -14,6 +14,11 @@ pub fn size(text: &str) -> Result<u64> {
     bytes.ok().filter(|&bytes| bytes > 0).context("expected a size like 512M or 8G")
 }
 
+/// A node needs room for the pages that its threads pin and for those that are being handed over.
+pub fn memory_budget(text: &str) -> Result<u64> {
+    Some(size(text)?).filter(|&bytes| bytes >= 1 << 20).context("a node needs at least 1M")
+}
+
 /// In powers of 1,000, as networks are.
 pub fn rate(text: &str) -> Result<NonZeroU64> {
     let bytes = parse_size::parse_size(text).ok();

@@ -18,6 +18,8 @@ pub enum ProcessCall {
     NewThread,
     /// The code is the process's if this was its last thread.
     ExitThread(u8),
+    /// Follows `ExitThread`, once the thread will touch memory no more.
+    ThreadGone,
     ExitProcess(Ending),
     /// Answers [`Description`].
     Describe,
@@ -30,6 +32,9 @@ pub enum ProcessCall {
     SwapName(Option<Vec<u8>>),
     /// Answers this many bytes.
     Random(u32),
+    /// Blocks until no other thread is working on shared mappings of files. Turns nest.
+    BeginTurn,
+    EndTurn,
 
     /// Answers the old [`SigAction`].
     SwapAction {
@@ -41,8 +46,9 @@ pub enum ProcessCall {
     UseAction(i32),
     /// The caller is not poked: if it may be a receiver, it must look for itself.
     Send(Target, Message),
-    /// Blocks until the main thread has taken the process's signal, or passed it on.
-    AwaitMainThread(i32),
+    /// Blocks until this thread of the caller's process knows of the signals sent to it. For a
+    /// process, until its main thread has taken this signal or passed it on.
+    AwaitReceiver(Target, i32),
     /// Takes one of these signals for delivery, dropping any that are ignored. Answers [`Taken`],
     /// or `ESRCH` if the thread must go: the job has ended, or another thread is in `execve`.
     Take(SigSet),

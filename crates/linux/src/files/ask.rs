@@ -41,7 +41,9 @@ pub fn conclude(
             machine.warn(&format!("{what} is not supported"));
             Err(errno)
         }
-        FileReply::Overlaps(overlap, call) => mapped::settle(machine, caller, overlap, call),
+        FileReply::Overlaps(overlap, call) => {
+            mapped::turn(machine, caller, |machine| mapped::settle(machine, caller, overlap, call))
+        }
         FileReply::NeedsSurvey(call) => {
             let survey = Survey {
                 usage: machine.usage(),

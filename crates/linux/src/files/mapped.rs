@@ -1,11 +1,13 @@
 //! The files behind mappings.
 //!
-//! A shared mapping is a copy of the file in guest memory. Two rules keep the difference hidden:
+//! A shared mapping is a copy of the file in guest memory. Three rules keep the difference hidden:
 //!
 //! - Whoever is about to unmap or discard one, take away its right to write, `msync` it, start a
 //!   child or exit calls [`write_back`] first. So only writable mappings hold unsaved stores.
 //! - The origin hands back any call that touches the bytes of such a file, and [`settle`] brings
 //!   the file up to date before that call and the mappings after it.
+//! - All of that, and every change to such a mapping, is done in [`turn`]. Otherwise a thread could
+//!   save, patch or discard addresses that another has meanwhile unmapped and used again.
 //!
 //! Two live mappings of the same bytes do not see each other's stores, so `mmap` must refuse that.
 
@@ -15,7 +17,8 @@ use serde_bytes::ByteBuf;
 use tessellate_types::{FileId, Prot, Region, Span, WINDOW};
 
 use super::ask::{answer, ask, ask_number, conclude};
-use crate::calls::{CHUNK, Call, Caller, Fd, FileCall, FileReply, Overlap, Reply};
+use crate::calls::{CHUNK, Call, Caller, Fd, FileCall, FileReply, Overlap, ProcessCall, Reply};
+use crate::context::query;
 use crate::{Errno, Machine};
 
 #[derive(Clone, Copy, Debug)]
@@ -53,10 +56,27 @@ pub fn mapped_bytes(reply: Reply) -> Result<Vec<u8>, Errno> {
 
 /// Saves the shared, writable file mappings in `span` to their files, which never grow.
 pub fn write_back(machine: &mut dyn Machine, caller: Caller, span: Span) -> Result<(), Errno> {
-    views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller))
+    if views(machine, span).is_empty() {
+        return Ok(());
+    }
+    turn(machine, caller, |machine| {
+        views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller))
+    })
 }
 
-/// As [`write_back`], for a region as it was before it was made read-only.
+/// Does `work` while no other thread works on shared mappings of files. It must not be interrupted.
+pub fn turn<T>(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    work: impl FnOnce(&mut dyn Machine) -> T,
+) -> T {
+    query::<()>(machine, caller, ProcessCall::BeginTurn).expect("every thread gets its turn");
+    let result = work(machine);
+    query::<()>(machine, caller, ProcessCall::EndTurn).expect("it had the turn");
+    result
+}
+
+/// As [`write_back`], for a region as it was before it was made read-only. The caller has its turn.
 pub fn write_back_region(
     machine: &mut dyn Machine,
     caller: Caller,
@@ -73,7 +93,7 @@ pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Res
     Ok(())
 }
 
-/// Carries out a call that the origin handed back.
+/// Carries out a call that the origin handed back. The caller has its turn.
 pub(super) fn settle(
     machine: &mut dyn Machine,
     caller: Caller,
@@ -155,10 +175,21 @@ impl View {
         machine.write(part.span.start, &bytes[..part.span.len() as usize])
     }
 
+    /// A fault that read the file before the change may be about to fill these pages along with its
+    /// own, which is in the same extent. Discarding that page waits for the fault to end.
+    fn discard_read_only(self, machine: &mut dyn Machine) {
+        let [first, last] = [self.span.start, self.span.end - 1].map(|addr| addr.page().extent());
+        let around = views(machine, Span { start: first.span().start, end: last.span().end });
+        for view in around.into_iter().filter(|view| view.file == self.file && !view.writable) {
+            machine.discard(view.span);
+        }
+        machine.discard(self.span.page_aligned());
+    }
+
     /// Writable pages are patched, not dropped: other threads may be storing beside these bytes.
     fn refresh(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
         if !self.writable {
-            machine.discard(self.span.page_aligned());
+            self.discard_read_only(machine);
             return Ok(());
         }
         let mut end_of_file = self.span.start;

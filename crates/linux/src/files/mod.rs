@@ -16,7 +16,7 @@ mod paths;
 mod wait;
 
 pub use mapped::{
-    MappedFile, map, mapped_bytes, read_mapped, sync_mapped, write_back, write_back_region,
+    MappedFile, map, mapped_bytes, read_mapped, sync_mapped, turn, write_back, write_back_region,
 };
 pub use own_use::{access, announce, close, open, pread, status};
 

@@ -2,7 +2,7 @@
 
 use tessellate_types::{Addr, Backing, PAGE_SIZE, Region, Sharing, Span};
 
-use super::{Contents, pages};
+use super::{Contents, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
@@ -64,7 +64,9 @@ pub fn msync(cx: &mut Context, start: Addr, len: u64, flags: i32) -> SysResult {
     let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
     let caller = cx.caller();
     for &region in contents.regions.iter().filter(|&&region| !is_private(region)) {
-        files::write_back_region(cx.machine, caller, region)?;
+        shared_files::in_turn(cx, [region.mapping], |cx| {
+            files::write_back_region(cx.machine, caller, region)
+        })?;
         if waits {
             files::sync_mapped(cx.machine, caller, region.span)?;
         }

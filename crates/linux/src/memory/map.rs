@@ -35,6 +35,11 @@ pub fn mmap(
         cx.machine.warn("mmap: a MAP_GROWSDOWN mapping keeps the size that it was given");
     }
 
+    shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))
+}
+
+fn place(cx: &mut Context, addr: Addr, len: u64, flags: i32, mapping: Mapping) -> SysResult {
+    let has = |flag: i32| flags & flag != 0;
     let fixed =
         has(MAP_FIXED | MAP_FIXED_NOREPLACE).then(|| fixed_span(cx, addr, len)).transpose()?;
     shared_files::refuse_alias(cx, mapping, len, fixed)?;
@@ -95,8 +100,10 @@ pub fn fixed_span(cx: &mut Context, start: Addr, len: u64) -> SysResult<Span> {
 
 pub fn map_over(cx: &mut Context, span: Span, mapping: Mapping) -> Result<Addr, Errno> {
     let old = Contents::of(cx.machine, span);
-    shared_files::retire(cx, &old.regions);
-    cx.machine.map(Place::Over(span.start), span.len(), mapping)
+    shared_files::in_turn(cx, old.mappings(), |cx| {
+        shared_files::retire(cx, &old.regions);
+        cx.machine.map(Place::Over(span.start), span.len(), mapping)
+    })
 }
 
 fn map_at_hint(
@@ -142,8 +149,10 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
 }
 
 pub fn unmap(cx: &mut Context, contents: &Contents) {
-    shared_files::retire(cx, &contents.regions);
-    if !contents.regions.is_empty() {
-        cx.machine.unmap(contents.span.intersect(WINDOW));
-    }
+    shared_files::in_turn(cx, contents.mappings(), |cx| {
+        shared_files::retire(cx, &contents.regions);
+        if !contents.regions.is_empty() {
+            cx.machine.unmap(contents.span.intersect(WINDOW));
+        }
+    });
 }

@@ -13,7 +13,7 @@ mod remap;
 mod shared_files;
 
 pub use shared_files::save_shared_files;
-use tessellate_types::{Addr, PAGE_SIZE, Region, Span};
+use tessellate_types::{Addr, Mapping, PAGE_SIZE, Region, Span};
 
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine};
@@ -67,6 +67,10 @@ impl Contents {
     fn of(machine: &mut dyn Machine, span: Span) -> Contents {
         let regions = if span.is_empty() { Vec::new() } else { machine.regions(span) };
         Contents { span, regions: regions.into_iter().map(|region| region.clip(span)).collect() }
+    }
+
+    fn mappings(&self) -> impl Iterator<Item = Mapping> {
+        self.regions.iter().map(|region| region.mapping)
     }
 
     /// The regions before the first hole.

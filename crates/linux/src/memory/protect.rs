@@ -22,8 +22,12 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
         _ => return Err(Errno::EINVAL.into()),
     }
 
-    // As on Linux, what lies before a hole is changed although the call fails.
     let contents = Contents::of(cx.machine, span);
+    shared_files::in_turn(cx, contents.mappings(), |cx| change(cx, &contents, prot))
+}
+
+/// As on Linux, what lies before a hole is changed although the call fails.
+fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     let changing = contents.leading();
     if prot.covers(Prot::WRITE) {
         changing.iter().try_for_each(|&region| check_writable(cx, region))?;
@@ -33,7 +37,7 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
     if let Some(last) = changing.last()
         && changing.iter().any(|region| region.mapping.prot != prot)
     {
-        cx.machine.protect(Span { end: last.span.end, ..span }, prot)?;
+        cx.machine.protect(Span { end: last.span.end, ..contents.span }, prot)?;
     }
     contents.verdict()
 }

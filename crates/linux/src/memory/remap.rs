@@ -36,14 +36,16 @@ pub fn mremap(
     let moved = if is_shrinking_in_place {
         start
     } else {
-        check_growth(cx, source, new_len - kept.len(), target)?;
-        match () {
-            () if !must_move && grow_in_place(cx, source, new_len) => start,
-            () if has(MREMAP_MAYMOVE) => {
-                relocate(cx, source, new_len, target, has(MREMAP_DONTUNMAP))?
+        shared_files::in_turn(cx, [source.mapping], |cx| {
+            check_growth(cx, source, new_len - kept.len(), target)?;
+            match () {
+                () if !must_move && grow_in_place(cx, source, new_len) => Ok(start),
+                () if has(MREMAP_MAYMOVE) => {
+                    relocate(cx, source, new_len, target, has(MREMAP_DONTUNMAP))
+                }
+                () => Err(Errno::ENOMEM.into()),
             }
-            () => return Err(Errno::ENOMEM.into()),
-        }
+        })?
     };
     let tail = Contents::of(cx.machine, Span { start: kept.end, end: old.end });
     map::unmap(cx, &tail);
@@ -107,7 +109,7 @@ fn relocate(
         if mapping.prot == Prot::NONE {
             cx.machine.protect(old, Prot::READ)?;
         }
-        cx.machine.copy_touched(old, start)?;
+        cx.machine.move_touched(old, start)?;
     }
     if prot != mapping.prot {
         cx.machine.protect(Span::at(start, new_len), mapping.prot)?;

@@ -5,6 +5,20 @@ use tessellate_types::{Addr, Mapping, Prot, Region, Span, WINDOW};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
+/// Does `work` on these mappings, in [`files::turn`] if any of them shares a file.
+pub fn in_turn<T>(
+    cx: &mut Context,
+    mappings: impl IntoIterator<Item = Mapping>,
+    work: impl FnOnce(&mut Context) -> T,
+) -> T {
+    if mappings.into_iter().all(|mapping| mapping.shared_file().is_none()) {
+        return work(cx);
+    }
+    files::turn(cx.machine, cx.thread.caller(), |machine| {
+        work(&mut Context { thread: cx.thread, machine, progress: Default::default() })
+    })
+}
+
 /// Saves whatever has been stored through these regions, which are about to go or to stop being
 /// writable. They are made read-only first, so that no other thread's store comes too late.
 pub fn retire(cx: &mut Context, regions: &[Region]) {

@@ -52,6 +52,8 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
     {
         cx.machine.futex_wake(word, 1, ANY_WAITER);
     }
+    // Or an `execve` could put a new program where that word was.
+    cx.query::<()>(ProcessCall::ThreadGone)?;
     Err(Stop::Exit)
 }
 

@@ -73,16 +73,21 @@ fn send(cx: &mut Context, target: Target, message: Message) -> SysResult {
     if to_own_process && signal == 0 {
         return Ok(0);
     }
-    let was_sent = to_own_process && cx.progress.done > 0;
+    let is_for_another = match target {
+        Target::Process(_) => to_own_process && !cx.thread.is_main,
+        // A child's other threads are its parent's, which may all be stopped.
+        Target::Thread { .. } => !to_self && signal != 0 && cx.thread.child.is_none(),
+    };
+    let was_sent = is_for_another && cx.progress.done > 0;
     if !was_sent {
         cx.query::<()>(ProcessCall::Send(target, message))?;
     }
-    // The main thread has first refusal. Once it has decided, the signal is either delivered or
-    // there for any thread that unblocks it, as it is when Linux returns from this call.
-    if to_own_process && !cx.thread.is_main {
+    // When Linux returns from this call, the signal is delivered or there for whoever unblocks it.
+    // Here a poke can be overtaken, and a process's main thread has first refusal, so wait.
+    if is_for_another {
         cx.progress.done = 1;
         cx.hold_signals();
-        cx.query_blocking::<()>(ProcessCall::AwaitMainThread(signal))?;
+        cx.query_blocking::<()>(ProcessCall::AwaitReceiver(target, signal))?;
     }
     // In place of a poke. Even a main thread that blocks the signal must ask, to pass it on.
     if signal != 0 && (to_own_process || to_self) {

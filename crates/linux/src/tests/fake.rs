@@ -147,6 +147,7 @@ impl Machine for Fake {
                 self.has_ended = true;
                 ().into()
             }
+            Call::Process(ProcessCall::ThreadGone) => ().into(),
             call => panic!("no test expects {call:?}"),
         })
     }
@@ -162,7 +163,7 @@ impl Machine for Fake {
         unmap(Span) -> ();
         protect(Span, Prot) -> Result<(), Errno>;
         discard(Span) -> ();
-        copy_touched(Span, Addr) -> Result<(), Errno>;
+        move_touched(Span, Addr) -> Result<(), Errno>;
         heap() -> Span;
         set_heap(Span) -> ();
         futex_requeue(Addr, Option<u32>, Addr, u32, u32) -> Result<u32, Errno>;

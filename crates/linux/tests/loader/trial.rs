@@ -155,7 +155,7 @@ impl Machine for Strict<'_> {
         fn compare_exchange(&mut Self, Addr, u32, u32) -> Result<u32, Errno>;
         fn discard(&mut Self, Span) -> ();
         fn regions(&mut Self, Span) -> Vec<Region>;
-        fn copy_touched(&mut Self, Span, Addr) -> Result<(), Errno>;
+        fn move_touched(&mut Self, Span, Addr) -> Result<(), Errno>;
         fn heap(&mut Self) -> Span;
         fn futex_wait(&mut Self, Addr, u32, u32, Option<JobTime>) -> Result<WaitEnd, Errno>;
         fn futex_wake(&mut Self, Addr, u32, u32) -> u32;

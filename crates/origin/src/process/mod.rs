@@ -39,7 +39,8 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
     matches!(
         call,
         ExitProcess(_)
-            | AwaitMainThread(_)
+            | AwaitReceiver(..)
+            | BeginTurn
             | Fork { .. }
             | Spawn { .. }
             | Exec(_)
@@ -63,8 +64,11 @@ pub(crate) fn serve(
             }
             reply(old)
         }
-        ProcessCall::AwaitMainThread(signal) => {
-            let has_looked = |table: &mut Table| !table.process(own).awaits_main(signal);
+        ProcessCall::BeginTurn => {
+            job.wait_until(cancel, |table| table.begin_turn(caller.thread))?.into()
+        }
+        ProcessCall::AwaitReceiver(target, signal) => {
+            let has_looked = |table: &mut Table| !table.awaits_receiver(own, target, signal);
             job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
         }
         ProcessCall::Fork { clear_handlers } => {
@@ -106,7 +110,15 @@ fn serve_from_table(
     match call {
         NewThread => table.new_thread(caller.thread).into(),
         ExitThread(code) => {
-            table.exit_thread(caller.thread, code);
+            table.begin_exit(caller.thread, code);
+            DONE
+        }
+        ThreadGone => {
+            table.departing -= 1;
+            DONE
+        }
+        EndTurn => {
+            table.end_turn(caller.thread);
             DONE
         }
         Describe => host::describe(table, caller, job.usage()).into(),

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigAction, SigInfo, SigSet, Taken, TimerId,
+    Caller, Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigAction, SigInfo, SigSet, Taken, Target,
+    TimerId,
 };
 use tessellate_types::Tid;
 
@@ -54,11 +55,13 @@ pub struct Pending {
     info: SigInfo,
     timer: Option<TimerId>,
     is_for_main: bool,
+    /// For one thread, which has not asked for its signals since.
+    is_news: bool,
 }
 
 impl Pending {
     pub fn new(info: SigInfo, timer: Option<TimerId>) -> Pending {
-        Pending { info, timer, is_for_main: false }
+        Pending { info, timer, is_for_main: false, is_news: true }
     }
 }
 
@@ -196,6 +199,16 @@ impl Table {
         }
     }
 
+    /// Whether the thread that was poked for a signal of process `id` has yet to react.
+    pub fn awaits_receiver(&self, id: Tid, target: Target, signal: i32) -> bool {
+        let process = &self.processes[&id];
+        let Target::Thread { thread, .. } = target else { return process.awaits_main(signal) };
+        let Some(thread) = process.find_thread(id, thread) else { return false };
+        // One that is playing a child looks before it is itself again, and may need the sender first.
+        let is_away = self.processes.iter().any(|(&other, it)| other != id && it.main == thread);
+        !is_away && process.threads[&thread].0.iter().any(|pending| pending.is_news)
+    }
+
     /// Takes a signal for delivery, dropping any ignored ones that come before it.
     pub fn take(&mut self, caller: Caller, allowed: SigSet) -> Result<Taken, Errno> {
         if self.is_finished {
@@ -228,6 +241,8 @@ impl Table {
     }
 
     fn conclude_take(&mut self, caller: Caller, signal: Option<(SigInfo, SigAction)>) -> Taken {
+        let own = self.process(caller.process).threads.get_mut(&caller.thread);
+        own.into_iter().flat_map(|queue| &mut queue.0).for_each(|it| it.is_news = false);
         // The main thread has had its pick. It may not come back for the rest, if it blocks them.
         if caller.thread == self.process(caller.process).main {
             self.offer_to_all(caller.process);

@@ -40,6 +40,10 @@ pub struct Table {
     pub children_cpu: CpuTimes,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
+    /// The thread that is working on shared mappings of files, once for each nested turn.
+    turns: Vec<Tid>,
+    /// Threads that have exited, but have yet to clear their ids in memory.
+    pub departing: u32,
     last_id: i32,
     threads_made: u64,
 }
@@ -93,6 +97,8 @@ impl Table {
             children_cpu: CpuTimes::default(),
             is_finished: false,
             outbox: Vec::new(),
+            turns: Vec::new(),
+            departing: 0,
             last_id: OWN_IDS.start - 1,
             threads_made: 0,
         }
@@ -139,6 +145,12 @@ impl Table {
         NewThread { tid, ordinal: self.threads_made }
     }
 
+    /// For a thread that exits of its own accord, and says later when it has gone.
+    pub fn begin_exit(&mut self, thread: Tid, code: u8) {
+        self.departing += 1;
+        self.exit_thread(thread, code);
+    }
+
     pub fn exit_thread(&mut self, thread: Tid, code: u8) {
         let process = self.process(self.job);
         process.threads.remove(&thread).expect("a thread exits once");
@@ -179,6 +191,14 @@ impl Table {
         self.children.values().any(Child::is_real_and_running)
     }
 
+    pub fn begin_turn(&mut self, thread: Tid) -> Option<()> {
+        self.turns.iter().all(|&holder| holder == thread).then(|| self.turns.push(thread))
+    }
+
+    pub fn end_turn(&mut self, thread: Tid) {
+        assert_eq!(self.turns.pop(), Some(thread), "it was not this thread's turn");
+    }
+
     pub fn warn(&mut self, text: &str) {
         self.outbox.push(Notice::Warning(text.to_owned()));
     }
@@ -195,8 +215,9 @@ impl Table {
 
     /// Resets what `execve` resets, if the other threads have gone.
     pub fn complete_exec(&mut self, thread: Tid) -> Option<()> {
+        let is_quiet = self.departing == 0;
         let process = self.process(self.job);
-        (process.threads.len() == 1).then(|| {
+        (is_quiet && process.threads.len() == 1).then(|| {
             process.survivor = None;
             process.main = thread;
             process.actions = Actions::ignoring(process.actions.ignored());

@@ -101,6 +101,16 @@ fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
 }
 
 #[test]
+fn execve_waits_until_an_exited_thread_has_cleared_its_id() {
+    let (mut table, other) = two_threads();
+    table.begin_exec(JOB);
+    table.begin_exit(other.thread, 0);
+    assert!(table.complete_exec(JOB).is_none());
+    table.departing -= 1;
+    assert!(table.complete_exec(JOB).is_some());
+}
+
+#[test]
 fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
     let (mut table, _) = two_threads();
     let (cpu_model, realtime_at_zero) = (CpuModel::default(), Duration::ZERO);

@@ -38,8 +38,8 @@ impl<C> Line<C> {
             }
             // If it is not here, news of a wake or a requeue is already on its way.
             Op::Cancel => {
-                if self.queue.remove(node, ticket) {
-                    site.answer(node, ticket, Answer::Cancelled);
+                if let Some(hops) = self.queue.remove(node, ticket).map(|waiter| waiter.hops) {
+                    site.answer(node, ticket, Answer::Cancelled { hops });
                 }
             }
         }

@@ -39,7 +39,10 @@ pub enum Answer {
     /// acquire it for writing, fill it and try again.
     Blank,
     Woken,
-    Cancelled,
+    /// Says how many times the waiter had been requeued.
+    Cancelled {
+        hops: u32,
+    },
     /// How many waiters a wake found.
     Woke(u32),
 }

@@ -36,10 +36,9 @@ impl Queue {
         Queue(self.0.extract_if(.., |waiter| pages.contains(waiter.word.page().slot())).collect())
     }
 
-    /// Returns whether the waiter was here.
-    pub fn remove(&mut self, node: NodeId, ticket: Ticket) -> bool {
+    pub fn remove(&mut self, node: NodeId, ticket: Ticket) -> Option<Waiter> {
         let index = self.0.iter().position(|waiter| (waiter.node, waiter.ticket) == (node, ticket));
-        index.map(|index| self.0.remove(index)).is_some()
+        index.map(|index| self.0.remove(index))
     }
 
     pub fn into_waiters(self) -> Vec<Waiter> {

@@ -43,7 +43,7 @@ impl Sleeper {
             }
             Answer::Queued { .. } => Step::Sleep,
             Answer::Woken => Step::End(End::Woken),
-            Answer::Cancelled => Step::End(End::Cancelled),
+            Answer::Cancelled { .. } => Step::End(End::Cancelled),
             Answer::Mismatch => Step::End(End::Mismatch),
             Answer::Blank => Step::End(End::Blank),
             Answer::Woke(_) => panic!("a wait was answered as if it were a wake"),

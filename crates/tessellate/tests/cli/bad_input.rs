@@ -137,6 +137,7 @@ fn options_that_make_no_sense() {
         "--nodes 2 --hosts somewhere --key key",
         "--link-delay 1ms --hosts somewhere --key key",
         "--memory-per-node plenty",
+        "--memory-per-node 512",
         "--migrate-every 20",
     ];
     for mistake in mistakes {

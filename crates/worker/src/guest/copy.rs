@@ -43,7 +43,7 @@ impl Guest {
         outcome.or(Err(Errno::EFAULT))
     }
 
-    pub fn copy_touched_pages(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
+    pub fn move_touched_pages(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
         for extent in self.maybe_touched(from) {
             let mut left = extent.pages_in(from);
             while !left.is_empty() {
@@ -65,6 +65,7 @@ impl Guest {
                     self.copy_to(to + (start - from.start), &bytes)?;
                 }
             }
+            self.discard_pages(extent.span().intersect(from));
         }
         Ok(())
     }

@@ -42,6 +42,13 @@ impl Guest {
                 Some(_) => Ok(Some(self.mailbox.wait())),
             };
             let step = match news {
+                // The call would be made again on its first word, and miss wakes of the word that it
+                // was moved to. An early wake is allowed, and has its caller look for itself.
+                Ok(Some(Mail::Futex(Answer::Cancelled { hops: 1.. })))
+                    if why_leaving == Some(WaitEnd::Interrupted) =>
+                {
+                    Step::End(End::Woken)
+                }
                 Ok(Some(mail)) => sleeper.on_answer(unpack!(mail, Mail::Futex(answer) => answer)),
                 Ok(None) => {
                     why_leaving = Some(WaitEnd::TimedOut);

@@ -7,7 +7,7 @@ use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, Wait
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
 use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
-use tessellate_wire::{CallId, ToLauncher, Traveller};
+use tessellate_wire::{CallId, Consistency, ToLauncher, Traveller};
 
 use super::{Guest, Patience};
 use crate::mailbox::{Mail, unpack};
@@ -19,7 +19,10 @@ impl Machine for Guest {
     }
 
     fn current_cpu(&self) -> u32 {
-        let core = self.tid().0 as u32 % self.node.cores.len() as u32;
+        let core = match self.node.plan.consistency {
+            Consistency::Native => self.tid().0 as u32 % self.node.cores.len() as u32,
+            Consistency::Sequential => 0,
+        };
         (self.node.plan.first_cpu + core).min(self.cluster().cpus - 1)
     }
 
@@ -65,8 +68,8 @@ impl Machine for Guest {
         self.list_regions(span)
     }
 
-    fn copy_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
-        self.copy_touched_pages(from, to)
+    fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
+        self.move_touched_pages(from, to)
     }
 
     fn heap(&mut self) -> Span {

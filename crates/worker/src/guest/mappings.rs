@@ -109,7 +109,7 @@ impl Guest {
         Reply::Done
     }
 
-    fn discard_pages(&self, span: Span) {
+    pub fn discard_pages(&self, span: Span) {
         for batch in self.maybe_touched(span).chunks(DISCARDS_IN_FLIGHT) {
             let ticket = self.mailbox.ticket();
             for &extent in batch {

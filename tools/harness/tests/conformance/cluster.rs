@@ -10,6 +10,10 @@ use crate::trial;
 pub fn trials() -> Vec<Trial> {
     let mut trials = vec![
         trial("cluster::looks_like_one_machine".into(), looks_like_one_machine),
+        trial(
+            "cluster::sequential_has_a_cpu_for_each_node".into(),
+            sequential_has_a_cpu_for_each_node,
+        ),
         trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
         trial("cluster::churn_moves_threads".into(), churn_moves_threads),
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
@@ -38,6 +42,14 @@ fn looks_like_one_machine() -> Result<()> {
     let answers = |start| outcome.stdout.lines().filter(|line| line.starts_with(start)).count();
     ensure!(answers("cpus 6 ") == 6, "not every source shows 6 CPUs: {outcome}");
     ensure!(answers("mib 300 ") == 3, "not every source shows 300 MiB: {outcome}");
+    Ok(())
+}
+
+fn sequential_has_a_cpu_for_each_node() -> Result<()> {
+    let options = ["--nodes", "3", "--cores-per-node", "2", "--consistency", "sequential"];
+    let outcome = succeed(&Guest::named("machine.c")?, &options, &[])?;
+    let answers = outcome.stdout.lines().filter(|line| line.starts_with("cpus 3 ")).count();
+    ensure!(answers == 6, "not every source shows 3 CPUs: {outcome}");
     Ok(())
 }
 

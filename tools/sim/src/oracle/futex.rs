@@ -81,7 +81,7 @@ impl Oracle {
                 self.futexes.uncounted.insert(ticket);
                 self.end(ticket, End::Woken);
             }
-            (None, Answer::Cancelled) => {
+            (None, Answer::Cancelled { .. }) => {
                 let was_queued = self.futexes.remove(ticket).is_some();
                 require!(self, was_queued, "a wait that was over was cancelled");
                 self.end(ticket, End::Cancelled);
