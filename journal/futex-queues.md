@@ -20,7 +20,8 @@ Locks write the word just before they wait or wake, so the caller is nearly alwa
   wait, and hears either `Cancelled` or `Woken`. A cancel that finds nothing needs no answer: the wake, or news of a
   requeue, is already on its way.
 - **A migrating waiter leaves the queue and waits again on the new node.** Linux does the same across `SIGSTOP` and
-  `SIGCONT`. So a stopped thread is never in a queue, and a checkpoint has no queues to save.
+  `SIGCONT`. So a stopped thread is never in a queue, and a checkpoint has no queues to save. One that had been
+  requeued wakes early instead: see `races-found-by-review.md`.
 - **Requeue moves both pages to the caller.** Taking waiters from one owner and then giving them to another leaves a
   moment in which they are in neither queue, and a wake of the second word in that moment is lost. glibc no longer
   requeues and musl does it seldom, so being simple matters more here than being quick.

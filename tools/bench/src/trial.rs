@@ -80,9 +80,12 @@ impl Bench<'_> {
     fn run(&self, trial: &mut Trial) -> Result<()> {
         let Options { repeats, cluster, .. } = self.options;
         self.simulate().context("cannot make the input")?;
+        let threads = self.options.native_threads();
+        let apart = self.workload.answer_depends_on_threads && threads != self.options.threads;
+        let mut answers_apart = Vec::new();
         for repeat in 1..=repeats.get() {
-            let (name, threads) = (format!("native-{repeat}"), self.options.native_threads());
-            trial.native.push(self.native(&name, threads, &mut trial.native_answers)?);
+            let known = if apart { &mut answers_apart } else { &mut trial.native_answers };
+            trial.native.push(self.native(&format!("native-{repeat}"), threads, known)?);
             for (index, binary) in cluster.tessellate.iter().enumerate() {
                 let name = format!("tessellate{}-{repeat}", index + 1);
                 let run = self.on_cluster(&name, binary, &mut trial.native_answers)?;
@@ -133,8 +136,8 @@ impl Bench<'_> {
 
     /// An answer is right only if a native run gave it. Where those vary, more of them are asked.
     fn verify(&self, answer: &Answer, known: &mut Vec<Answer>) -> Result<()> {
-        let opinions = if self.workload.answer_varies { SECOND_OPINIONS } else { 0 };
-        for _ in 0..opinions {
+        let opinions = if self.workload.answer_varies { SECOND_OPINIONS } else { 1 };
+        while known.len() < opinions {
             if answer.must_match_one_of(known).is_ok() {
                 break;
             }

@@ -27,9 +27,12 @@ pub struct Workload {
     pub answer: String,
     /// For output that hardly ever repeats exactly.
     pub figures: Option<Figures>,
-    /// Native runs have a few exact answers between them, by thread count or by chance.
+    /// Native runs have a few exact answers between them, by chance.
     #[serde(default)]
     pub answer_varies: bool,
+    /// So only native runs with as many threads say what the cluster's answer must be.
+    #[serde(default)]
+    pub answer_depends_on_threads: bool,
 }
 
 /// One size of a workload.
