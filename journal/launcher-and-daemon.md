@@ -22,7 +22,7 @@ one round trip still can; the peer then tries again for a minute.
 
 A child that watches a pipe for its parent's death does not notice while it is stopped. So each child asks the kernel for
 `SIGKILL` when its parent dies: a local daemon when the launcher does, a worker when its daemon does. A remote daemon
-kills a worker when the launcher's control connection closes, and TCP keep-alive closes it if that machine vanishes.
+kills a worker that has had no control connection for 15 s, and TCP keep-alive closes one whose machine vanishes.
 Nodes have their own process groups, or Ctrl-C would kill them before the guest could handle it.
 
 ## Naming the cause

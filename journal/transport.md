@@ -65,13 +65,12 @@ also sent a frame under the new keys. Opening a connection takes three round tri
 Two workers often dial each other at the same moment. Letting both connections live is simplest, but each would then
 carry one direction, so every message would be answered by a bare acknowledgement, and resending after a break would
 have two streams to reconcile. Instead the accepting worker gives a verdict, and when calls cross, the lower-numbered
-node's is kept. Messages wait unsealed until then. This was reasoned, not measured.
+node's is kept. This was reasoned, not measured.
 
 The bulk lane has its own I/O thread as well as its own connection: at the rate above, opening a 16 MiB frame takes
 about 2 ms, and a fault would wait behind it.
 
-A route's two halves outlive its connection, and frames are numbered by their nonces. Resending would keep frames until
-they are acknowledged, and exchange the counts in the verdict. Until then a broken connection halts the job.
+A route outlives its connection: see `reconnection.md`.
 
 ## The slow link
 
