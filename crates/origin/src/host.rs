@@ -38,9 +38,9 @@ pub struct Shared {
     pub(crate) streams: Streams,
     directory: PathBuf,
     first_process: Table,
-    last_tracker: Mutex<Option<Arc<Tracker>>>,
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
+    last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
 

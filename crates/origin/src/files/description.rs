@@ -149,3 +149,16 @@ pub fn magic_link(fd: impl AsFd) -> String {
 pub fn reopen(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
     rustix::fs::open(magic_link(fd.as_fd()), access | OFlags::CLOEXEC, Mode::empty())
 }
+
+/// The same, even if the guest has since taken away its own right to open the file.
+pub fn reopen_as_owner(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
+    reopen(&fd, access).or_else(|errno| {
+        let mode = Mode::from_raw_mode(rustix::fs::fstat(&fd)?.st_mode);
+        if errno != rustix::io::Errno::ACCESS {
+            return Err(errno);
+        }
+        rustix::fs::chmod(magic_link(&fd), mode | Mode::RUSR | Mode::WUSR).map_err(|_| errno)?;
+        let opened = reopen(&fd, access);
+        rustix::fs::chmod(magic_link(&fd), mode).and(opened)
+    })
+}

@@ -158,9 +158,14 @@ impl Files {
             _ => name,
         }))?;
         losers.iter().for_each(|file| ledger.lost_a_name(file));
-        if let [(Some(location), Intent::Create)] = &places[..] {
-            tracker.or_halt(|| ledger.was_born(location))?;
-        }
+        tracker.or_halt(|| match &places[..] {
+            [(Some(location), Intent::Create)] => ledger.was_born(location),
+            all if all.iter().all(|(place, it)| place.is_some() || *it == Intent::Alter) => Ok(()),
+            _ => {
+                ledger.irreversible("has changed a name whose whole path is unknown".into());
+                ledger.log.flush()
+            }
+        })?;
         Ok(result)
     }
 }

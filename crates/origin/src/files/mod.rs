@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
+pub(crate) use description::{Description, Inode, Kind, magic_link, reopen, reopen_as_owner};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit, umask};

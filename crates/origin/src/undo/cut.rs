@@ -1,11 +1,12 @@
 //! Taking the files' part of a checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
 use rangemap::RangeSet;
-use rustix::fs::Stat;
+use rustix::fs::{FileType, Stat};
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
@@ -31,6 +32,7 @@ pub struct FilesCut {
     image: SavedFiles,
     changed: Vec<(Arc<Tracked>, RangeSet<u64>)>,
     sparse: BTreeSet<Segment>,
+    unsynced: BTreeSet<Location>,
     may_hash: bool,
 }
 
@@ -71,6 +73,7 @@ impl Tracker {
             image: SavedFiles { mark, names: ledger.names.clone(), files: described, inputs },
             changed,
             sparse: ledger.sparse.clone(),
+            unsynced: ledger.unsynced.clone(),
             may_hash: !open.has_posix_locks,
         })
     }
@@ -96,6 +99,10 @@ impl Tracker {
             if let Some(blocks) = saved.content.clone() {
                 file.state.lock().commit(image.mark, (saved.len, blocks), &ledger.sparse);
             }
+        }
+        if image.mark.epoch == self.fence.epoch.0 {
+            ledger.restored.clear();
+            ledger.unsynced.clear();
         }
         log::discard_before(&self.fence, image.mark)?;
         Ok(ledger.kept.discard_before(image.mark)?)
@@ -126,9 +133,14 @@ impl Ledger {
         inputs.retain(|location, identity| {
             let is_output = matches!(names.get(location), Some(Entry::File(key))
                 if named[key].state.lock().is_written);
-            let is_doubtful = *child_ran || touched.contains(location);
-            let mut refresh = || location.status().ok()?.map(|status| identity.refresh(&status));
-            !is_output && (!is_doubtful || refresh().is_some())
+            let is_doubtful =
+                *child_ran || touched.contains(location) || names.contains_key(location);
+            if is_output || !is_doubtful {
+                return !is_output;
+            }
+            let status = location.status().ok().flatten();
+            let status = status.filter(|it| FileType::from_raw_mode(it.st_mode).is_file());
+            status.inspect(|status| identity.refresh(status)).is_some()
         });
         inputs.values_mut().for_each(|identity| identity.is_open = false);
         for (location, status) in open {
@@ -146,7 +158,8 @@ impl Ledger {
             (state.generation, state.is_logged, state.is_writable) = (log.mark, false, false);
         }
         self.log = log;
-        self.touched.clear();
+        let touched = std::mem::take(&mut self.touched);
+        self.unsynced.extend(touched.iter().filter_map(|name| name.parent()).map(Location::from));
         (self.child_ran, self.is_irreversible) = (false, false);
     }
 }
@@ -158,6 +171,10 @@ impl FilesCut {
             saved.content = Some(file.save(saved.len, blocks, &self.sparse, sink)?);
             file.state.lock().stop_saving();
             self.changed.pop();
+        }
+        // Those that have gone, or that we may not read, cannot be synced.
+        for directory in self.unsynced.iter().filter_map(|it| File::open(it.join(".")).ok()) {
+            self.tracker.fence.sync(&directory)?;
         }
         for (location, identity) in self.image.inputs.iter_mut().filter(|_| self.may_hash) {
             identity.add_hash(location);

@@ -86,7 +86,7 @@ impl Fence {
     }
 
     pub fn sync(&self, file: &File) -> io::Result<()> {
-        if self.is_durable { file.sync_data() } else { Ok(()) }
+        if self.is_durable { file.sync_all() } else { Ok(()) }
     }
 
     pub fn sync_directory(&self) -> io::Result<()> {

@@ -12,12 +12,11 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
-use rustix::fs::{Mode, OFlags, SeekFrom, chmod, fstat, seek};
-use rustix::io::Errno;
+use rustix::fs::{OFlags, SeekFrom, fstat, seek};
 use tessellate_types::Segment;
 
 use super::saved::{Attributes, Blocks, Key, Location, Mark, SavedFile};
-use crate::files::{Inode, magic_link, reopen};
+use crate::files::{Inode, magic_link, reopen_as_owner};
 use crate::image::Sink;
 
 /// A manifest spends about 60 bytes on each.
@@ -120,12 +119,7 @@ impl Tracked {
         if let Some(reader) = self.reader.get() {
             return Ok(reader);
         }
-        let opened = reopen(&self.handle, OFlags::RDONLY).or_else(|_| {
-            let mode = Mode::from_raw_mode(fstat(&self.handle)?.st_mode);
-            chmod(magic_link(&self.handle), mode | Mode::RUSR).map_err(|_| Errno::ACCESS)?;
-            let opened = reopen(&self.handle, OFlags::RDONLY);
-            chmod(magic_link(&self.handle), mode).and(opened)
-        })?;
+        let opened = reopen_as_owner(&self.handle, OFlags::RDONLY)?;
         Ok(self.reader.get_or_init(|| opened.into()))
     }
 

@@ -24,9 +24,13 @@ pub struct Ledger {
     pub names: BTreeMap<Location, Entry>,
     /// Those in this generation's log.
     pub touched: BTreeSet<Location>,
+    /// Directories with changes that a power failure could lose, and that no image would redo.
+    pub unsynced: BTreeSet<Location>,
     pub files: BTreeMap<Inode, Weak<Tracked>>,
     /// Those that a name may lead to. The others last only while they are open or being saved.
     pub named: BTreeMap<Key, Arc<Tracked>>,
+    /// Earlier epochs' records know these by their keys, which must last as long as the records.
+    pub restored: Vec<Arc<Tracked>>,
     pub inputs: BTreeMap<Location, Identity>,
     pub child_ran: bool,
     pub is_irreversible: bool,
@@ -44,8 +48,10 @@ impl Ledger {
             kept: Kept::new(fence.clone()),
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
+            unsynced: BTreeSet::new(),
             files: BTreeMap::new(),
             named: BTreeMap::new(),
+            restored: Vec::new(),
             inputs: BTreeMap::new(),
             child_ran: false,
             is_irreversible: false,

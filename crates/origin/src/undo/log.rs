@@ -66,8 +66,9 @@ impl Log {
     }
 }
 
-/// Oldest first.
-pub fn read_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
+/// Returns the records, oldest first, and moves them to new inodes. A launcher that wakes late may
+/// append one more before it sees the fence, and that would describe its successor's files.
+pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
     let mut records = Vec::new();
     for name in fence.list(PREFIX)?.into_iter().filter(|name| *name >= mark.to_string()) {
         let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
@@ -79,8 +80,19 @@ pub fn read_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         // The last batch may be torn, and then its change was never made.
         let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
         ensure!(!more_follows, "the undo log {PREFIX}{name} is damaged");
+        replace(fence, &format!("{PREFIX}{name}"), &bytes[..bytes.len() - rest.len()])?;
     }
     Ok(records)
+}
+
+fn replace(fence: &Fence, name: &str, bytes: &[u8]) -> Result<()> {
+    let draft = fence.own("draft");
+    remove_if_there(&draft)?;
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    fence.sync(&file)?;
+    fs::rename(draft, fence.own(name))?;
+    Ok(fence.sync_directory()?)
 }
 
 /// `None` if there is no log at all.
@@ -93,13 +105,7 @@ pub fn floor(fence: &Fence) -> Result<Option<Mark>> {
 }
 
 pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
-    let draft = fence.own(format!("{FLOOR}-draft"));
-    remove_if_there(&draft)?;
-    let mut file = File::create(&draft)?;
-    file.write_all(&frame(&mark))?;
-    fence.sync(&file)?;
-    fs::rename(draft, fence.own(FLOOR))?;
-    fence.sync_directory()?;
+    replace(fence, FLOOR, &frame(&mark))?;
     for name in fence.list(PREFIX)?.into_iter().filter(|name| *name < mark.to_string()) {
         fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
     }

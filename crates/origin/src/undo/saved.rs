@@ -136,7 +136,7 @@ impl Attributes {
             let _ = fs::utimensat(&file, "", &times, AtFlags::EMPTY_PATH);
         }
         if fs::fstat(&file)?.st_mode != self.mode && self.file_type() != FileType::Symlink {
-            fs::chmod(magic_link(file), Mode::from_raw_mode(self.mode))?;
+            fs::chmod(magic_link(&file), Mode::from_raw_mode(self.mode))?;
         }
         Ok(())
     }

@@ -5,9 +5,11 @@ mod cost;
 mod long_transfers;
 mod mappings;
 mod paths;
+mod rollback;
 
 use std::fs::{File, OpenOptions};
 use std::io::Read;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
@@ -38,7 +40,7 @@ impl Events for Ignored {
 /// An origin whose guest works in an empty directory.
 struct Guest {
     origin: Origin,
-    home: TempDir,
+    home: Arc<TempDir>,
     calls: AtomicU64,
 }
 
@@ -53,16 +55,19 @@ impl Pending {
     }
 }
 
+fn cluster() -> Cluster {
+    Cluster {
+        cpus: CPUS,
+        memory_bytes: 1 << 40,
+        cpu_model: CpuModel::default(),
+        realtime_at_zero: Duration::ZERO,
+    }
+}
+
 impl Guest {
     fn new() -> Guest {
-        let cluster = Cluster {
-            cpus: CPUS,
-            memory_bytes: 1 << 40,
-            cpu_model: CpuModel::default(),
-            realtime_at_zero: Duration::ZERO,
-        };
-        let origin = Origin::new(cluster, "/bin/true".as_ref(), Box::new(Ignored));
-        let guest = Guest { origin, home: TempDir::new().unwrap(), calls: 0.into() };
+        let origin = Origin::new(cluster(), "/bin/true".as_ref(), Box::new(Ignored));
+        let guest = Guest { origin, home: TempDir::new().unwrap().into(), calls: 0.into() };
         let home = named(guest.home.path().to_str().unwrap());
         guest.number(FileCall::ChangeDirectory(home)).unwrap();
         guest

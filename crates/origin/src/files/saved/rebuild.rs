@@ -21,7 +21,7 @@ use crate::epoch::Rollback;
 use crate::files::description::Made;
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
-use crate::files::{Description, Files, Table, reopen};
+use crate::files::{Description, Files, Table, reopen, reopen_as_owner};
 use crate::given::Role;
 use crate::streams::Pipes;
 use crate::undo::Tracker;
@@ -110,8 +110,11 @@ impl Builder<'_> {
         let at_once = access | OFlags::NONBLOCK;
         let (real, made) = match saved.object {
             Object::Named(ref name) => {
-                let how = at_once | OFlags::NOCTTY | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
-                let opened = fs::open(&**name, how, Mode::empty());
+                let how = OFlags::PATH | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
+                let opened = fs::open(&**name, how, Mode::empty()).and_then(|place| match access {
+                    OFlags::PATH => Ok(place),
+                    _ => reopen_as_owner(place, at_once | OFlags::NOCTTY),
+                });
                 (opened.with_context(|| format!("opening {}", name.display()))?, None)
             }
             Object::File { key, given, .. } => {
@@ -121,7 +124,7 @@ impl Builder<'_> {
                 if let Some(number) = given.filter(is_same) {
                     return self.host.given.describe(number);
                 }
-                let description = Description::new(reopen(&file.handle, access)?)?;
+                let description = Description::new(reopen_as_owner(&file.handle, access)?)?;
                 let _ = description.orphan.set(file);
                 return Ok(description);
             }

@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{MemfdFlags, Mode, OFlags, chmod, fcntl_getfl, fstat, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, fcntl_getfl, fstat, memfd_create};
 
 use super::{Plan, Wanted};
 use crate::Events;
-use crate::files::{Inode, Kind, magic_link, reopen};
+use crate::files::{Inode, Kind, reopen};
 use crate::given::Role;
 use crate::image::Source;
 use crate::undo::Tracker;
@@ -82,11 +82,7 @@ impl Plan<'_> {
             && !self.child_ran
             && status.st_size as u64 == wanted.saved.len
             && leads_to(wanted.names.first()?, file.inode);
-        is_same.then_some(())?;
-        // For the guest's descriptors, which are opened before modes are set.
-        let mode = Mode::from_raw_mode(status.st_mode) | Mode::RUSR | Mode::WUSR;
-        let _ = chmod(magic_link(&file.handle), mode);
-        Staged::new(&file.handle, None).ok()
+        Staged::new(&file.handle, None).ok().filter(|_| is_same)
     }
 
     /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
@@ -223,7 +219,9 @@ impl Plan<'_> {
         let (Some(blocks), Some(source)) = (&wanted.saved.content, source) else {
             let mut copy = File::open(kept::path(self.fence, key, Form::Copy))?;
             file.rewind()?;
-            return Ok(file.set_len(io::copy(&mut copy, &mut file)?)?);
+            file.set_len(io::copy(&mut copy, &mut file)?)?;
+            // The copy goes at the next commit, and no image has this.
+            return Ok(self.fence.sync(file)?);
         };
         let (old_len, len) = (file.metadata()?.len(), wanted.saved.len);
         file.set_len(len)?;

@@ -40,7 +40,7 @@ struct Wanted {
     kept: Option<Form>,
 }
 
-/// Modes are not set yet: the guest may have a file open that it could not open again.
+/// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
 pub struct Restored {
     pub tracker: Arc<Tracker>,
     files: Vec<(Arc<super::Tracked>, Attributes)>,
@@ -48,7 +48,7 @@ pub struct Restored {
 }
 
 impl<'a> Plan<'a> {
-    /// Changes nothing, and fails if the job has done something that cannot be undone.
+    /// Changes none of the job's files, and fails if the job has done something that cannot be undone.
     pub fn read(
         host: &'a Host,
         fence: &'a Arc<Fence>,
@@ -62,7 +62,7 @@ impl<'a> Plan<'a> {
         let saved = image.into_iter().flat_map(|image| image.files.clone());
         let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
         let mut child_ran = false;
-        for record in log::read_since(fence, mark)? {
+        for record in log::seal_since(fence, mark)? {
             match record {
                 Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
                 Record::File(key, saved) => {
@@ -145,6 +145,7 @@ impl<'a> Plan<'a> {
             (state.is_written, state.given) = (saved.content.is_some(), given);
             let file = ledger.insert(key, handle, state)?;
             ledger.named.insert(key, file.clone());
+            ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
             files.push((file, saved.attributes));
         }
         for (&key, wanted) in &self.files {
@@ -162,6 +163,8 @@ impl<'a> Plan<'a> {
                     .extend(Location::of(&file.handle).map(|it| (it, Entry::File(file.key))));
             }
         }
+        ledger.unsynced =
+            self.names.keys().filter_map(|it| it.parent()).map(Location::from).collect();
         let others = self.names.iter().filter_map(|(location, entry)| match entry {
             Entry::Absent | Entry::File(_) => None,
             Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) => {

@@ -1,0 +1,64 @@
+//! Real child processes, whose effects we neither see nor undo.
+
+use tessellate_linux::calls::{Children, Command, SigSet};
+
+use super::*;
+
+fn spawn(job: &Job, script: &str) -> Tid {
+    let _forking = NO_FORKS.write();
+    let fork = ProcessCall::Fork { clear_handlers: false };
+    let played = Tid::try_from(job.process_call(job.origin.pid(), fork)).unwrap();
+    let args = ["sh", "-c", script].map(|arg| arg.as_bytes().to_vec()).into();
+    let command = Command { path: b"/bin/sh".into(), args, env: vec![b"PATH=/bin".into()] };
+    let spawn = ProcessCall::Spawn { command, blocked: SigSet::EMPTY, keep_id: false };
+    Tid::try_from(job.process_call(played, spawn)).unwrap()
+}
+
+fn run(job: &Job, script: &str) {
+    let children = Children::One(spawn(job, script));
+    job.process_call(job.origin.pid(), ProcessCall::Wait { children, block: true, reap: true });
+}
+
+#[test]
+fn a_live_child_delays_checkpoints_and_dies_with_its_epoch() {
+    let mut job = Job::start(Vec::new());
+    let child = spawn(&job, "exec sleep 1000");
+    assert!(job.origin.cut().is_err_and(|why| why.0.contains("child")));
+    assert_fails(job.recover(), "--rerun-children");
+    assert!(!fs::exists(format!("/proc/{}", child.0)).unwrap());
+}
+
+#[test]
+fn what_a_child_wrote_to_the_jobs_files_is_in_the_next_checkpoint() {
+    let mut job = Job::start(Vec::new());
+    let (given, _) = (job.make("given", b"aaaa"), job.make("named", b"bbbb"));
+    job.number(FileCall::Seek { fd: given, offset: 0, whence: libc::SEEK_SET }).unwrap();
+    job.checkpoint();
+    run(&job, &format!("printf AA >&{}; printf BBBB > named", given.0));
+    eventually(|| job.heard.has("checkpoint wanted"));
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+    assert_eq!([job.content("given"), job.content("named")], [b"AAaa", b"BBBB"]);
+    assert_eq!(job.offset(given), 2);
+}
+
+#[test]
+fn a_child_that_may_run_again_finds_things_as_they_were() {
+    let (reader, writer) = io::pipe().unwrap();
+    let mut job = Job::stopped();
+    job.settings.rerun_children = true;
+    job.resume(vec![(1, writer.into())]).unwrap();
+    let fd = job.create("old", b"data");
+    job.checkpoint();
+    for _ in 0..2 {
+        job.recover().unwrap();
+        assert_eq!(job.content("old"), b"data");
+        job.number(FileCall::Change(Change::MakeDirectory { path: path("work"), mode: 0o700 }))
+            .unwrap();
+        run(&job, &format!("printf child >&{}; printf once; printf own > work/own", fd.0));
+    }
+    assert!(job.heard.has("held files that the job did not make"));
+    job.origin.commit_exit().unwrap();
+    job.kill_launcher();
+    assert_eq!(io::read_to_string(reader).unwrap(), "once");
+}

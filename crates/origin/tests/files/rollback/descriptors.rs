@@ -1,0 +1,113 @@
+//! What is not a file on disk: pipes, counters, locks, mappings, signals and timers.
+
+use tessellate_linux::calls::{EpollEvent, RangeLock, SigSet, TimerId, TimerReading, TimerSetting};
+
+use super::*;
+
+fn new_fd(job: &Job, call: FileCall) -> Fd {
+    Fd(job.number(call).unwrap() as i32)
+}
+
+#[test]
+fn pipes_sockets_counters_and_epoll_sets_return() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let (reader, writer) = job.pipe();
+    let kind = libc::SOCK_STREAM as u32;
+    let FileReply::Pair(near, far) = job.call(FileCall::SocketPair { kind }) else { panic!() };
+    let counter = new_fd(&job, FileCall::EventCounter { initial: 26, flags: 0 });
+    let epoll = new_fd(&job, FileCall::Epoll { close_on_exec: false });
+    let event = EpollEvent { events: libc::EPOLLIN as u32, data: 0xabc };
+    let operation = libc::EPOLL_CTL_ADD;
+    job.number(FileCall::EpollControl { epoll, operation, fd: counter, event }).unwrap();
+    job.put(writer, b"piped");
+    job.number(FileCall::Close(writer)).unwrap();
+    job.put(near, b"sent");
+    job.number(FileCall::Shutdown { fd: near, how: libc::SHUT_WR }).unwrap();
+
+    for round in 0..3 {
+        if round < 2 {
+            job.checkpoint();
+        }
+        let ready = job.call(FileCall::EpollWait { epoll, most: 4, timeout: Some(Duration::ZERO) });
+        assert!(
+            matches!(ready, FileReply::EpollEvents(it) if it.len() == 1 && it[0].data == 0xabc)
+        );
+        assert_eq!(job.bytes(read(counter, 8)), 26_u64.to_ne_bytes());
+        for (fd, content) in [(reader, &b"piped"[..]), (far, b"sent")] {
+            assert_eq!(job.bytes(read(fd, 100)), content);
+            assert_eq!(job.bytes(read(fd, 100)), b"");
+        }
+        job.put(far, b"back");
+        assert_eq!(job.bytes(read(near, 100)), b"back");
+        job.resume(Vec::new()).unwrap();
+    }
+}
+
+#[test]
+fn a_mapped_memfd_keeps_its_id_content_and_seals() {
+    let mut job = Job::start(Vec::new());
+    let name = b"scratch".to_vec().into();
+    let fd = new_fd(&job, FileCall::MemoryFile { name, flags: libc::MFD_ALLOW_SEALING });
+    job.put(fd, b"before");
+    let seals = |command| FileCall::Control { fd, command, argument: libc::F_SEAL_GROW as u32 };
+    job.number(seals(libc::F_ADD_SEALS)).unwrap();
+    let mapped = job.call(FileCall::Map { fd, shared: true, write: true });
+    let FileReply::Mappable { file: Some(file), .. } = mapped else { panic!() };
+    job.checkpoint();
+    job.number(FileCall::WriteMapped { file, offset: 0, bytes: b"after!".to_vec().into() })
+        .unwrap();
+    job.recover().unwrap();
+    assert_eq!(job.bytes(FileCall::ReadMapped { file, offset: 0, len: 100 }), b"before");
+    assert_eq!(job.number(seals(libc::F_GET_SEALS)), Ok(libc::F_SEAL_GROW as u64));
+}
+
+#[test]
+fn locks_survive_a_checkpoint_and_a_recovery() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let fd = job.make("locked", b"content");
+    let lock = RangeLock { kind: libc::F_WRLCK as i16, whence: 0, start: 2, len: 3, pid: 0 };
+    job.call(FileCall::LockRange { fd, command: libc::F_SETLK, lock });
+    job.number(FileCall::LockFile { fd, operation: libc::LOCK_EX }).unwrap();
+    job.checkpoint();
+    for _ in 0..2 {
+        let command = libc::F_OFD_GETLK;
+        let found =
+            job.call(FileCall::LockRange { fd, command, lock: RangeLock { len: 0, ..lock } });
+        assert!(
+            matches!(found, FileReply::Lock(it) if (it.kind, it.start, it.len) == (lock.kind, 2, 3))
+        );
+        assert!(job.outside("locked").try_lock().is_err());
+        job.recover().unwrap();
+    }
+}
+
+#[test]
+fn pending_signals_and_timers_return() {
+    let mut job = Job::start(Vec::new());
+    let (pid, hour) = (job.origin.pid(), Duration::from_secs(3600));
+    let alarm = |first| {
+        let new = Some(TimerSetting { first, is_absolute: false, interval: Duration::ZERO });
+        ProcessCall::SwapTimer { timer: TimerId::Alarm, new }
+    };
+    job.origin.signal(libc::SIGUSR1);
+    job.process_call(pid, alarm(hour));
+    job.checkpoint();
+    job.process_call(pid, ProcessCall::Accept(SigSet::of(&[libc::SIGUSR1])));
+    job.process_call(pid, alarm(2 * hour));
+    job.resume(Vec::new()).unwrap();
+    let pending = SigSet::try_from(job.process_call(pid, ProcessCall::Pending)).unwrap();
+    assert!(pending.contains(libc::SIGUSR1));
+    assert_eq!(TimerReading::try_from(job.process_call(pid, alarm(hour))).unwrap().left, hour);
+}
+
+#[test]
+fn retiring_interrupts_calls() {
+    let job = Job::start(Vec::new());
+    let (reader, _) = job.pipe();
+    let blocked = Guest::start(&job, read(reader, 1));
+    job.origin.retire();
+    assert!(blocked.wait().is_err());
+    assert!(Guest::start(&job, open("late", libc::O_CREAT)).wait().is_err());
+}

@@ -1,0 +1,88 @@
+//! What the job reads.
+
+use std::io::Write;
+
+use super::*;
+
+const STDIN: Fd = Fd(0);
+
+fn piped(content: &[u8]) -> Vec<(i32, OwnedFd)> {
+    let (reader, mut writer) = io::pipe().unwrap();
+    writer.write_all(content).unwrap();
+    vec![(0, reader.into())]
+}
+
+#[test]
+fn changed_and_missing_inputs_are_named() {
+    let mut job = Job::start(Vec::new());
+    for name in ["copied", "edited", "lost"] {
+        job.number(FileCall::Close(job.create(name, b"ACGT"))).unwrap();
+    }
+    job.checkpoint();
+    job.outside("copied").set_modified(std::time::UNIX_EPOCH).unwrap();
+    let (mut edited, lost) = (job.outside("edited"), job.at("lost"));
+    let time = edited.metadata().unwrap().modified().unwrap();
+    edited.write_all(b"T").and_then(|()| edited.set_modified(time)).unwrap();
+    fs::remove_file(&lost).unwrap();
+    let line =
+        format!("were: {} has changed, {} is missing", job.at("edited").display(), lost.display());
+    assert_fails(job.resume(Vec::new()), &line);
+    ["edited", "lost"].iter().for_each(|name| fs::write(job.at(name), b"ACGT").unwrap());
+    job.resume(Vec::new()).unwrap();
+}
+
+#[test]
+fn piped_input_is_replayed() {
+    let mut job = Job::start(piped(b"onetwothree"));
+    for _ in 0..2 {
+        job.recover().unwrap();
+        assert_eq!(job.bytes(read(STDIN, 3)), b"one");
+    }
+    job.checkpoint();
+    for _ in 0..2 {
+        assert_eq!(job.bytes(read(STDIN, 100)), b"twothree");
+        assert_eq!(job.bytes(read(STDIN, 100)), b"");
+        job.recover().unwrap();
+    }
+    assert_fails(job.resume(piped(b"onetwothree")), "standard input was a pipe");
+}
+
+#[test]
+fn piped_input_stops_a_resume_only_if_it_was_begun_and_not_finished() {
+    let mut job = Job::start(piped(b"unread"));
+    job.checkpoint();
+    job.resume(piped(b"other")).unwrap();
+    assert_eq!(job.bytes(read(STDIN, 100)), b"other");
+    assert_eq!(job.bytes(read(STDIN, 100)), b"");
+    job.checkpoint();
+    job.resume(piped(b"more")).unwrap();
+    assert_eq!(job.bytes(read(STDIN, 100)), b"");
+
+    let mut job = Job::start(piped(b"begun"));
+    job.checkpoint();
+    job.bytes(read(STDIN, 1));
+    assert_fails(job.resume(piped(b"egun")), "standard input was a pipe");
+}
+
+#[test]
+fn a_file_as_standard_input_is_found_by_name() {
+    let mut job = Job::stopped();
+    fs::write(job.at("reads"), b"onetwo").unwrap();
+    job.resume(vec![(0, File::open(job.at("reads")).unwrap().into())]).unwrap();
+    job.bytes(read(STDIN, 5));
+    job.recover().unwrap();
+    assert_eq!(job.bytes(read(STDIN, 3)), b"one");
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+    assert_eq!(job.bytes(read(STDIN, 100)), b"two");
+}
+
+#[test]
+fn a_named_pipe_delays_checkpoints_and_cannot_be_undone() {
+    let mut job = Job::start(Vec::new());
+    let fifo = Change::MakeNode { path: path("fifo"), mode: libc::S_IFIFO | 0o600, device: 0 };
+    job.number(FileCall::Change(fifo)).unwrap();
+    job.open("fifo", libc::O_RDWR).unwrap();
+    assert!(job.origin.cut().is_err_and(|why| why.0.contains("named pipe")));
+    assert_fails(job.recover(), "named pipe");
+}

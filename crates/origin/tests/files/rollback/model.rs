@@ -1,0 +1,206 @@
+//! Random calls, checkpoints and failures, against a model that never fails.
+//!
+//! The model is an origin without checkpoints, in a directory of its own, that makes only the calls
+//! that survived. `ROLLBACK_SEEDS=FIRST..END` picks other runs, or more.
+
+use std::time::SystemTime;
+
+use rand::prelude::*;
+
+use super::tree::{act, plant, survey, times};
+use super::*;
+
+const STEPS: usize = 150;
+
+struct Run {
+    rng: StdRng,
+    job: Job,
+    model: Guest,
+    calls: Vec<u64>,
+    /// As of the last checkpoint: how many calls there had been, and the files' times.
+    committed: (usize, Vec<(PathBuf, SystemTime)>),
+}
+
+impl Run {
+    fn new(seed: u64) -> Run {
+        // From another file system, old data can be kept only by copying it.
+        let undo =
+            if seed.is_multiple_of(2) { TempDir::new() } else { TempDir::new_in("/dev/shm") };
+        let mut job = Job::prepare(undo.unwrap());
+        plant(job.home.path());
+        job.resume(Vec::new()).unwrap();
+        let committed = (0, times(&job));
+        Run {
+            rng: StdRng::seed_from_u64(seed),
+            job,
+            model: model(&[]),
+            calls: Vec::new(),
+            committed,
+        }
+    }
+
+    fn call(&mut self) {
+        let seed = self.rng.random();
+        self.calls.push(seed);
+        let outcome = act(&self.job, seed);
+        println!("{outcome}");
+        assert_eq!(outcome, act(&self.model, seed));
+    }
+
+    fn checkpoint(&mut self) {
+        let state = (self.calls.len(), times(&self.job));
+        let cut = self.job.origin.cut().unwrap();
+        println!("cut");
+        self.job.store.started += 1;
+        (0..self.rng.random_range(0..4)).for_each(|_| self.call());
+        let saved = if self.rng.random_ratio(1, 10) { None } else { cut.save(self).ok() };
+        let Some(image) = saved else { return };
+        (0..self.rng.random_range(0..4)).for_each(|_| self.call());
+        let fate = self.rng.random_range(0..6);
+        if fate > 0 {
+            println!("recorded");
+            self.job.record(&image);
+            self.committed = state;
+            if fate > 1 { self.job.origin.committed(&image) } else { self.fail() }
+        }
+    }
+
+    fn fail(&mut self) {
+        let how = self.rng.random_range(0..5);
+        println!("failure {how}");
+        match how {
+            0 => self.job.recover().unwrap(),
+            1 => self.job.resume(Vec::new()).unwrap(),
+            2 => {
+                let old = self.job.take_over(Vec::new());
+                (0..20).for_each(|_| println!("stale {}", act(&old, self.rng.random())));
+                old.origin.retire();
+            }
+            _ => self.fail_while_restoring(how == 3),
+        }
+        self.calls.truncate(self.committed.0);
+        self.model.origin.retire();
+        self.model = model(&self.calls);
+        self.compare();
+        assert_eq!(times(&self.job), self.committed.1);
+    }
+
+    /// Taking its fence away stops a restore dead, at whatever change it had reached.
+    fn fail_while_restoring(&mut self, by_store: bool) {
+        let fence = self.job.undo.path().join(format!("epoch-{}", self.job.epoch + 1));
+        let delay = Duration::from_micros(self.rng.random_range(0..2000));
+        self.job.store.reads_left = by_store.then(|| self.rng.random_range(0..6));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                eventually(|| fence.is_symlink());
+                std::thread::sleep(delay);
+                (!by_store).then(|| fs::remove_file(&fence))
+            });
+            println!("first attempt: {:?}", self.job.recover().map_err(|it| it.to_string()));
+        });
+        self.job.store.reads_left = None;
+        if self.rng.random() { self.job.recover() } else { self.job.resume(Vec::new()) }.unwrap();
+    }
+
+    fn compare(&self) {
+        let [found, expected] = [survey(&self.job), survey(&self.model)];
+        assert!(found == expected, "found {found:#?}, expected {expected:#?}");
+    }
+}
+
+/// The guest goes on between any two blocks, and the store may fail.
+impl Sink for Run {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<Block> {
+        (0..self.rng.random_range(0..3)).for_each(|_| self.call());
+        if self.rng.random_ratio(1, 30) {
+            return Err(io::Error::other("the disk is full"));
+        }
+        self.job.store.append(bytes)
+    }
+}
+
+fn model(calls: &[u64]) -> Guest {
+    let guest = Guest::new();
+    plant(guest.home.path());
+    calls.iter().for_each(|&seed| drop(act(&guest, seed)));
+    guest
+}
+
+#[test]
+fn files_return_to_the_last_checkpoint_whatever_fails() {
+    let seeds = std::env::var("ROLLBACK_SEEDS").unwrap_or("0..24".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        println!("ROLLBACK_SEEDS={seed}..{}", seed + 1);
+        let mut run = Run::new(seed);
+        for _ in 0..STEPS {
+            match run.rng.random_range(0..20) {
+                0 => run.checkpoint(),
+                1 => run.fail(),
+                _ => run.call(),
+            }
+        }
+        run.compare();
+        run.model.origin.retire();
+        run.job.origin.commit_exit().unwrap();
+        assert_eq!(fs::read_dir(run.job.undo.path()).unwrap().count(), 1);
+        assert_fails(run.job.resume(Vec::new()), "already ended");
+    }
+}
+
+#[test]
+fn the_store_holds_at_most_twice_the_data_and_one_round_of_changes() {
+    const BLOCK: usize = 256 << 10;
+    let mut job = Job::start(Vec::new());
+    let fd = job.make("table", b"");
+    // Each round leaves one more block behind, which would pin its whole segment.
+    for round in 0..32 {
+        for index in round..32 {
+            let (at, bytes) = (Position::At((index * BLOCK) as u64), vec![round as u8 + 1; BLOCK]);
+            job.number(FileCall::Write { fd, at, bytes: bytes.into(), total: BLOCK as u64 })
+                .unwrap();
+        }
+        job.checkpoint();
+        assert!(job.store.size() <= 3 * 32 * BLOCK, "round {round}");
+    }
+    job.checkpoint();
+    let before = job.store.segments.clone();
+    job.checkpoint();
+    assert!(job.store.segments == before, "nothing changed, so nothing is saved");
+}
+
+#[test]
+fn a_damaged_checkpoint_destroys_nothing() {
+    let mut job = Job::start(Vec::new());
+    job.put(job.create("old", b"the only copy"), b"T");
+    job.checkpoint();
+    let rename = Change::Rename { from: path("old"), to: path("new"), flags: 0 };
+    job.number(FileCall::Change(rename)).unwrap();
+    job.store.reads_left = Some(0);
+    assert_fails(job.recover(), "the store has gone");
+    assert_eq!(fs::read(job.at("new")).unwrap(), b"The only copy");
+}
+
+#[test]
+fn what_the_job_wrote_comes_back_without_the_disk_or_the_log() {
+    let mut job = Job::start(Vec::new());
+    job.number(FileCall::Change(Change::MakeDirectory { path: path("out"), mode: 0o755 })).unwrap();
+    let fd = job.make("out/contigs", b"ACGT");
+    job.checkpoint();
+    job.kill_launcher();
+    fs::remove_dir_all(job.at("out")).unwrap();
+    fs::remove_dir_all(job.undo.path()).unwrap();
+    job.resume(Vec::new()).unwrap();
+    job.put(fd, b"TT");
+    assert_eq!(job.content("out/contigs"), b"ACGTTT");
+    assert!(job.heard.has("the undo log is gone"));
+}
+
+#[test]
+fn a_write_to_a_file_with_unknown_links_cannot_be_undone() {
+    let mut job = Job::start(Vec::new());
+    let fd = job.create("one", b"old");
+    fs::hard_link(job.at("one"), job.at("other")).unwrap();
+    job.put(fd, b"new");
+    assert_fails(job.recover(), "has other hard links");
+}
