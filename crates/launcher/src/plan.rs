@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
-use tessellate_types::{JobTime, PAGE_SIZE};
+use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Plan};
 
 use crate::Options;
@@ -38,6 +38,9 @@ pub fn make(
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
     };
 
+    let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
+    let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
+
     let mut next_cpu = 0;
     let plan = |(report, memory_budget_bytes): (&NodeReport, u64)| {
         let first_cpu = next_cpu;
@@ -47,6 +50,7 @@ pub fn make(
             cluster: cluster.clone(),
             first_cpu,
             memory_budget_bytes,
+            capacities: capacities.clone(),
             placement: options.placement,
             consistency: options.consistency,
             read_ahead: options.read_ahead,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tessellate_wire::NodeStats;
+use tessellate_wire::{Decision, NodeStats};
 
 pub struct StatsFile(File);
 
@@ -30,8 +30,13 @@ fn summary(wall: Duration, nodes: &[NodeStats]) -> Value {
     summary["wall_s"] = wall.as_secs_f64().into();
     summary["checkpoints_committed"] = 0.into();
     summary["recoveries"] = 0.into();
+    summary["placements"] = nodes.iter().flat_map(|node| &node.decisions).map(placement).collect();
     summary["nodes"] = nodes.chunks(1).map(counters).collect();
     summary
+}
+
+fn placement(decision: &Decision) -> Value {
+    json!({ "at_s": decision.at.as_secs_f64(), "nodes": decision.nodes, "reason": decision.reason })
 }
 
 /// The same figures describe one node or all.

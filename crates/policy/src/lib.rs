@@ -6,10 +6,9 @@
 
 mod eviction;
 mod heat;
-mod placement;
+pub mod placement;
 mod read_ahead;
 
 pub use eviction::Watermarks;
 pub use heat::{HOLD, Heat};
-pub use placement::spread;
 pub use read_ahead::ReadAhead;

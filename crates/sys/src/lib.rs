@@ -27,7 +27,7 @@ mod window;
 pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
-pub use vcpu::{Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
+pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{OutOfMappings, Window, leave_room_for_window};
 
 /// Turns the C convention, -1 and `errno`, into a `Result`.

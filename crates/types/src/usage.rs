@@ -11,6 +11,13 @@ pub struct Usage {
     pub peak_resident_bytes: u64,
 }
 
+/// What the guest may use of one node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capacity {
+    pub cores: u32,
+    pub memory_bytes: u64,
+}
+
 impl Sum for Usage {
     fn sum<I: Iterator<Item = Usage>>(nodes: I) -> Usage {
         nodes.fold(Usage::default(), |total, node| Usage {

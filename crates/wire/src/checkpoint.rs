@@ -61,6 +61,8 @@ pub struct Traveller {
     pub cpu_time: Duration,
     /// How many times it has migrated.
     pub moves: u64,
+    /// The user chose its node, so automatic placement leaves it there for now.
+    pub placed_by_hand: bool,
 }
 
 /// All that one node holds at a cut, bar its pages. No thread is in a futex queue by then.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::Loss;
-use tessellate_types::{CpuModel, NodeId, Tid, Usage};
+use tessellate_types::{Capacity, CpuModel, NodeId, Tid, Usage};
 
 /// Chosen by a worker, to match a reply with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ pub struct Plan {
     /// The guest's number for this node's first core.
     pub first_cpu: u32,
     pub memory_budget_bytes: u64,
+    /// Of every node.
+    pub capacities: Vec<Capacity>,
     pub placement: Placement,
     pub consistency: Consistency,
     /// Whether a fault may ask for more pages than it needs.
@@ -122,4 +124,16 @@ pub struct NodeStats {
     pub evicted_pages: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
+    /// Only from the node that makes them.
+    pub decisions: Vec<Decision>,
+}
+
+/// Automatic placement spread or gathered the job's threads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    /// Since the epoch began.
+    pub at: Duration,
+    /// How many nodes they were to use.
+    pub nodes: u16,
+    pub reason: String,
 }

@@ -49,7 +49,10 @@ impl Handler for Inbox {
             ToWorker::Finish => {
                 let node = self.node();
                 node.roster.halt();
-                node.tell_launcher(&ToLauncher::Finished(node.stats.report(node.usage())));
+                let decisions = node.placer.decisions.lock().clone();
+                node.tell_launcher(&ToLauncher::Finished(
+                    node.stats.report(node.usage(), decisions),
+                ));
             }
         }
     }
@@ -108,6 +111,7 @@ impl Node {
             Peer::AskUsage(asker) => self.respond(asker, Response::Usage(self.usage())),
 
             Peer::Thread(traveller) => guest::receive(self, *traveller),
+            Peer::Placement(message) => self.on_placement(from, message),
             Peer::BeginFork(asker, tid) => self.begin_fork(asker, tid),
             Peer::EndFork => self.end_fork(),
             Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),

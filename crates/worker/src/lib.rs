@@ -3,6 +3,7 @@
 //! - [`node`] is what all of a worker's threads share, and [`inbox`] feeds it from the network.
 //! - [`memory`] holds the pages, and [`threads`] the list of guest threads.
 //! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
+//! - [`placement`] watches the threads, and moves them when the job is spread or gathered.
 //! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
 //!
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
@@ -20,6 +21,7 @@ mod mailbox;
 mod memory;
 mod node;
 mod peer;
+mod placement;
 mod stats;
 mod threads;
 

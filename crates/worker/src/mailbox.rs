@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct PostOffice {
 struct Slot {
     owner: Thread,
     letters: Mutex<Letters>,
+    /// Cleared by the sender, so that a thread which only lacks a core counts as awake.
+    dozing: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -57,7 +59,8 @@ struct Letters {
 impl PostOffice {
     /// A mailbox for the calling thread.
     pub fn open(&self) -> Mailbox<'_> {
-        let slot = Arc::new(Slot { owner: thread::current(), letters: Mutex::default() });
+        let (letters, dozing) = Default::default();
+        let slot = Arc::new(Slot { owner: thread::current(), letters, dozing });
         let mut slots = self.slots.write();
         let index = slots.iter().position(Option::is_none).unwrap_or_else(|| {
             slots.push(None);
@@ -76,6 +79,7 @@ impl PostOffice {
         if letters.awaited == Some(ticket) {
             letters.mail.push_back(mail);
             drop(letters);
+            slot.dozing.store(false, Ordering::Relaxed);
             slot.owner.unpark();
         }
     }
@@ -118,10 +122,16 @@ impl Mailbox<'_> {
 
     /// Sleeps until there is mail, the thread is unparked or `limit` passes. May return early.
     pub fn doze(&self, limit: Option<Duration>) {
+        self.slot.dozing.store(true, Ordering::Relaxed);
         match limit {
             Some(limit) => thread::park_timeout(limit),
             None => thread::park(),
         }
+        self.slot.dozing.store(false, Ordering::Relaxed);
+    }
+
+    pub fn dozing(&self) -> Arc<AtomicBool> {
+        self.slot.dozing.clone()
     }
 }
 

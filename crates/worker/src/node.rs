@@ -19,6 +19,7 @@ use crate::lease::Lease;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
 use crate::peer::{Peer, Response};
+use crate::placement::{self, Placer};
 use crate::stats::Stats;
 use crate::threads::Roster;
 
@@ -46,6 +47,7 @@ pub struct Node {
     pub view: View,
     pub memory: Memory,
     pub roster: Roster,
+    pub placer: Placer,
     pub post: PostOffice,
     pub stats: Stats,
     pub lease: Arc<Lease>,
@@ -66,6 +68,7 @@ impl Node {
             view: View::new(window),
             memory: Memory::new(id, plan.nodes, plan.memory_budget_bytes / PAGE_SIZE),
             roster: Roster::new(plan.nodes),
+            placer: Placer::new(&plan),
             post: PostOffice::default(),
             stats: Stats::default(),
             lease,
@@ -76,6 +79,7 @@ impl Node {
         }));
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("evictor", || memory::evict(node));
+        node.spawn("placement", || placement::watch(node));
         node.spawn("checkpoints", || checkpoint::serve(node, store, steps));
         node
     }

@@ -7,6 +7,7 @@ use tessellate_types::{Extent, PageSet, Span, Tid, Usage};
 use tessellate_wire::Traveller;
 
 use crate::memory::Content;
+use crate::placement;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Peer {
@@ -29,6 +30,7 @@ pub enum Peer {
     AskUsage(Asker),
 
     Thread(Box<Traveller>),
+    Placement(placement::Message),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
     EndFork,

@@ -4,7 +4,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use tessellate_types::Usage;
-use tessellate_wire::NodeStats;
+use tessellate_wire::{Decision, NodeStats};
 
 /// See [`NodeStats`] for what each of these counts.
 #[derive(Default)]
@@ -37,11 +37,12 @@ impl Stats {
         recorded.expect("the histogram grows to fit");
     }
 
-    pub fn report(&self, usage: Usage) -> NodeStats {
+    pub fn report(&self, usage: Usage, decisions: Vec<Decision>) -> NodeStats {
         let histogram = self.fault_us.lock();
         let buckets = histogram.iter().flat_map(Histogram::iter_recorded);
         NodeStats {
             usage,
+            decisions,
             remote_faults: histogram.as_ref().map_or(0, Histogram::len),
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),

@@ -12,7 +12,15 @@ pub struct Stats {
     pub migrations: u64,
     pub checkpoints_committed: u64,
     pub recoveries: u64,
+    pub placements: Vec<Placement>,
     pub nodes: Vec<NodeStats>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Placement {
+    pub at_s: f64,
+    pub nodes: u16,
+    pub reason: String,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -16,13 +16,39 @@ pub fn uptime() -> Duration {
 ///
 /// No other thread is involved. So if the whole process is paused past that time, the kick is
 /// already waiting when it wakes, and the guest runs no further instruction.
-pub struct Deadline {
-    timer: libc::c_int,
-}
+pub struct Deadline(Timer);
 
 impl Deadline {
     /// The thread must have a [`Vcpu`](crate::Vcpu).
     pub fn for_this_thread() -> io::Result<Deadline> {
+        Timer::new(libc::CLOCK_BOOTTIME).map(Deadline)
+    }
+
+    pub fn set(&self, uptime: Duration) {
+        self.0.set(libc::TIMER_ABSTIME, uptime, Duration::ZERO);
+    }
+}
+
+/// Has the kernel kick the thread that made it, each time that it has used some more CPU time.
+pub struct CpuTicker {
+    _timer: Timer,
+}
+
+impl CpuTicker {
+    /// The thread must have a [`Vcpu`](crate::Vcpu).
+    pub fn for_this_thread(period: Duration) -> io::Result<CpuTicker> {
+        let timer = Timer::new(libc::CLOCK_THREAD_CPUTIME_ID)?;
+        timer.set(0, period, period);
+        Ok(CpuTicker { _timer: timer })
+    }
+}
+
+struct Timer {
+    timer: libc::c_int,
+}
+
+impl Timer {
+    fn new(clock: libc::clockid_t) -> io::Result<Timer> {
         let mut timer: libc::c_int = 0;
         // SAFETY: zeroes are a valid `sigevent`, and every pointer is to a live local.
         checked(unsafe {
@@ -30,26 +56,25 @@ impl Deadline {
             event.sigev_notify = libc::SIGEV_THREAD_ID;
             event.sigev_signo = signals::KICK;
             event.sigev_notify_thread_id = libc::gettid();
-            libc::syscall(libc::SYS_timer_create, libc::CLOCK_BOOTTIME, &event, &mut timer)
+            libc::syscall(libc::SYS_timer_create, clock, &event, &mut timer)
         })?;
-        Ok(Deadline { timer })
+        Ok(Timer { timer })
     }
 
-    pub fn set(&self, uptime: Duration) {
+    fn set(&self, flags: libc::c_int, first: Duration, period: Duration) {
         let time = |time: Duration| libc::timespec {
             tv_sec: time.as_secs() as i64,
             tv_nsec: time.subsec_nanos().into(),
         };
-        let times = libc::itimerspec { it_value: time(uptime), it_interval: time(Duration::ZERO) };
+        let times = libc::itimerspec { it_value: time(first), it_interval: time(period) };
         // SAFETY: the kernel only reads `times`.
-        let result = unsafe {
-            libc::syscall(libc::SYS_timer_settime, self.timer, libc::TIMER_ABSTIME, &times, 0)
-        };
+        let result =
+            unsafe { libc::syscall(libc::SYS_timer_settime, self.timer, flags, &times, 0) };
         checked(result).expect("a live timer can be set");
     }
 }
 
-impl Drop for Deadline {
+impl Drop for Timer {
     fn drop(&mut self) {
         // SAFETY: the timer is ours, and no memory is involved.
         unsafe { libc::syscall(libc::SYS_timer_delete, self.timer) };

@@ -13,7 +13,7 @@ use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW
 
 use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals};
-pub use deadline::{Deadline, uptime};
+pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
 pub use kicker::Kicker;

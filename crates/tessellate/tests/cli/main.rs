@@ -5,5 +5,6 @@ mod control;
 mod failures;
 mod hosts;
 mod live;
+mod placement;
 mod strangers;
 mod support;

@@ -68,6 +68,7 @@ impl Guest {
     }
 
     pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
+        let _stalled = self.attention.activity.stall();
         self.send_futex(self.mailbox.ticket(), word, Op::Wake { count, bitset });
         unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
     }

@@ -6,7 +6,7 @@ use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
-use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
 use tessellate_wire::{CallId, Consistency, ToLauncher, Traveller};
 
 use super::{Guest, Patience};
@@ -136,8 +136,14 @@ impl Machine for Guest {
     }
 
     fn spawn(&mut self, thread: Thread, vector_state: VectorState, ordinal: u64) {
-        let traveller = Traveller { thread, vector_state, cpu_time: Duration::ZERO, moves: 0 };
-        let to = tessellate_policy::spread(ordinal, self.node.plan.nodes);
+        let traveller = Traveller {
+            thread,
+            vector_state,
+            cpu_time: Duration::ZERO,
+            moves: 0,
+            placed_by_hand: false,
+        };
+        let to = self.node.place(ordinal);
         self.node.roster.note_sent(to);
         self.node.tell(to, Peer::Thread(Box::new(traveller)));
     }
@@ -170,6 +176,8 @@ impl Guest {
         call: Call,
         patience: Patience,
     ) -> Result<Reply, Interrupted> {
+        // Node 0 is where threads are gathered, so its calls take no longer than they must.
+        let _stalled = (self.node.id != NodeId(0)).then(|| self.attention.activity.stall());
         let id = CallId(self.mailbox.ticket().0);
         self.node.tell_launcher(&ToLauncher::Call(id, caller, call));
         let mail = self.wait(patience).unwrap_or_else(|Interrupted| {

@@ -89,6 +89,7 @@ impl Guest {
 
     /// If the request begins a change, this also sees it through.
     pub fn ask(&self, authority: NodeId, request: Request) -> Reply {
+        let _stalled = self.attention.activity.stall();
         let asker = self.node.asker(self.mailbox.ticket());
         self.node.tell(authority, Peer::Mapping(asker, request));
 

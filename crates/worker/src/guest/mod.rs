@@ -10,13 +10,16 @@ mod futex;
 mod machine;
 mod mappings;
 mod pins;
+mod profile;
 mod stall;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use fault::Miss;
 use fork::UndoLog;
+use profile::Profile;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
@@ -28,13 +31,14 @@ use tessellate_wire::{Consistency, ToLauncher, Traveller};
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peer::Peer;
-use crate::threads::Attention;
+use crate::threads::{Activity, Attention};
 
 struct Guest {
     node: &'static Node,
     /// Names the thread to the origin when the worker calls on its own account.
     caller: Caller,
     lease_end: Deadline,
+    profile: Option<Profile>,
     vcpu: Vcpu,
     mailbox: Mailbox<'static>,
     attention: Arc<Attention>,
@@ -57,7 +61,8 @@ enum Patience {
 pub fn launch(node: &'static Node, program: Program) {
     node.roster.expect(false);
     node.spawn("guest", move || {
-        let mut guest = Guest::new(node, Caller { process: program.pid, thread: program.pid });
+        let mut guest =
+            Guest::new(node, Caller { process: program.pid, thread: program.pid }, false);
         let thread = Thread::launch(&program, &mut guest);
         guest.run(thread);
     });
@@ -77,7 +82,7 @@ pub fn restore(node: &'static Node, traveller: Traveller) {
 }
 
 impl Guest {
-    fn new(node: &'static Node, caller: Caller) -> Guest {
+    fn new(node: &'static Node, caller: Caller, placed_by_hand: bool) -> Guest {
         sys::thread::mark_ordinary();
         if node.plan.consistency == Consistency::Sequential
             && let Err(error) = sys::thread::pin(&node.cores[..1])
@@ -87,13 +92,16 @@ impl Guest {
         let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
         let lease_end = Deadline::for_this_thread()
             .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
+        let mailbox = node.post.open();
+        let activity = Activity::new(mailbox.dozing(), placed_by_hand);
         Guest {
             node,
             caller,
             lease_end,
-            attention: node.roster.join(caller.thread, vcpu.kicker()),
+            attention: node.roster.join(caller.thread, vcpu.kicker(), activity),
+            profile: Profile::start(node),
             vcpu,
-            mailbox: node.post.open(),
+            mailbox,
             cpu_time_elsewhere: Duration::ZERO,
             moves: 0,
             read_ahead: ReadAhead::default(),
@@ -103,8 +111,8 @@ impl Guest {
     }
 
     fn carry_on(node: &'static Node, traveller: Traveller) {
-        let Traveller { thread, vector_state, cpu_time, moves } = traveller;
-        let mut guest = Guest::new(node, thread.caller());
+        let Traveller { thread, vector_state, cpu_time, moves, placed_by_hand } = traveller;
+        let mut guest = Guest::new(node, thread.caller(), placed_by_hand);
         (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
         if guest.vcpu.set_vector_state(&vector_state).is_err() {
             node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
@@ -135,6 +143,7 @@ impl Guest {
                 false => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {
+                self.book_cpu_time();
                 node.roster.leave(node, self.tid());
                 return;
             }
@@ -142,6 +151,7 @@ impl Guest {
     }
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
+        let let_go = thread.registers;
         let trap = match self.stall.is_stuck() {
             true => self.force_one_instruction(&mut thread.registers),
             false => self.vcpu.run(&mut thread.registers),
@@ -150,6 +160,7 @@ impl Guest {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
             Trap::Kicked => {
+                self.on_interruption(&let_go, &thread.registers);
                 self.check_lease();
                 Flow::Resume
             }
@@ -168,7 +179,8 @@ impl Guest {
 
     fn capture(&self, thread: Thread) -> Traveller {
         let (vector_state, cpu_time) = (self.vcpu.vector_state(), self.thread_cpu_time());
-        Traveller { thread, vector_state, cpu_time, moves: self.moves }
+        let placed_by_hand = self.attention.activity.placed_by_hand.load(SeqCst);
+        Traveller { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
     }
 
     fn depart(mut self, thread: Thread, to: NodeId) {

@@ -101,9 +101,12 @@ impl Guest {
         let mail = match at_once {
             Some(mail) => mail,
             None => {
+                let _stalled = self.attention.activity.stall();
                 let mail =
                     self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
-                node.stats.remote_fault(node.now().since(began));
+                let ended = node.now();
+                node.stats.remote_fault(ended.since(began));
+                node.placer.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
                 mail
             }
         };

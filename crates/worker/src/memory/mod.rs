@@ -5,6 +5,7 @@ mod evictor;
 mod frames;
 mod holds;
 mod host;
+mod reclaim;
 mod view;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ pub use holds::end_holds;
 use holds::{Alarms, Hold};
 use host::Driver;
 use parking_lot::{Mutex, MutexGuard};
+pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::Heat;
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};

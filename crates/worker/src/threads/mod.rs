@@ -1,5 +1,6 @@
 //! The guest threads that are on this node, and how others get their attention.
 
+mod census;
 mod stop;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+pub use census::Activity;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use stop::Fork;
@@ -44,6 +46,7 @@ struct State {
 
 /// What others want of one thread. It looks whenever it is about to run guest code or to sleep.
 pub struct Attention {
+    pub activity: Activity,
     kicker: Kicker,
     sleeper: thread::Thread,
     poked: AtomicBool,
@@ -78,6 +81,11 @@ impl Attention {
         self.kicker.cpu_time()
     }
 
+    fn send(&self, to: NodeId) {
+        *self.destination.lock() = Some(to);
+        self.raise(&self.must_move);
+    }
+
     /// Raises a flag, and makes sure that the thread sees it, whether it is running or asleep.
     fn raise(&self, flag: &AtomicBool) {
         flag.store(true, SeqCst);
@@ -109,9 +117,10 @@ impl Roster {
     }
 
     /// Enrols the calling thread.
-    pub fn join(&self, tid: Tid, kicker: Kicker) -> Arc<Attention> {
+    pub fn join(&self, tid: Tid, kicker: Kicker, activity: Activity) -> Arc<Attention> {
         let mut state = self.state.lock();
         let attention = Arc::new(Attention {
+            activity,
             kicker,
             sleeper: thread::current(),
             poked: AtomicBool::new(false),
@@ -137,10 +146,11 @@ impl Roster {
         }
     }
 
+    /// At the user's word.
     pub fn send_away(&self, tid: Tid, to: NodeId) {
         if let Some(thread) = self.state.lock().threads.get(&tid) {
-            *thread.destination.lock() = Some(to);
-            thread.raise(&thread.must_move);
+            thread.activity.placed_by_hand.store(true, SeqCst);
+            thread.send(to);
         }
     }
 

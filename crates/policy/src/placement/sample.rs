@@ -1,0 +1,104 @@
+//! What a node tells the controller about its threads.
+
+use std::iter::Sum;
+
+use serde::{Deserialize, Serialize};
+use tessellate_types::Registers;
+
+/// A kilobyte of the program's code. A phase is known by where its threads are found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot(pub u64);
+
+impl Spot {
+    pub fn of(rip: u64) -> Spot {
+        Spot(rip >> 10)
+    }
+}
+
+/// One node's last tick. Times are divided by its length, so 2.0 is two cores' or threads' worth.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Spent in the program's own code, getting somewhere.
+    pub useful: f64,
+    /// Spent spinning, polling, or in the runtime on a thread's behalf.
+    pub wasted: f64,
+    /// Threads that are running or waiting for a core.
+    pub awake: f64,
+    /// Threads that are waiting for another node.
+    pub stalled: f64,
+    /// Waits for pages that the node had not asked for lately. These come to an end.
+    pub cold_waits: f64,
+    /// Waits for pages that it had fetched and lost again. These do not.
+    pub repeat_waits: f64,
+    /// Threads that have been awake or stalled for most of the last few ticks.
+    pub busy: u32,
+    /// Threads that nobody put there by hand.
+    pub movable: u32,
+    /// Each page of the job is owned by exactly one node.
+    pub owned_bytes: u64,
+    /// Where threads were found, once for each time.
+    pub spots: Vec<Spot>,
+}
+
+impl Sample {
+    pub fn cpu(&self) -> f64 {
+        self.useful + self.wasted
+    }
+
+    pub fn useful_share(&self) -> f64 {
+        share(self.useful, self.wasted)
+    }
+
+    pub fn repeat_share(&self) -> f64 {
+        share(self.repeat_waits, self.cold_waits)
+    }
+
+    /// The threads that would get something done if each had a core.
+    pub fn demand(&self) -> f64 {
+        self.awake * self.useful_share()
+    }
+}
+
+fn share(part: f64, rest: f64) -> f64 {
+    if part > 0.0 { part / (part + rest) } else { 0.0 }
+}
+
+impl<'a> Sum<&'a Sample> for Sample {
+    fn sum<I: Iterator<Item = &'a Sample>>(nodes: I) -> Sample {
+        nodes.fold(Sample::default(), |mut all, node| {
+            all.useful += node.useful;
+            all.wasted += node.wasted;
+            all.awake += node.awake;
+            all.stalled += node.stalled;
+            all.cold_waits += node.cold_waits;
+            all.repeat_waits += node.repeat_waits;
+            all.busy += node.busy;
+            all.movable += node.movable;
+            all.owned_bytes += node.owned_bytes;
+            all.spots.extend(&node.spots);
+            all
+        })
+    }
+}
+
+/// Whether a thread got nowhere between being let go and being interrupted.
+///
+/// Either it never ran, because the time went to the kernel or the runtime, or it went round a loop
+/// that changes nothing but, at most, one register with a lock's or a flag's value in it.
+pub fn stood_still(before: &Registers, after: &Registers) -> bool {
+    const LARGEST_FLAG: u64 = 0xff;
+    let general = |r: &Registers| {
+        [
+            r.rax, r.rbx, r.rcx, r.rdx, r.rsi, r.rdi, r.rbp, r.rsp, r.r8, r.r9, r.r10, r.r11,
+            r.r12, r.r13, r.r14, r.r15,
+        ]
+    };
+    let changes = general(before).into_iter().zip(general(after)).map(|(old, new)| old ^ new);
+    let mut changes = changes.filter(|change| *change != 0);
+    changes.next().is_none_or(|change| change <= LARGEST_FLAG) && changes.next().is_none()
+}
+
+/// Whether the code around an interrupted instruction has a `PAUSE`, the mark of a spin that counts.
+pub fn has_pause(code: &[u8]) -> bool {
+    code.windows(2).any(|pair| pair == [0xf3, 0x90])
+}

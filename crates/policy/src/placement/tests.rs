@@ -1,0 +1,193 @@
+//! The controller against made-up programs, on a cluster that does what it is told.
+
+use tessellate_types::{NodeId, Registers};
+
+use super::*;
+
+const GIB: u64 = 1 << 30;
+
+/// A stretch of a program, and what becomes of its threads' time while it is spread.
+#[derive(Clone, Copy)]
+struct Phase {
+    code: u64,
+    threads: f64,
+    /// The time that it takes on one node.
+    seconds: f64,
+    /// The share of a thread's time that is useful when spread, after `warm_up` seconds of none.
+    efficiency: f64,
+    warm_up: f64,
+    /// Whether the rest is spent spinning, and not stalled.
+    spins: bool,
+    /// Whether the same pages keep coming back.
+    repeats: bool,
+    heap_bytes: u64,
+}
+
+const COMPUTE: Phase = Phase {
+    code: 1,
+    threads: 32.0,
+    seconds: 60.0,
+    efficiency: 1.0,
+    warm_up: 0.0,
+    spins: false,
+    repeats: false,
+    heap_bytes: 0,
+};
+const THRASH: Phase = Phase { code: 2, efficiency: 0.005, repeats: true, ..COMPUTE };
+
+struct Job {
+    controller: Controller,
+    nodes: usize,
+    width: usize,
+    widths: Vec<usize>,
+}
+
+impl Job {
+    fn on(nodes: usize) -> Job {
+        let node = Capacity { cores: 8, memory_bytes: 16 * GIB };
+        Job { controller: Controller::new(vec![node; nodes]), nodes, width: 1, widths: Vec::new() }
+    }
+
+    /// Returns how long the phase took.
+    fn run(&mut self, phase: Phase) -> f64 {
+        let (tick, mut work) = (TICK.as_secs_f64(), phase.seconds * phase.threads.min(8.0));
+        let (mut took, mut spread_for) = (0.0, 0.0);
+        while work > 0.0 {
+            spread_for = if self.width > 1 { spread_for + tick } else { 0.0 };
+            let mut samples = vec![self.sample(phase, spread_for); self.width];
+            work -= samples[0].useful * self.width as f64 * tick;
+            samples.resize(self.nodes, Sample::default());
+            if let Some(layout) = self.controller.on_tick(TICK, &samples).layout {
+                self.width = layout.width.into();
+                self.widths.push(self.width);
+            }
+            took += tick;
+        }
+        took
+    }
+
+    fn sample(&self, phase: Phase, spread_for: f64) -> Sample {
+        let threads = phase.threads / self.width as f64;
+        let efficiency = match self.width {
+            1 => 1.0,
+            _ if spread_for < phase.warm_up => 0.0,
+            _ => phase.efficiency,
+        };
+        let stalled = if phase.spins { 0.0 } else { threads * (1.0 - efficiency) };
+        let cpu = (threads - stalled).min(8.0);
+        let useful = if phase.spins { cpu * efficiency } else { cpu };
+        Sample {
+            useful,
+            wasted: cpu - useful,
+            awake: threads - stalled,
+            stalled,
+            cold_waits: if phase.repeats { 0.0 } else { stalled },
+            repeat_waits: if phase.repeats { stalled } else { 0.0 },
+            busy: threads as u32,
+            movable: threads.ceil() as u32,
+            owned_bytes: phase.heap_bytes / self.width as u64,
+            spots: vec![Spot(phase.code)],
+        }
+    }
+}
+
+#[test]
+fn threads_that_fit_one_node_stay_there() {
+    let mut job = Job::on(4);
+    job.run(Phase { threads: 9.0, ..COMPUTE });
+    assert_eq!(job.widths, []);
+}
+
+#[test]
+fn a_crowd_is_spread_at_once_and_for_good() {
+    let mut job = Job::on(32);
+    let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
+    assert!(took < 30.1 && job.widths == [32], "{took} {:?}", job.widths);
+}
+
+#[test]
+fn failed_trials_cost_a_bounded_share() {
+    let streaming = Phase { repeats: false, ..THRASH };
+    let spinning = Phase { spins: true, ..THRASH };
+    for phase in [THRASH, streaming, spinning] {
+        for (seconds, most) in [(60.0, 1.08), (3600.0, 1.04)] {
+            let took = Job::on(4).run(Phase { seconds, ..phase });
+            assert!(took < seconds * most, "{took} for {seconds}");
+        }
+    }
+}
+
+#[test]
+fn ever_new_code_that_thrashes_costs_a_bounded_share_too() {
+    let mut job = Job::on(4);
+    let took: f64 = (0..200).map(|code| job.run(Phase { code, seconds: 0.5, ..THRASH })).sum();
+    assert!(took < 110.0, "{took}");
+}
+
+#[test]
+fn a_good_phase_does_not_wait_out_a_bad_ones_failures() {
+    let mut job = Job::on(4);
+    for _ in 0..3 {
+        let (bad, good) = (job.run(THRASH), job.run(COMPUTE));
+        assert!(bad < 63.0 && good < 15.3, "{bad} {good}");
+    }
+}
+
+#[test]
+fn warming_up_is_borne_where_thrashing_is_not() {
+    for (repeats, trials) in [(false, 1), (true, 2)] {
+        let mut job = Job::on(32);
+        job.run(Phase { threads: 1024.0, warm_up: 3.0, repeats, ..COMPUTE });
+        assert_eq!(job.widths.len().min(2), trials, "{:?}", job.widths);
+    }
+}
+
+#[test]
+fn a_long_job_can_afford_a_long_warm_up() {
+    let took = Job::on(4).run(Phase { seconds: 36_000.0, warm_up: 20.0, ..COMPUTE });
+    assert!(took < 11_000.0, "{took}");
+}
+
+#[test]
+fn gathering_uses_as_many_nodes_as_the_heap_needs() {
+    let mut job = Job::on(4);
+    job.run(Phase { seconds: 0.1, heap_bytes: 20 * GIB, ..THRASH });
+    assert!(job.width == 2 && !job.widths.contains(&1), "{:?}", job.widths);
+    job.run(Phase { seconds: 0.1, heap_bytes: GIB, ..THRASH });
+    assert!(job.widths.contains(&1), "{:?}", job.widths);
+}
+
+#[test]
+fn a_restored_job_is_left_spread() {
+    let mut job = Job { width: 4, ..Job::on(4) };
+    job.run(COMPUTE);
+    assert_eq!(job.widths, [4]);
+}
+
+fn with_cores<const N: usize>(cores: [u32; N]) -> [Capacity; N] {
+    cores.map(|cores| Capacity { cores, memory_bytes: GIB })
+}
+
+#[test]
+fn threads_are_shared_by_cores() {
+    let nodes = with_cores([1, 3]);
+    assert_eq!([0, 1, 2, 3, 4].map(|ordinal| deal(ordinal, &nodes).0), [0, 1, 1, 1, 0]);
+    let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads }];
+    assert_eq!(balance::balance(vec![40, 0], &nodes), to_second(30));
+    assert_eq!(balance::balance(vec![2, 2], &nodes), to_second(1));
+}
+
+#[test]
+fn threads_are_not_moved_for_little() {
+    for busy in [[8, 0], [9, 8], [33, 30]] {
+        assert_eq!(balance::balance(busy.into(), &with_cores([8, 8])), []);
+    }
+}
+
+#[test]
+fn spinning_is_told_from_work() {
+    let before = Registers { rax: 0x7000_0000, rbx: 5000, ..Registers::default() };
+    assert!(stood_still(&before, &Registers { rip: 4, rax: 0x7000_0001, ..before }));
+    assert!(!stood_still(&before, &Registers { rbx: 900_000, ..before }));
+    assert!(!stood_still(&before, &Registers { rcx: 1, rdx: 1, ..before }));
+}

@@ -1,0 +1,25 @@
+//! Automatic placement, as a guest sees it. Nothing here depends on how fast it runs.
+
+use tessellate_harness::Run;
+
+use crate::support::guest;
+
+const PHASES: &str = "compute on 3\nscatter on 1\nshort threads on 3\nspin on 1\n0 lost\n";
+
+fn assert_each_phase_is_placed(options: &str) {
+    let options = ["--nodes", "3", "--cores-per-node", "1"].into_iter().chain(options.split(' '));
+    let outcome = Run::tessellate(options, guest("phases")).finish().unwrap();
+    assert_eq!(outcome.stdout, PHASES, "{outcome}");
+    let widths: Vec<_> = outcome.stats().unwrap().placements.iter().map(|it| it.nodes).collect();
+    assert!(widths.starts_with(&[3, 1, 3, 1]), "{widths:?}");
+}
+
+#[test]
+fn phases_that_gain_are_spread_and_those_that_thrash_are_gathered() {
+    assert_each_phase_is_placed("--placement auto");
+}
+
+#[test]
+fn the_same_holds_on_a_slow_link() {
+    assert_each_phase_is_placed("--link-delay 1ms --link-rate 200M");
+}

@@ -1,0 +1,60 @@
+//! Runs the controller, on one node.
+
+use std::time::{Duration, Instant};
+
+use tessellate_policy::placement::{Controller, Layout, Orders, Sample, TICK};
+use tessellate_types::NodeId;
+use tessellate_wire::Decision;
+
+use super::Message;
+use crate::node::Node;
+
+/// A longer tick means that this node was paused, or had no core for us.
+const LONGEST_TICK: Duration = TICK.saturating_mul(5);
+
+/// Samples that have come since the last tick. A node says nothing while its sample stays the same.
+#[derive(Default)]
+pub struct Reports(Vec<(NodeId, Sample)>);
+
+impl Reports {
+    pub fn add(&mut self, from: NodeId, sample: Sample) {
+        self.0.push((from, sample));
+    }
+}
+
+pub struct Director {
+    node: &'static Node,
+    controller: Controller,
+    latest: Vec<Sample>,
+    began: Instant,
+}
+
+impl Director {
+    pub fn new(node: &'static Node) -> Director {
+        let controller = Controller::new(node.plan.capacities.clone());
+        Director {
+            node,
+            controller,
+            latest: vec![Sample::default(); node.plan.nodes.into()],
+            began: Instant::now(),
+        }
+    }
+
+    pub fn on_tick(&mut self, elapsed: Duration) {
+        let node = self.node;
+        for (from, sample) in std::mem::take(&mut node.placer.reports.lock().0) {
+            self.latest[from.index()] = sample;
+        }
+        let Orders { layout, moves } =
+            self.controller.on_tick(elapsed.min(LONGEST_TICK), &self.latest);
+        if let Some(Layout { width, reason }) = layout {
+            node.all().for_each(|peer| node.tell_placer(peer, Message::Width(width)));
+            node.placer.decisions.lock().push(Decision {
+                at: self.began.elapsed(),
+                nodes: width,
+                reason,
+            });
+        }
+        moves.into_iter().for_each(|it| node.tell_placer(it.from, Message::Move(it)));
+    }
+}
