@@ -41,6 +41,13 @@ stand-in, the job halts and says why. That also halts a child that is merely slo
 read a pipe from its parent gave status 125 and the message; `dash` and `bash` ran short pipelines,
 command substitutions and background jobs correctly.
 
+**Grandchildren** were refused at first, on the guess that a child only rearranges descriptors. But
+`$(a | b)` and `$(cd "$(dirname "$0")"; pwd)` both fork from a child, and wrapper scripts are full of
+them; bash printed an error and went on with an empty string. The scheme turned out to nest. The undo
+log has a level for each generation, and a first store is recorded in every level that lacks the
+page. Recording it only in the youngest would let the grandchild's restore look like the child's
+first store, and save the grandchild's bytes as the parent's. The `fork_nested` guest checks this.
+
 ## What it costs
 
 Milliseconds to start `/bin/true` and wait for it, from a program with one thread: the range of

@@ -2,6 +2,7 @@
 
 super::syscall_table! {
     declined rseq => ENOSYS, "The kernel would write to the thread's area at any time, wherever its page is. C libraries fall back to `getcpu`.";
+    declined capget => ENOSYS, "Programs take it that they have no capabilities.";
     refused ptrace => EPERM, "The program's threads are not the kernel's.";
     refused seccomp => EINVAL, "A filter would apply to the runtime, not to the program.";
     refused io_uring_setup => ENOSYS, "The kernel cannot fetch a ring's pages from another node.";

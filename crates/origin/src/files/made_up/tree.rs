@@ -18,6 +18,8 @@ const OF_A_TASK: [&str; 12] = [
 /// These describe the launching machine's namespaces, which really are the guest's.
 const OF_THE_MACHINE: [&str; 7] =
     ["mountinfo", "mounts", "net", "ns", "root", "uid_map", "gid_map"];
+/// Runtimes such as Java's try these as they start, and do without.
+const NOT_MISSED: [&str; 3] = ["coredump_filter", "oom_adj", "oom_score_adj"];
 const OF_THE_CPUS: [&str; 5] = ["kernel_max", "offline", "online", "possible", "present"];
 const OF_A_TOPOLOGY: [&str; 7] = [
     "core_id",
@@ -97,7 +99,9 @@ impl Request<'_> {
             ["statm"] => Node::text(move |request| task.statm(request)),
             ["status"] => Node::text(move |request| task.status(request)),
             [name, ..] if OF_THE_MACHINE.contains(&name) => return Ok(None),
-            [name] if Path::new("/proc/self").join(name).exists() => {
+            [name]
+                if !NOT_MISSED.contains(&name) && Path::new("/proc/self").join(name).exists() =>
+            {
                 return Err(Stop::Refused(format!("/proc/self/{name}"), Errno::ENOENT));
             }
             _ => return Err(Errno::ENOENT.into()),
