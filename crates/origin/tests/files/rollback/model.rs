@@ -204,3 +204,18 @@ fn a_write_to_a_file_with_unknown_links_cannot_be_undone() {
     job.put(fd, b"new");
     assert_fails(job.recover(), "has other hard links");
 }
+
+#[test]
+fn a_record_from_a_launcher_that_woke_late_is_not_believed() {
+    let mut job = Job::start(Vec::new());
+    job.make("opens the log", b"");
+    let old = job.take_over(Vec::new());
+    job.make("new", b"");
+    fs::write(job.at("input"), b"data").unwrap();
+    let chmod = Change::Mode { subject: named("input"), mode: 0o600 };
+    assert!(old.number(FileCall::Change(chmod)).is_err());
+    job.put(job.open("input", libc::O_WRONLY).unwrap(), b"DATA");
+    job.recover().unwrap();
+    assert_eq!(job.content("input"), b"data");
+    assert!(!job.at("new").exists());
+}
