@@ -1,23 +1,28 @@
-//! The launcher: starts a job on its nodes, watches it, and reports how it ended.
+//! The launcher: starts a job on its nodes, keeps it going through failures, and reports its end.
 //!
 //! It is on the path of no fault and no futex. It hosts the guest's origin, carries calls to it
 //! and pokes from it, and knows where each thread is.
+//!
+//! - `run` comes by a job, new or another launcher's, and takes its `record`.
+//! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
+//! - `commit` begins each epoch at the stores, and makes its checkpoints count.
+//! - `control` serves the other commands, from the `board` that outlasts the epochs.
 
+mod board;
+mod clock;
+mod commit;
 mod control;
-mod cores;
-mod fleet;
-mod job;
+mod driver;
+mod epoch;
 mod options;
-mod plan;
-mod roster;
+mod pool;
+mod record;
 mod run;
-mod scratch;
 mod stats;
-mod supervisor;
 
-pub use control::{NodeStatus, State, Status, migrate, status};
-pub use options::{Nodes, Options};
-pub use run::run;
+pub use control::{NodeStatus, State, Status, checkpoint, drain, join, migrate, status};
+pub use options::{Nodes, Recipe, Site};
+pub use run::{Resumption, Source, resume, run};
 
 /// The exit status for Tessellate's own failures.
 pub const OWN_FAILURE: u8 = 125;

@@ -1,31 +1,58 @@
 use std::ffi::OsString;
 use std::num::{NonZeroU16, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, SlowLink};
 use tessellate_wire::{Consistency, Placement};
 
-/// What to run, and how.
-pub struct Options {
+/// What to run, and how. It is in the job's record, so that any launcher can go on with it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipe {
     /// The executable, already found and checked.
-    pub program: PathBuf,
+    pub program: OsString,
     /// With the program's name first.
     pub args: Vec<OsString>,
-    pub nodes: Nodes,
-    pub credentials: Credentials,
+    pub env: Vec<(OsString, OsString)>,
+    pub working_directory: OsString,
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
     pub consistency: Consistency,
     pub read_ahead: bool,
     pub migrate_every: Option<Duration>,
-    pub job_dir: Option<PathBuf>,
-    pub stats: Option<PathBuf>,
+    pub checkpoint_every: Option<Duration>,
+    /// It is safe to run a child process again after a rollback.
+    pub rerun_children: bool,
+    pub nodes: Nodes,
+    /// The file that holds the nodes' key. Without one, each launcher makes a key up.
+    pub key: Option<OsString>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Nodes {
     /// Started on this host for this job.
     Local { count: NonZeroU16, cores_each: Option<NonZeroUsize>, slow_link: Option<SlowLink> },
-    /// Running already, each at `HOST:PORT`.
-    Hosts(Vec<String>),
+    /// Running already, each at `HOST:PORT`. A spare is used when one of the others is lost.
+    Hosts { addresses: Vec<String>, spares: Vec<String> },
+}
+
+/// What concerns only this launcher.
+pub struct Site {
+    pub job_dir: Option<PathBuf>,
+    /// `etcd://...`, if the record is not in the job's directory.
+    pub record: Option<String>,
+    pub stats: Option<PathBuf>,
+    pub rerun_children: bool,
+    /// How much of its piped output the job's reader already has, if the user says.
+    pub output_received: Option<u64>,
+    /// Reads [`Recipe::key`].
+    pub credentials: fn(Option<&Path>) -> Result<Credentials>,
+}
+
+impl Site {
+    pub(crate) fn credentials_for(&self, key: Option<&OsString>) -> Result<Credentials> {
+        (self.credentials)(key.map(Path::new))
+    }
 }

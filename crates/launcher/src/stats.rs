@@ -3,11 +3,51 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessellate_wire::{Decision, NodeStats};
+
+use crate::board::Board;
+use crate::commit::Manifest;
+use crate::pool::Name;
+
+/// What this launcher has seen, in all its epochs.
+pub struct Tally {
+    /// Each node's figures, for each epoch that it was in.
+    nodes: Vec<(Name, Vec<NodeStats>)>,
+    /// From asking threads to stop until letting them go on.
+    pub pauses: Vec<Duration>,
+    /// From giving an epoch up until the next one's threads are started.
+    pub recoveries: Vec<Duration>,
+    /// Or else when the launcher started.
+    pub last_commit: Instant,
+    checkpoint_bytes: u64,
+}
+
+impl Default for Tally {
+    fn default() -> Tally {
+        let (nodes, pauses, recoveries) = Default::default();
+        Tally { nodes, pauses, recoveries, last_commit: Instant::now(), checkpoint_bytes: 0 }
+    }
+}
+
+impl Tally {
+    pub fn add<'a>(&mut self, epoch: impl Iterator<Item = (&'a Name, NodeStats)>) {
+        for (name, figures) in epoch {
+            match self.nodes.iter_mut().find(|(known, _)| known == name) {
+                Some((_, epochs)) => epochs.push(figures),
+                None => self.nodes.push((name.clone(), vec![figures])),
+            }
+        }
+    }
+
+    pub fn note_commit(&mut self, manifest: &Manifest) {
+        self.last_commit = Instant::now();
+        self.checkpoint_bytes += manifest.nodes.iter().map(|it| it.part.written_bytes).sum::<u64>();
+    }
+}
 
 pub struct StatsFile(File);
 
@@ -19,18 +59,31 @@ impl StatsFile {
         file.map(StatsFile)
     }
 
-    pub fn write(mut self, wall: Duration, nodes: &[NodeStats]) -> Result<()> {
-        let text = format!("{:#}\n", summary(wall, nodes));
+    pub fn write(mut self, wall: Duration, board: &Board) -> Result<()> {
+        let (record, tally) = (board.keeper.record(), board.tally.lock());
+        let nodes: Vec<_> = tally.nodes.iter().map(|(_, epochs)| &epochs[..]).collect();
+        let mut summary = summary(wall, &nodes);
+        summary["checkpoints_committed"] = record.checkpoints_committed.into();
+        summary["checkpoint_bytes"] = tally.checkpoint_bytes.into();
+        summary["checkpoint_pause_ms"] = spread(&tally.pauses, 1e3);
+        summary["recoveries"] = record.recoveries.into();
+        summary["recovery_s"] = spread(&tally.recoveries, 1.0);
+        let text = format!("{summary:#}\n");
         self.0.write_all(text.as_bytes()).context("cannot write the statistics")
     }
 }
 
-fn summary(wall: Duration, nodes: &[NodeStats]) -> Value {
+fn spread(times: &[Duration], per_second: f64) -> Value {
+    let mean = times.iter().sum::<Duration>() / times.len().max(1) as u32;
+    let [mean, max] = [mean, times.iter().copied().max().unwrap_or_default()];
+    json!({ "mean": mean.as_secs_f64() * per_second, "max": max.as_secs_f64() * per_second })
+}
+
+fn summary(wall: Duration, nodes: &[&[NodeStats]]) -> Value {
     let mut summary = counters(nodes);
     summary["wall_s"] = wall.as_secs_f64().into();
-    summary["checkpoints_committed"] = 0.into();
-    summary["recoveries"] = 0.into();
-    summary["placements"] = nodes.iter().flat_map(|node| &node.decisions).map(placement).collect();
+    let decisions = nodes.iter().copied().flatten().flat_map(|node| &node.decisions);
+    summary["placements"] = decisions.map(placement).collect();
     summary["nodes"] = nodes.chunks(1).map(counters).collect();
     summary
 }
@@ -40,13 +93,15 @@ fn placement(decision: &Decision) -> Value {
 }
 
 /// The same figures describe one node or all.
-fn counters(nodes: &[NodeStats]) -> Value {
+fn counters(nodes: &[&[NodeStats]]) -> Value {
+    let peak = |epochs: &&[NodeStats]| epochs.iter().map(|it| it.usage.peak_resident_bytes).max();
+    let (peak_bytes, nodes) = (nodes.iter().filter_map(peak).sum::<u64>(), nodes.concat());
     let total = |counter: fn(&NodeStats) -> u64| nodes.iter().map(counter).sum::<u64>();
     let mut waits: Vec<_> = nodes.iter().flat_map(|node| &node.fault_us).copied().collect();
     waits.sort_unstable();
     json!({
         "guest_cpu_s": nodes.iter().map(|node| node.usage.cpu).sum::<Duration>().as_secs_f64(),
-        "peak_guest_bytes": total(|node| node.usage.peak_resident_bytes),
+        "peak_guest_bytes": peak_bytes,
         "remote_faults": total(|node| node.remote_faults),
         "fault_us": {
             "p50": percentile(&waits, 50),
@@ -79,7 +134,7 @@ mod tests {
     fn percentiles_are_of_all_faults_rather_than_of_each_node() {
         let node = |fault_us: &[_]| NodeStats { fault_us: fault_us.into(), ..NodeStats::default() };
         let nodes = [node(&[(900, 1), (5000, 1)]), node(&[(20, 60), (40, 38)]), node(&[])];
-        let summary = summary(Duration::ZERO, &nodes);
+        let summary = summary(Duration::ZERO, &Vec::from_iter(nodes.chunks(1)));
         assert_eq!(summary["fault_us"], json!({ "p50": 20, "p99": 900, "max": 5000 }));
         assert_eq!(summary["nodes"][2]["fault_us"]["p50"], 0);
     }

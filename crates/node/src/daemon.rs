@@ -20,6 +20,8 @@ use tessellate_store::Store;
 use crate::child;
 use crate::tenancy::{Claim, GRACE_SECONDS, SILENCE_LIMIT, Started};
 
+const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
 struct Daemon {
     credentials: Credentials,
     store: Option<Store>,
@@ -78,13 +80,13 @@ impl Daemon {
         };
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
-        if tenant.attend(&mut session).is_ok() {
+        if tenant.attend(&mut session, || self.has_fenced(&tenant)).is_ok() {
             return Ok(session.send(&self.evict(&tenant))?);
         }
         tenant.connections.fetch_sub(1, Ordering::SeqCst);
         drop(session);
         if is_new {
-            tenant.await_end_or_abandonment();
+            tenant.await_end_or_abandonment(|| self.has_fenced(&tenant));
             self.evict(&tenant);
         }
         Ok(())
@@ -130,6 +132,11 @@ impl Daemon {
         Ok((tenant, true))
     }
 
+    /// A launcher that took the job over by way of the stores has no other way to stop the old one.
+    fn has_fenced(&self, tenant: &Tenant) -> bool {
+        self.store.iter().any(|store| store.has_fenced(tenant.seat.job, tenant.seat.epoch))
+    }
+
     /// Says how the worker ended. Callers are told that it is gone only once it is.
     fn evict(&self, tenant: &Arc<Tenant>) -> String {
         let how = child::end(&mut tenant.process.lock());
@@ -139,12 +146,16 @@ impl Daemon {
 }
 
 impl Tenant {
-    /// Returns when the worker has ended or the launcher wants it to. Fails if the connection does.
-    fn attend(&self, session: &mut Session) -> Result<()> {
+    /// Returns when the worker has ended or is to be. Fails if the connection does.
+    fn attend(&self, session: &mut Session, is_fenced: impl Fn() -> bool) -> Result<()> {
         session.send(&Started::Ok(self.pid))?;
         let mut either =
             [PollFd::new(session, PollFlags::IN), PollFd::new(&self.pidfd, PollFlags::IN)];
-        retry_on_intr(|| poll(&mut either, None))?;
+        while retry_on_intr(|| poll(&mut either, Some(&SECOND)))? == 0 {
+            if is_fenced() {
+                return Ok(());
+            }
+        }
         if either[1].revents().is_empty() {
             session.receive::<()>()?;
         }
@@ -152,10 +163,9 @@ impl Tenant {
     }
 
     /// Seconds are counted one by one, so that a pause of this daemon is not held against anyone.
-    fn await_end_or_abandonment(&self) {
-        let second = Timespec { tv_sec: 1, tv_nsec: 0 };
-        while self.seconds_alone.load(Ordering::SeqCst) < GRACE_SECONDS {
-            if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&second)) == Ok(1) {
+    fn await_end_or_abandonment(&self, is_fenced: impl Fn() -> bool) {
+        while self.seconds_alone.load(Ordering::SeqCst) < GRACE_SECONDS && !is_fenced() {
+            if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&SECOND)) == Ok(1) {
                 return;
             }
             if self.connections.load(Ordering::SeqCst) == 0 {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
+use tessellate_types::JobId;
 
 use crate::{VERSION, values};
 
@@ -20,6 +21,8 @@ Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
 The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
 126 means that the program cannot be executed, and 127 that it was not found.")]
     Run(RunArguments),
+    /// Finish a job whose launcher is gone, from its last committed checkpoint
+    Resume(ResumeArguments),
     /// Serve as a node, for whoever holds the key
     Node {
         #[arg(long, value_name = "ADDR:PORT", value_parser = values::address)]
@@ -52,6 +55,29 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         /// The node's number, from 0
         node: u16,
     },
+    /// Take a checkpoint, and wait until it is committed
+    Checkpoint {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+    },
+    /// Take a node out of a job, and wait until nothing on it is needed
+    Drain {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+        /// The node's number, from 0. Those after it move down by one
+        node: u16,
+    },
+    /// Add a node to a running job
+    Join {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+        /// A running node. Leave it out if the job was started with --nodes
+        #[arg(value_name = "H[:PORT]", value_parser = values::address)]
+        host: Option<String>,
+    },
     /// Write a new key, to be copied to every node
     Keygen { file: PathBuf },
     #[command(hide = true)]
@@ -78,6 +104,10 @@ pub struct RunArguments {
     #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "key")]
     #[arg(value_parser = values::address)]
     pub hosts: Vec<String>,
+    /// Running nodes that take the place of lost ones
+    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "hosts")]
+    #[arg(value_parser = values::address)]
+    pub spare: Vec<String>,
     /// The key that those nodes hold
     #[arg(long, value_name = "FILE", requires = "hosts")]
     pub key: Option<PathBuf>,
@@ -97,12 +127,68 @@ pub struct RunArguments {
     /// Keep the job's record and control socket here
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,
+    /// Keep the job's record in etcd, so that a standby can take over
+    #[arg(long, value_name = "etcd://H[:PORT],.../KEY", requires = "job_dir")]
+    pub record: Option<String>,
+    /// Take a checkpoint this often, or "never" [default: 1m on several nodes]
+    #[arg(long, value_name = "TIME", value_parser = values::schedule)]
+    pub checkpoint_every: Option<values::Schedule>,
+    /// Allow a recovery to run again the child processes that ran since the last checkpoint
+    #[arg(long)]
+    pub rerun_children: bool,
     /// Write statistics as JSON at exit
     #[arg(long, value_name = "FILE")]
     pub stats: Option<PathBuf>,
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
+}
+
+#[derive(Args)]
+pub struct ResumeArguments {
+    /// The job's --job-dir
+    #[arg(value_name = "DIR")]
+    pub job_dir: PathBuf,
+    /// Go on with N nodes on this host [default: the job's last nodes]
+    #[arg(long, short, value_name = "N", conflicts_with = "hosts")]
+    pub nodes: Option<NonZeroU16>,
+    /// Pin each of them to C cores of its own
+    #[arg(long, value_name = "C", requires = "nodes")]
+    pub cores_per_node: Option<NonZeroUsize>,
+    /// Go on with these running nodes
+    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', value_parser = values::address)]
+    pub hosts: Vec<String>,
+    /// Running nodes that take the place of lost ones
+    #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "hosts")]
+    #[arg(value_parser = values::address)]
+    pub spare: Vec<String>,
+    /// The key that the nodes hold [default: the file that the job last used]
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// The most guest memory that a node may hold [default: as before]
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    pub memory_per_node: Option<u64>,
+    /// Where the job's record is, if DIR does not say
+    #[arg(long, value_name = "etcd://H[:PORT],.../KEY")]
+    pub record: Option<String>,
+    /// Wait while the job has a launcher, and take over when that fails
+    #[arg(long)]
+    pub standby: bool,
+    /// The record is lost: fence a majority of the old nodes, and rebuild it in DIR from their stores
+    #[arg(long, conflicts_with = "standby")]
+    pub from_copies: bool,
+    /// Which job, if those stores hold several
+    #[arg(long, value_name = "ID", requires = "from_copies", value_parser = values::job)]
+    pub job: Option<JobId>,
+    /// Run again the child processes that ran since the last checkpoint
+    #[arg(long)]
+    pub rerun_children: bool,
+    /// How many bytes of piped output were received, if the last launcher could not note that
+    #[arg(long, value_name = "BYTES")]
+    pub output_received: Option<u64>,
+    /// Write statistics as JSON at exit
+    #[arg(long, value_name = "FILE")]
+    pub stats: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

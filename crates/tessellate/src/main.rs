@@ -42,6 +42,7 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(arguments) => return run::run(arguments),
+        Command::Resume(arguments) => return run::resume(arguments),
         Command::Node { listen, key, store, machine } => {
             serve(&listen, &key, store.as_deref(), machine)?
         }
@@ -49,6 +50,11 @@ fn execute(command: Command) -> Result<u8> {
         Command::Migrate { job_dir, tid, node } => {
             tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
         }
+        Command::Checkpoint { job_dir } => show(tessellate_launcher::checkpoint(&job_dir)?)?,
+        Command::Drain { job_dir, node } => {
+            show(tessellate_launcher::drain(&job_dir, NodeId(node))?)?
+        }
+        Command::Join { job_dir, host } => show(tessellate_launcher::join(&job_dir, host)?)?,
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
         Command::Worker => {
@@ -75,7 +81,10 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
 
 fn show_status(job_dir: &Path, json: bool) -> Result<()> {
     let status = tessellate_launcher::status(job_dir)?;
-    let text = if json { serde_json::to_string_pretty(&status)? } else { status.to_string() };
+    show(if json { serde_json::to_string_pretty(&status)? } else { status.to_string() })
+}
+
+fn show(text: String) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 

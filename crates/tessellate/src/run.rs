@@ -1,36 +1,92 @@
-//! `tessellate run`.
+//! `tessellate run` and `tessellate resume`.
 
-use std::{panic, process};
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
+use std::{env, io, panic, process};
 
-use anyhow::Result;
-use tessellate_launcher::{Nodes, OWN_FAILURE, Options, tell_user};
-use tessellate_net::{Key, SlowLink};
+use anyhow::{Context, Result};
+use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
+use tessellate_net::{Credentials, Key, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_wire::{Consistency, Placement};
 
-use crate::cli::{self, RunArguments};
+use crate::cli::{self, ResumeArguments, RunArguments};
 use crate::{credentials, key_file};
 
+const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
+
 pub fn run(arguments: RunArguments) -> Result<u8> {
-    // An abort would read as the program's own SIGABRT.
+    report_panics();
+    let site = Site {
+        job_dir: absolute(&arguments.job_dir)?,
+        record: arguments.record.clone(),
+        stats: arguments.stats.clone(),
+        rerun_children: false,
+        output_received: None,
+        credentials: credentials_from,
+    };
+    tessellate_launcher::run(recipe(arguments)?, &site)
+}
+
+pub fn resume(arguments: ResumeArguments) -> Result<u8> {
+    report_panics();
+    let site = Site {
+        job_dir: absolute(&Some(arguments.job_dir))?,
+        record: arguments.record,
+        stats: arguments.stats,
+        rerun_children: arguments.rerun_children,
+        output_received: arguments.output_received,
+        credentials: credentials_from,
+    };
+    let local =
+        |count| Nodes::Local { count, cores_each: arguments.cores_per_node, slow_link: None };
+    let resumption = Resumption {
+        nodes: arguments.nodes.map(local).or(hosts(arguments.hosts, arguments.spare)),
+        key: absolute(&arguments.key)?.map(Into::into),
+        memory_per_node: arguments.memory_per_node,
+        source: match (arguments.from_copies, arguments.standby) {
+            (true, _) => Source::Copies(arguments.job),
+            (_, true) => Source::Standby,
+            _ => Source::Record,
+        },
+    };
+    tessellate_launcher::resume(resumption, &site)
+}
+
+/// An abort would read as the program's own SIGABRT.
+fn report_panics() {
     panic::set_hook(Box::new(|panic| {
         tell_user(format_args!("internal error: {panic}"));
         process::exit(OWN_FAILURE.into())
     }));
-    tessellate_launcher::run(&options(arguments)?)
 }
 
-fn options(arguments: RunArguments) -> Result<Options> {
-    let program = resolve_program(&arguments.command[0])?;
-    let (nodes, key) = match &arguments.key {
-        Some(file) => (Nodes::Hosts(arguments.hosts), key_file::read(file)?),
-        None => (local_nodes(&arguments), Key::generate()),
-    };
-    Ok(Options {
-        program,
+/// A launcher that resumes a job moves to the job's working directory.
+fn absolute(path: &Option<PathBuf>) -> io::Result<Option<PathBuf>> {
+    path.as_ref().map(path::absolute).transpose()
+}
+
+fn credentials_from(key: Option<&Path>) -> Result<Credentials> {
+    key.map_or_else(|| Ok(Key::generate()), key_file::read).map(credentials)
+}
+
+fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
+    (!addresses.is_empty()).then_some(Nodes::Hosts { addresses, spares })
+}
+
+fn recipe(arguments: RunArguments) -> Result<Recipe> {
+    let local = local_nodes(&arguments);
+    let has_several = arguments.hosts.len() > 1 || arguments.nodes.get() > 1;
+    let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
+    Ok(Recipe {
+        program: resolve_program(&arguments.command[0])?.into(),
         args: arguments.command,
-        nodes,
-        credentials: credentials(key),
+        env: env::vars_os().collect(),
+        working_directory: env::current_dir().context("the working directory is gone")?.into(),
+        nodes: hosts(arguments.hosts, arguments.spare).unwrap_or(local),
+        key: absolute(&arguments.key)?.map(Into::into),
+        checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
+        rerun_children: arguments.rerun_children,
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {
             cli::Placement::Auto => Placement::Auto,
@@ -42,8 +98,6 @@ fn options(arguments: RunArguments) -> Result<Options> {
             cli::Consistency::Sequential => Consistency::Sequential,
         },
         migrate_every: arguments.migrate_every,
-        job_dir: arguments.job_dir,
-        stats: arguments.stats,
     })
 }
 

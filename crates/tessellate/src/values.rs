@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tessellate_types::JobId;
 
 const DEFAULT_PORT: u16 = 7740;
 
@@ -31,6 +32,18 @@ pub fn time(text: &str) -> Result<Duration> {
 
 pub fn interval(text: &str) -> Result<Duration> {
     Some(time(text)?).filter(|time| !time.is_zero()).context("it cannot be zero")
+}
+
+/// An interval, or `None` for never.
+#[derive(Clone, Copy)]
+pub struct Schedule(pub Option<Duration>);
+
+pub fn schedule(text: &str) -> Result<Schedule> {
+    (text != "never").then(|| interval(text)).transpose().map(Schedule)
+}
+
+pub fn job(text: &str) -> Result<JobId> {
+    u64::from_str_radix(text, 16).map(JobId).context("expected a job's id, in hexadecimal")
 }
 
 /// `HOST[:PORT]`, with the port filled in.

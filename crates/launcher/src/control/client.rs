@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use tessellate_types::{NodeId, Tid};
 
-use super::{Directory, RECORD, Request, SOCKET, State, Status};
+use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
 
 /// Longer than the launcher waits for a thread to move.
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -19,8 +19,8 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     if let Some(status) = ask(job_dir, &Request::Status)? {
         return Ok(status);
     }
-    let record = fs::read(job_dir.join(RECORD)).with_context(|| no_job(job_dir))?;
-    let mut status: Status = serde_json::from_slice(&record).context("the record is damaged")?;
+    let record = fs::read(job_dir.join(LAST_STATUS)).with_context(|| no_job(job_dir))?;
+    let mut status: Status = serde_json::from_slice(&record).context("the status is damaged")?;
     if status.exit_status.is_none() {
         status.state = State::Halted;
         status.error = Some("the launcher is gone".into());
@@ -30,7 +30,26 @@ pub fn status(job_dir: &Path) -> Result<Status> {
 
 /// Returns once the thread runs on `node`.
 pub fn migrate(job_dir: &Path, thread: Tid, node: NodeId) -> Result<()> {
-    let answer: Option<Result<(), String>> = ask(job_dir, &Request::Migrate(thread, node))?;
+    order(job_dir, &Request::Migrate(thread, node)).map(drop)
+}
+
+/// Returns once a checkpoint that was cut after this call is committed.
+pub fn checkpoint(job_dir: &Path) -> Result<String> {
+    order(job_dir, &Request::Checkpoint)
+}
+
+/// Returns once the job needs nothing on `node`.
+pub fn drain(job_dir: &Path, node: NodeId) -> Result<String> {
+    order(job_dir, &Request::Drain(node))
+}
+
+/// Returns once `host`, or else a new local node, is in the job.
+pub fn join(job_dir: &Path, host: Option<String>) -> Result<String> {
+    order(job_dir, &Request::Join(host))
+}
+
+fn order(job_dir: &Path, request: &Request) -> Result<String> {
+    let answer: Option<Result<String, String>> = ask(job_dir, request)?;
     answer.with_context(|| no_job(job_dir))?.map_err(|why| anyhow!(why))
 }
 
@@ -40,7 +59,9 @@ fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<
     let exchange = || -> std::io::Result<T> {
         let directory = Directory::open(job_dir)?;
         let socket = UnixStream::connect(directory.join(SOCKET))?;
-        socket.set_read_timeout(Some(PATIENCE))?;
+        // A checkpoint takes as long as it takes.
+        let is_quick = matches!(request, Request::Status | Request::Migrate(..));
+        socket.set_read_timeout(is_quick.then_some(PATIENCE))?;
         serde_json::to_writer(&socket, request)?;
         socket.shutdown(Shutdown::Write)?;
         Ok(serde_json::from_reader(BufReader::new(socket))?)

@@ -15,19 +15,22 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, Tid};
 
-pub use client::{migrate, status};
-pub use server::JobDir;
+pub use client::{checkpoint, drain, join, migrate, status};
+pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
 
 const SOCKET: &str = "control.sock";
-const RECORD: &str = "status.json";
+const LAST_STATUS: &str = "status.json";
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     /// Answered with a [`Status`].
     Status,
-    /// Answered with a `Result<(), String>` once the thread has arrived, or cannot.
+    /// This and the rest are answered with a `Result<String, String>`, once done or given up.
     Migrate(Tid, NodeId),
+    Checkpoint,
+    Drain(NodeId),
+    Join(Option<String>),
 }
 
 /// A directory named through its descriptor, because a socket's path must fit in 108 bytes and

@@ -2,57 +2,79 @@ use std::fs::{self, DirBuilder, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{process, thread};
 
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
-use tessellate_types::{NodeId, Tid};
+use tessellate_net::Credentials;
+use tessellate_store::Client;
+use tessellate_types::{JobId, NodeId, Tid};
 use tessellate_wire::ToWorker;
 
-use super::{Directory, NodeStatus, RECORD, Request, SOCKET, State, Status};
-use crate::fleet::Fleet;
-use crate::job::Job;
-use crate::tell_user;
+use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
+use crate::board::{Board, Wish};
+use crate::pool::STORE_PREFIX;
+use crate::{Nodes, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
+const UNDO_PREFIX: &str = "undo-";
 
-/// A directory that this launcher alone is using. Requests wait until it is served.
-pub struct JobDir {
-    directory: Directory,
-    listener: UnixListener,
-}
+pub struct JobDir(Directory);
 
 pub struct Control {
     directory: Directory,
-    job: Arc<Job>,
-    /// What is known from the start.
-    outline: Status,
+    board: Arc<Board>,
+    credentials: Credentials,
 }
 
 impl JobDir {
+    /// For a new job.
     pub fn claim(path: &Path) -> Result<JobDir> {
-        let claim = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-            let directory = Directory::open(path)?;
-            // Some network file systems cannot lock a directory. There, users must take care.
-            if let Err(TryLockError::WouldBlock) = directory.0.try_lock() {
-                bail!("another job is running there");
-            }
-            // An earlier job may have left them.
-            let _ = [SOCKET, RECORD].map(|name| fs::remove_file(directory.join(name)));
-            Ok(JobDir { listener: UnixListener::bind(directory.join(SOCKET))?, directory })
-        };
-        claim().with_context(|| format!("cannot use {}", path.display()))
+        let job_dir = JobDir::enter(path)?;
+        // Where directories cannot be locked, the record still keeps two jobs apart.
+        if let Err(TryLockError::WouldBlock) = job_dir.0.0.try_lock() {
+            bail!("cannot use {}: another job is running there", path.display());
+        }
+        Ok(job_dir)
     }
 
-    pub fn serve(self, job: &Arc<Job>, fleet: &Fleet) -> Result<Arc<Control>> {
-        let JobDir { directory, listener } = self;
-        let control = Arc::new(Control { directory, job: job.clone(), outline: outline(fleet) });
-        control.record(&control.outline).context("cannot write the job's record")?;
+    /// For a job whose launcher may be paused, and so still hold the lock.
+    pub fn enter(path: &Path) -> Result<JobDir> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        let opened = made.and_then(|()| Directory::open(path));
+        opened.map(JobDir).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Removes what an earlier job left. The user's own files may be there too.
+    pub fn clear(&self) {
+        let is_ours = |name: &str| {
+            let is_numbered = |prefix, radix| {
+                name.strip_prefix(prefix).is_some_and(|it| u64::from_str_radix(it, radix).is_ok())
+            };
+            (is_numbered(STORE_PREFIX, 10) && self.0.join(name).join("drafts").is_dir())
+                || (is_numbered(UNDO_PREFIX, 16) && name.len() == UNDO_PREFIX.len() + 16)
+        };
+        for entry in fs::read_dir(self.0.join(".")).into_iter().flatten().flatten() {
+            if entry.file_name().to_str().is_some_and(is_ours) {
+                let _ = fs::remove_dir_all(entry.path());
+            }
+        }
+    }
+
+    pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
+        job_dir.join(format!("{UNDO_PREFIX}{:016x}", job.0))
+    }
+
+    /// For whoever holds the record. It takes the socket from any earlier launcher.
+    pub fn serve(self, board: Arc<Board>, credentials: Credentials) -> Result<Arc<Control>> {
+        let _ = fs::remove_file(self.0.join(SOCKET));
+        let listener = UnixListener::bind(self.0.join(SOCKET)).context("cannot make the socket")?;
+        let control = Arc::new(Control { directory: self.0, board, credentials });
+        control.leave(&control.board.status()).context("cannot write in the job's directory")?;
         let served = control.clone();
         thread::Builder::new().name("control".into()).spawn(move || {
             for client in listener.incoming().flatten() {
@@ -65,87 +87,94 @@ impl JobDir {
     }
 }
 
-fn outline(fleet: &Fleet) -> Status {
-    let nodes = fleet.membership.addresses.iter().zip(&fleet.workers);
-    let nodes = nodes.map(|(address, worker)| NodeStatus {
-        address: address.clone(),
-        pids: vec![worker.daemon_pid, worker.worker_pid],
-        ..NodeStatus::default()
-    });
-    Status {
-        state: State::Starting,
-        epoch: fleet.membership.epoch,
-        checkpoints_committed: 0,
-        launcher_pid: process::id(),
-        exit_status: None,
-        error: None,
-        nodes: nodes.collect(),
-    }
-}
-
 impl Control {
+    /// Leaves the present status behind, in case we are killed. Nothing depends on it.
+    pub fn note(&self) {
+        let _ = self.leave(&self.board.status());
+    }
+
     /// Leaves the job's last status behind.
     pub fn close(&self, exit_status: u8, error: Option<&Error>) {
         let last = Status {
             state: if error.is_some() { State::Halted } else { State::Finished },
             exit_status: Some(exit_status),
             error: error.map(|error| format!("{error:#}")),
-            ..self.status()
+            ..self.board.status()
         };
-        let closed = self.record(&last).and_then(|()| fs::remove_file(self.directory.join(SOCKET)));
+        let closed = self.leave(&last).and_then(|()| fs::remove_file(self.directory.join(SOCKET)));
         if let Err(error) = closed {
             tell_user(format_args!("warning: cannot update the job directory: {error}"));
         }
     }
 
-    fn record(&self, status: &Status) -> io::Result<()> {
-        let draft = self.directory.join(RECORD).with_extension("new");
+    fn leave(&self, status: &Status) -> io::Result<()> {
+        let draft = self.directory.join(LAST_STATUS).with_extension("new");
         fs::write(&draft, serde_json::to_vec(status)?)?;
-        fs::rename(draft, self.directory.join(RECORD))
+        fs::rename(draft, self.directory.join(LAST_STATUS))
     }
 
     fn answer(&self, mut client: UnixStream) -> Result<()> {
         let user = socket_peercred(&client)?.uid;
         ensure!(user == geteuid() || user.is_root(), "the job is another user's");
-        let answer = match serde_json::from_reader(&client)? {
-            Request::Status => serde_json::to_vec(&self.status())?,
-            Request::Migrate(thread, node) => {
-                serde_json::to_vec(&self.migrate(thread, node).map_err(|why| why.to_string()))?
+        let outcome = match serde_json::from_reader(&client)? {
+            Request::Status => {
+                return Ok(client.write_all(&serde_json::to_vec(&self.board.status())?)?);
             }
+            Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
+            Request::Checkpoint => self.order(Ok(Wish::Checkpoint)),
+            Request::Drain(node) => self.order(self.wish_to_drain(node)),
+            Request::Join(host) => self.order(self.wish_to_join(host)),
         };
-        Ok(client.write_all(&answer)?)
+        Ok(client.write_all(&serde_json::to_vec(&outcome.map_err(|why| format!("{why:#}")))?)?)
     }
 
-    fn status(&self) -> Status {
-        let mut status = self.outline.clone();
-        if self.job.origin.get().is_some() {
-            status.state = State::Running;
+    fn order(&self, wish: Result<Wish>) -> Result<String> {
+        let takes_checkpoints = self.board.keeper.record().recipe.checkpoint_every.is_some();
+        ensure!(takes_checkpoints, "the job takes no checkpoints: see --checkpoint-every");
+        self.board.order(wish?).recv()?.map_err(|why| anyhow!(why))
+    }
+
+    fn wish_to_drain(&self, node: NodeId) -> Result<Wish> {
+        let names = self.board.scene.lock().names.clone();
+        check_exists(node, names.len())?;
+        Ok(Wish::Drain(names[node.index()].clone()))
+    }
+
+    fn wish_to_join(&self, host: Option<String>) -> Result<Wish> {
+        let record = self.board.keeper.record();
+        match (&host, record.recipe.nodes) {
+            (None, Nodes::Local { .. }) => {}
+            (None, Nodes::Hosts { .. }) => bail!("say which host is to join"),
+            (Some(_), Nodes::Local { .. }) => bail!("the job's nodes are local: name no host"),
+            (Some(host), Nodes::Hosts { .. }) => {
+                Client::new(self.credentials.clone(), record.job, record.standing.epoch)
+                    .list(host)?;
+            }
         }
-        for (node, usage) in status.nodes.iter_mut().zip(self.job.usage.lock().iter()) {
-            (node.guest_cpu_s, node.guest_bytes) = (usage.cpu.as_secs_f64(), usage.resident_bytes);
-        }
-        for (thread, node) in self.job.roster.lock().threads() {
-            status.nodes[node.index()].threads.push(thread);
-        }
-        status
+        Ok(Wish::Join(host))
     }
 
     /// A request is ignored if the thread has just left, so it is repeated wherever it turns up.
     fn migrate(&self, thread: Tid, to: NodeId) -> Result<()> {
-        let nodes = self.job.mesh.nodes();
-        ensure!(to.0 < nodes, "there is no {to}: the job has nodes 0 to {}", nodes - 1);
+        let job = self.board.job().context("the job is not running just now")?;
+        check_exists(to, job.mesh.nodes().into())?;
         let (started, mut asked) = (Instant::now(), None);
-        while started.elapsed() < MIGRATION_PATIENCE {
-            let place = self.job.roster.lock().node_of(thread);
+        while started.elapsed() < MIGRATION_PATIENCE && job.is_current() {
+            let place = job.roster.lock().node_of(thread);
             let place = place.with_context(|| format!("there is no {thread}"))?;
             if place == to {
                 return Ok(());
             }
             if asked.replace(place) != Some(place) {
-                self.job.tell(place, ToWorker::Migrate(thread, to));
+                job.tell(place, ToWorker::Migrate(thread, to));
             }
             thread::sleep(Duration::from_millis(1));
         }
-        bail!("{thread} has not moved after {MIGRATION_PATIENCE:?}")
+        bail!("{thread} has not moved after {:.0?}", started.elapsed())
     }
+}
+
+fn check_exists(node: NodeId, nodes: usize) -> Result<()> {
+    ensure!(node.index() < nodes, "there is no {node}: the job has {nodes}, numbered from 0");
+    Ok(())
 }

@@ -7,8 +7,11 @@ use tessellate_types::{Epoch, Tid};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
+    /// The job's id, in hexadecimal.
+    pub job: String,
     pub epoch: Epoch,
     pub checkpoints_committed: u64,
+    pub recoveries: u64,
     pub launcher_pid: u32,
     pub exit_status: Option<u8>,
     /// Why the job halted.
@@ -21,6 +24,8 @@ pub struct Status {
 pub enum State {
     Starting,
     Running,
+    /// Between two epochs.
+    Recovering,
     /// The program ended, whatever its status.
     Finished,
     /// Tessellate could not go on, or the launcher was killed.
@@ -46,6 +51,7 @@ impl fmt::Display for Status {
         if let Some(error) = &self.error {
             write!(f, ": {error}")?;
         }
+        write!(f, "\n{} checkpoints, {} recoveries", self.checkpoints_committed, self.recoveries)?;
         write!(
             f,
             "\nnode  {:<21} {:>8} {:>10} {:>11}  threads",

@@ -1,4 +1,4 @@
-//! A lost node halts the job, a pause only stalls it, and no process is left behind.
+//! Without checkpoints a lost node halts the job. A pause only stalls it, and no process is left.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -13,7 +13,7 @@ use crate::support::is_alive;
 #[test]
 fn a_killed_worker_halts_the_job() {
     for node in 0..3 {
-        let mut job = LiveJob::on_three_nodes();
+        let mut job = LiveJob::without_checkpoints();
         signal(job.pids[node][WORKER], Signal::KILL);
         job.assert_halts(&[&format!("lost node {node}"), "SIGKILL"]);
         assert!(!job.pids.iter().flatten().copied().any(is_alive));
@@ -22,7 +22,7 @@ fn a_killed_worker_halts_the_job() {
 
 #[test]
 fn a_killed_daemon_halts_the_job() {
-    let mut job = LiveJob::on_three_nodes();
+    let mut job = LiveJob::without_checkpoints();
     signal(job.pids[1][DAEMON], Signal::KILL);
     job.assert_halts(&["lost node 1", "daemon"]);
     job.await_no_process();
@@ -51,7 +51,7 @@ fn a_short_pause_only_stalls_the_job() {
 
 #[test]
 fn a_node_that_is_silent_for_thirty_seconds_is_lost() {
-    let mut job = LiveJob::on_three_nodes();
+    let mut job = LiveJob::without_checkpoints();
     let paused = Instant::now();
     job.pids[2].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     job.assert_halts(&["lost node 2", "silent"]);

@@ -24,7 +24,7 @@ impl Cluster {
 
     fn run_job(&self) -> LiveJob {
         let hosts = self.daemons.each_ref().map(|daemon| daemon.address.as_str()).join(",");
-        LiveJob::start(&["--hosts", &hosts, "--key", &self.key.path])
+        LiveJob::start(&["--hosts", &hosts, "--key", &self.key.path, "--checkpoint-every", "never"])
     }
 }
 

@@ -31,6 +31,10 @@ impl LiveJob {
         LiveJob::start(&["--nodes", "3"])
     }
 
+    pub fn without_checkpoints() -> LiveJob {
+        LiveJob::start(&["--nodes", "3", "--checkpoint-every", "never"])
+    }
+
     pub fn start(options: &[&str]) -> LiveJob {
         let scratch = TempDir::new().unwrap();
         // Too long for a socket's address, as a workflow engine's often are.

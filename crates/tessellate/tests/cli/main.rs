@@ -1,10 +1,13 @@
 //! The command line, the launcher and the daemon, as a user meets them.
 
 mod bad_input;
+mod bank;
 mod control;
 mod failures;
 mod hosts;
 mod live;
 mod placement;
+mod recovery;
+mod resume;
 mod strangers;
 mod support;

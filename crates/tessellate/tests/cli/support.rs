@@ -75,21 +75,23 @@ impl KeyFile {
     }
 }
 
-/// `tessellate node`, on a free port of loopback.
+/// `tessellate node`, on a free port of loopback. It counts as a machine of its own.
 pub struct Daemon {
     pub address: String,
     pub process: Owned,
+    pub store: TempDir,
 }
 
 impl Daemon {
     pub fn start(key: &KeyFile) -> Daemon {
         let mut command = Command::new(TESSELLATE);
         command.args(["node", "--listen", "127.0.0.1:0", "--key", &key.path]);
-        command.arg("--store").arg(Path::new(&key.path).with_file_name("store"));
+        let store = TempDir::new().unwrap();
+        command.arg("--store").arg(store.path()).arg("--machine").arg(store.path());
         let mut process = Owned(command.stderr(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();
         BufReader::new(process.0.stderr.as_mut().unwrap()).read_line(&mut line).unwrap();
         let address = line.trim().strip_prefix("tessellate: listening on ").expect(&line).into();
-        Daemon { address, process }
+        Daemon { address, process, store }
     }
 }

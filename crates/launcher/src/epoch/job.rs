@@ -1,12 +1,13 @@
-//! The running job, as the network's threads and the origin's see it.
+//! One epoch of the job, as the network's threads and the origin's see it.
 //!
 //! Calls, replies and pokes are dealt with on the thread that brings them. What changes the job's
-//! course goes to the [supervisor](crate::supervisor) as an [`Event`].
+//! course goes to the [supervisor](super::supervisor) as an [`Event`].
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -14,24 +15,28 @@ use rand::seq::IteratorRandom;
 use tessellate_linux::calls::{Call, Caller};
 use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Events, Origin};
-use tessellate_types::{JobTime, NodeId, Tid, Usage};
-use tessellate_wire::{CallId, LEASE, NodeReport, NodeStats, Progress, ToLauncher, ToWorker};
+use tessellate_types::{JobTime, NodeId, Segment, Tid, Usage};
+use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, ToLauncher, ToWorker};
 
-use crate::roster::Roster;
+use super::leases::Leases;
+use super::roster::Roster;
+use crate::board::Order;
+use crate::control::NodeStatus;
+use crate::record::Keeper;
 use crate::tell_user;
 
 /// Larger replies would hold up pokes and small calls.
 const LARGEST_URGENT_REPLY: usize = 16 << 10;
-/// Giving a node up halts the job, so one that may be alive is waited for this long.
-const LONGEST_STALL: Duration = Duration::from_secs(30);
 
-#[derive(Debug)]
 pub enum Event {
     Hello(NodeId, NodeReport),
     Ready(NodeId),
     Heartbeat(NodeId),
-    #[expect(dead_code, reason = "the launcher starts no round yet")]
-    Checkpoint(NodeId, Progress),
+    Loaded(NodeId, Result<BTreeSet<(Segment, String)>, String>),
+    Committed,
+    /// Its checkpoint is committed, and the threads are still stopped.
+    Regroup(Arc<Order>),
+    Halt(anyhow::Error),
     /// The program has ended, with this status.
     Ended(u8),
     Finished(NodeId, NodeStats),
@@ -42,9 +47,16 @@ pub enum Event {
 pub enum Trouble {
     /// The worker gave up, and said why.
     Failed(String),
-    /// It is dead, or has long been out of reach.
-    Lost(String),
-    Silent,
+    /// As seen by another node, or else by us.
+    Lost(Loss, Option<NodeId>),
+}
+
+/// The way to the thread that takes checkpoints.
+pub struct Post {
+    /// `None` only wakes it.
+    pub answers: Sender<Option<(NodeId, Progress)>>,
+    /// Apart, since one node's can overtake another's answer to the cut.
+    pub parts: Sender<(NodeId, Result<Part, String>)>,
 }
 
 pub struct Job {
@@ -54,15 +66,28 @@ pub struct Job {
     pub roster: Mutex<Roster>,
     /// As of each node's last heartbeat.
     pub usage: Mutex<Vec<Usage>>,
+    pub keeper: Arc<Keeper>,
+    pub exit_status: OnceLock<u8>,
+    pub wants_checkpoint: AtomicBool,
+    pub post: Mutex<Option<Post>>,
+    /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
+    is_current: Mutex<bool>,
+    leases: Mutex<Leases>,
     warnings: Mutex<HashSet<String>>,
     events: Sender<Event>,
 }
 
 impl Job {
-    pub fn new(mesh: Mesh, events: Sender<Event>) -> Job {
+    pub fn new(mesh: Mesh, keeper: Arc<Keeper>, events: Sender<Event>) -> Job {
         Job {
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
+            leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,
+            keeper,
+            exit_status: OnceLock::new(),
+            wants_checkpoint: AtomicBool::new(false),
+            post: Mutex::default(),
+            is_current: Mutex::new(true),
             origin: OnceLock::new(),
             roster: Mutex::default(),
             warnings: Mutex::default(),
@@ -88,28 +113,75 @@ impl Job {
         }
     }
 
-    fn origin(&self) -> &Origin {
-        self.origin.get().expect("no thread runs before the launch")
-    }
-
-    fn report(&self, event: Event) {
-        // Once the supervisor has gone, the job is over and nothing matters.
-        let _ = self.events.send(event);
-    }
-
-    fn on_loss(&self, peer: NodeId, loss: &Loss, why: String) {
-        if !matches!(loss, Loss::Unreachable(silence) if *silence < LONGEST_STALL) {
-            self.report(Event::Trouble(peer, Trouble::Lost(why)));
+    pub fn describe(&self, nodes: &mut [NodeStatus]) {
+        for (node, usage) in nodes.iter_mut().zip(self.usage.lock().iter()) {
+            (node.guest_cpu_s, node.guest_bytes) = (usage.cpu.as_secs_f64(), usage.resident_bytes);
+        }
+        for (thread, node) in self.roster.lock().threads() {
+            nodes[node.index()].threads.push(thread);
         }
     }
 
-    fn warn(&self, text: &str) {
+    /// Has the thread that takes checkpoints look for work.
+    pub fn nudge(&self) {
+        let _ = self.post.lock().as_ref().map(|post| post.answers.send(None));
+    }
+
+    pub fn is_current(&self) -> bool {
+        *self.is_current.lock()
+    }
+
+    pub fn if_current(&self, act: impl FnOnce()) {
+        let is_current = self.is_current.lock();
+        is_current.then(act);
+    }
+
+    pub fn end_rounds(&self) {
+        *self.is_current.lock() = false;
+        *self.post.lock() = None;
+    }
+
+    /// Says when each node's last lease ends.
+    pub fn end_leases(&self) -> Vec<Instant> {
+        self.leases.lock().close()
+    }
+
+    pub fn origin(&self) -> &Origin {
+        self.origin.get().expect("no thread runs before the launch")
+    }
+
+    pub fn report(&self, event: Event) {
+        // Once the supervisor has gone, the epoch is over and nothing matters.
+        let _ = self.events.send(event);
+    }
+
+    pub fn warn(&self, text: &str) {
         if self.warnings.lock().insert(text.into()) {
             tell_user(format_args!("warning: {text}"));
         }
     }
 
+    fn on_heartbeat(&self, from: NodeId, usage: Usage, asked_at: Duration) {
+        let own_left = self.keeper.lease_left().unwrap_or_default();
+        if let Some(term) = self.leases.lock().grant(from, own_left) {
+            self.tell(from, ToWorker::Lease { asked_at, term });
+        }
+        self.usage.lock()[from.index()] = usage;
+        self.report(Event::Heartbeat(from));
+    }
+
+    fn on_progress(&self, from: NodeId, progress: Progress) {
+        match (progress, &*self.post.lock()) {
+            (Progress::Loaded(outcome), _) => self.report(Event::Loaded(from, outcome)),
+            (Progress::Saved(part), Some(post)) => drop(post.parts.send((from, part))),
+            (answer, Some(post)) => drop(post.answers.send(Some((from, answer)))),
+            (_, None) => {}
+        }
+    }
+
     fn on_call(&self, from: NodeId, id: CallId, caller: Caller, call: Call) {
+        // We may have been paused, and replaced, since the call was made.
+        self.keeper.await_lease();
         let mesh = self.mesh.clone();
         self.origin().submit(CallKey(from, id.0), caller, call, move |result| {
             let reply = ToWorker::Reply(id, result);
@@ -135,14 +207,10 @@ impl Handler for Job {
             Ok(ToLauncher::Cancel(id)) => self.origin().cancel(CallKey(from, id.0)),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
-            Ok(ToLauncher::Checkpoint(progress)) => self.report(Event::Checkpoint(from, progress)),
-            Ok(ToLauncher::Heartbeat { usage, at }) => {
-                self.tell(from, ToWorker::Lease { asked_at: at, term: LEASE });
-                self.usage.lock()[from.index()] = usage;
-                self.report(Event::Heartbeat(from));
-            }
+            Ok(ToLauncher::Checkpoint(progress)) => self.on_progress(from, progress),
+            Ok(ToLauncher::Heartbeat { usage, at }) => self.on_heartbeat(from, usage, at),
             Ok(ToLauncher::Lost(peer, loss)) => {
-                self.on_loss(peer, &loss, format!("for {from}, {loss}"))
+                self.report(Event::Trouble(peer, Trouble::Lost(loss, Some(from))));
             }
             Ok(ToLauncher::Hello(report)) => self.report(Event::Hello(from, report)),
             Ok(ToLauncher::Ready) => self.report(Event::Ready(from)),
@@ -153,7 +221,7 @@ impl Handler for Job {
     }
 
     fn on_lost(&self, peer: NodeId, loss: Loss) {
-        self.on_loss(peer, &loss, loss.to_string());
+        self.report(Event::Trouble(peer, Trouble::Lost(loss, None)));
     }
 }
 
@@ -181,6 +249,16 @@ impl Events for OriginEvents {
     }
 
     fn finished(&self, status: u8) {
+        self.0.exit_status.get_or_init(|| status);
         self.0.report(Event::Ended(status));
+    }
+
+    fn wants_checkpoint(&self) {
+        self.0.wants_checkpoint.store(true, Ordering::Relaxed);
+        self.0.nudge();
+    }
+
+    fn halt(&self, why: &str) {
+        self.0.report(Event::Halt(anyhow::anyhow!("{why}")));
     }
 }

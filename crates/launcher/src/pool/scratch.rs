@@ -2,12 +2,13 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::{env, io};
 
 use rustix::process::geteuid;
 use tempfile::TempDir;
-use tessellate_types::NodeId;
+
+use super::local::name_of;
 
 const PREFIX: &str = "tessellate-stores-";
 
@@ -38,15 +39,10 @@ impl Scratch {
     }
 }
 
-/// A local node's store, in a job's directory or a scratch one.
-pub fn store_of(parent: &Path, node: NodeId) -> PathBuf {
-    parent.join(format!("node-{}", node.0))
-}
-
 /// Stores are made after the lock is taken, so a directory without one may just be new.
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     let is_ours = fs::symlink_metadata(path)?.uid() == geteuid().as_raw();
-    if is_ours && store_of(path, NodeId(0)).exists() && File::open(path)?.try_lock().is_ok() {
+    if is_ours && path.join(name_of(0)).exists() && File::open(path)?.try_lock().is_ok() {
         fs::remove_dir_all(path)?;
     }
     Ok(())

@@ -4,39 +4,48 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
+use tessellate_sys::cpu;
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Plan};
 
-use crate::Options;
+use crate::Recipe;
 
 /// By default the guest may fill this much of a machine's free memory. The rest is for the
 /// runtime, page tables and the page cache.
 const DEFAULT_MEMORY_PERCENT: u64 = 85;
 
 pub fn make(
-    options: &Options,
+    recipe: &Recipe,
     addresses: &[String],
     reports: &[NodeReport],
     now: JobTime,
+    former: Option<&Cluster>,
 ) -> Result<Vec<Plan>> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
     let budgets: Vec<u64> = (addresses.iter().zip(reports))
         .map(|(address, report)| {
             let fair = || fair_share(report.available_memory_bytes, address, addresses);
-            options.memory_per_node.unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
+            recipe.memory_per_node.unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
         })
         .collect();
     let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();
-    let cpus = |report: &NodeReport| match options.consistency {
+    let cpu_model = match former {
+        None => cpu::common(&models),
+        Some(former) => cpu::carry_over(&former.cpu_model, &models),
+    };
+    let cpus = |report: &NodeReport| match recipe.consistency {
         Consistency::Native => report.cores,
         Consistency::Sequential => 1,
     };
-    let cluster = Cluster {
+    let present = Cluster {
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
-        cpu_model: tessellate_sys::cpu::common(&models).map_err(|why| anyhow!(why))?,
+        cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
     };
+    // The guest has been told about its machine, and may rely on that.
+    let cluster =
+        Cluster { cpu_model: present.cpu_model.clone(), ..former.cloned().unwrap_or(present) };
 
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
@@ -51,9 +60,9 @@ pub fn make(
             first_cpu,
             memory_budget_bytes,
             capacities: capacities.clone(),
-            placement: options.placement,
-            consistency: options.consistency,
-            read_ahead: options.read_ahead,
+            placement: recipe.placement,
+            consistency: recipe.consistency,
+            read_ahead: recipe.read_ahead,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

@@ -1,0 +1,137 @@
+//! What outlasts an epoch, and is shared with the control socket and the signal thread.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tessellate_types::Epoch;
+
+use crate::control::{NodeStatus, State, Status};
+use crate::epoch::Job;
+use crate::pool::Name;
+use crate::record::Keeper;
+use crate::stats::Tally;
+
+pub struct Board {
+    pub keeper: Arc<Keeper>,
+    pub scene: Mutex<Scene>,
+    pub tally: Mutex<Tally>,
+    /// Each stays until it is answered, through any number of recoveries.
+    orders: Mutex<VecDeque<Arc<Order>>>,
+    /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
+    signals: Mutex<Signals>,
+}
+
+/// The present epoch, or else the last.
+pub struct Scene {
+    pub state: State,
+    pub epoch: Epoch,
+    pub names: Vec<Name>,
+    pub nodes: Vec<NodeStatus>,
+    /// Set while the program runs.
+    pub job: Option<Arc<Job>>,
+}
+
+#[derive(Default)]
+struct Signals {
+    sent: VecDeque<i32>,
+    forgotten: usize,
+}
+
+pub struct Order {
+    pub wish: Wish,
+    /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
+    pub carried_out_on: OnceLock<Name>,
+    reply: Sender<Answer>,
+}
+
+#[derive(Clone)]
+pub enum Wish {
+    Checkpoint,
+    Drain(Name),
+    /// A host, or else a new local node.
+    Join(Option<String>),
+}
+
+/// A line for the operator, either way.
+pub type Answer = Result<String, String>;
+
+impl Board {
+    pub fn new(keeper: Arc<Keeper>) -> Board {
+        let epoch = keeper.record().standing.epoch;
+        let scene =
+            Scene { state: State::Starting, epoch, names: vec![], nodes: vec![], job: None };
+        let (tally, orders, signals) = Default::default();
+        Board { keeper, scene: Mutex::new(scene), tally, orders, signals }
+    }
+
+    pub fn job(&self) -> Option<Arc<Job>> {
+        self.scene.lock().job.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let (record, scene) = (self.keeper.record(), self.scene.lock());
+        let mut nodes = scene.nodes.clone();
+        scene.job.iter().for_each(|job| job.describe(&mut nodes));
+        Status {
+            state: scene.state,
+            job: format!("{:016x}", record.job.0),
+            epoch: scene.epoch,
+            checkpoints_committed: record.checkpoints_committed,
+            recoveries: record.recoveries,
+            launcher_pid: std::process::id(),
+            exit_status: None,
+            error: None,
+            nodes,
+        }
+    }
+
+    pub fn order(&self, wish: Wish) -> Receiver<Answer> {
+        let (reply, answer) = mpsc::channel();
+        self.orders.lock().push_back(Arc::new(Order {
+            wish,
+            carried_out_on: OnceLock::new(),
+            reply,
+        }));
+        self.job().inspect(|job| job.nudge());
+        answer
+    }
+
+    pub fn next_order(&self) -> Option<Arc<Order>> {
+        self.orders.lock().front().cloned()
+    }
+
+    pub fn answer(&self, order: &Arc<Order>, answer: Answer) {
+        self.orders.lock().retain(|other| !Arc::ptr_eq(other, order));
+        // The operator may have stopped waiting.
+        let _ = order.reply.send(answer);
+    }
+
+    pub fn signal(&self, signal: i32) {
+        let mut signals = self.signals.lock();
+        signals.sent.push_back(signal);
+        self.job().inspect(|job| job.origin().signal(signal));
+    }
+
+    /// Makes `job` the one that runs, and repeats the signals that it has missed.
+    pub fn raise_curtain(&self, job: &Arc<Job>) {
+        let signals = self.signals.lock();
+        let mut scene = self.scene.lock();
+        (scene.state, scene.job) = (State::Running, Some(job.clone()));
+        drop(scene);
+        signals.sent.iter().for_each(|&signal| job.origin().signal(signal));
+    }
+
+    /// Also returns how many signals had come when `cut` ran.
+    pub fn between_signals<T>(&self, cut: impl FnOnce() -> T) -> (T, usize) {
+        let signals = self.signals.lock();
+        (cut(), signals.forgotten + signals.sent.len())
+    }
+
+    pub fn forget_signals(&self, count: usize) {
+        let signals = &mut *self.signals.lock();
+        signals.sent.drain(..count.saturating_sub(signals.forgotten));
+        signals.forgotten = signals.forgotten.max(count);
+    }
+}

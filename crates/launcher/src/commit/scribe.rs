@@ -1,0 +1,213 @@
+//! Takes a [`Leader`]'s steps. Every call blocks, for as long as a store may be silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Error, Result, anyhow, ensure};
+use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
+use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, at_each};
+use tessellate_types::{Author, Block, Checkpoint, Segment};
+
+use super::Manifest;
+use crate::pool::{Member, Name};
+use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
+
+pub struct Scribe {
+    pub client: Client,
+    pub members: Vec<Member>,
+    /// Other stores that can be reached, and may hold something.
+    formers: Vec<Member>,
+    keeper: Arc<Keeper>,
+    leader: Leader<Name, Block>,
+    machines: BTreeMap<Name, Machine>,
+    /// Moves on after each failure, so that a full or distant store is not chosen again and again.
+    pub turn: usize,
+    /// The last thing that went wrong in the current task.
+    complaint: Option<Error>,
+}
+
+impl Scribe {
+    pub fn new(
+        client: Client,
+        keeper: Arc<Keeper>,
+        (members, formers): (Vec<Member>, Vec<Member>),
+        machines: BTreeMap<Name, Machine>,
+        needs: BTreeSet<Segment>,
+    ) -> Scribe {
+        let names = members.iter().map(|member| member.name.clone()).collect();
+        let leader = Leader::new(keeper.record().standing, names, needs);
+        Scribe { client, members, formers, keeper, leader, machines, turn: 0, complaint: None }
+    }
+
+    pub fn committed(&self) -> Checkpoint {
+        self.leader.record().checkpoint()
+    }
+
+    /// Checks that every member's store answers, and says whether they are on two machines.
+    pub fn check_machines(&mut self) -> Result<bool> {
+        let addresses: Vec<_> = self.members.iter().map(|member| &member.address).collect();
+        for (member, answer) in
+            self.members.iter().zip(at_each(&addresses, |it| self.client.list(it)))
+        {
+            self.machines.insert(member.name.clone(), answer?.machine);
+        }
+        Ok(self.replica_for(0).is_some())
+    }
+
+    /// A member on another machine than this one, for its second copy.
+    pub fn replica_for(&self, index: usize) -> Option<&Member> {
+        let machine = |member: &Member| self.machines.get(&member.name);
+        let (before, after) = self.members.split_at(index);
+        let others: Vec<_> =
+            after.iter().chain(before).filter(|it| machine(it) != machine(&after[0])).collect();
+        others.get(self.turn.checked_rem(others.len())?).copied()
+    }
+
+    /// Writes to two machines, or to one if that is all there is.
+    pub fn writer(&self, checkpoint: Checkpoint, author: Author) -> Result<RemoteWriter> {
+        let first = self.turn % self.members.len();
+        let stores = [Some(&self.members[first]), self.replica_for(first)].into_iter().flatten();
+        Ok(self.client.writer(checkpoint, author, stores.map(|member| &*member.address))?)
+    }
+
+    pub fn open(&mut self) -> Result<()> {
+        let step = self.leader.open();
+        self.follow(step, 0)
+    }
+
+    pub fn mend(&mut self) -> Result<()> {
+        let step = self.leader.mend();
+        self.follow(step, 0)
+    }
+
+    /// Once it returns, the checkpoint may be confirmed.
+    pub fn commit(&mut self, checkpoint: Checkpoint, manifest: &Manifest) -> Result<()> {
+        let block = self.write(checkpoint, Author::Manifest, &record::encode(manifest))?;
+        let step =
+            self.leader.commit(Saved { checkpoint, manifest: block }, manifest.needs(&block));
+        self.follow(step, 1)
+    }
+
+    /// Replaces copies that were found damaged. Each is named with its store's address.
+    pub fn repair(&self, damaged: &BTreeSet<(Segment, String)>) -> Result<()> {
+        for (segment, to) in damaged {
+            let mut others = self.reachable().filter(|other| other.address != *to);
+            let is_repaired =
+                others.any(|from| self.client.copy(*segment, &from.address, to).is_ok());
+            ensure!(is_repaired, "cannot replace the damaged copy of {segment} at {to}");
+        }
+        Ok(())
+    }
+
+    /// Deletes what is no longer needed. What a store misses, it is told again the next time.
+    pub fn sweep(&mut self, through: Checkpoint) {
+        let mut orders = vec![(self.members.clone(), self.leader.sweep(through))];
+        orders.extend(self.leader.dismissal().map(|all| (std::mem::take(&mut self.formers), all)));
+        for (stores, sweep) in orders {
+            self.ask(stores, |client, store| client.collect(store, sweep.through, &sweep.keep));
+        }
+    }
+
+    fn follow(&mut self, mut step: Step<Name, Block>, checkpoints_added: u64) -> Result<()> {
+        self.complaint = None;
+        loop {
+            let outcome = match step {
+                Step::Done => return Ok(()),
+                Step::Publish(standing) => self.publish(standing),
+                Step::Survey => Ok(self.survey()),
+                Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
+                Step::Mark(names, mark) => {
+                    let stores = self.reachable().filter(|it| names.contains(&it.name)).cloned();
+                    let put =
+                        |client: &Client, it: &str| client.mark(it, mark.checkpoint, mark.manifest);
+                    Ok(Outcome::Marked(self.ask(stores.collect(), put).into_keys().collect()))
+                }
+                Step::Swap(next) => {
+                    self.keeper.swap(next, checkpoints_added).map(|_| Outcome::Swapped)
+                }
+            };
+            let outcome = outcome.unwrap_or_else(|error| {
+                self.complaint = Some(error);
+                Outcome::Failed
+            });
+            step = self.leader.advance(outcome).map_err(|setback| self.explain(setback))?;
+        }
+    }
+
+    fn explain(&mut self, setback: Setback) -> Error {
+        match (self.complaint.take(), setback) {
+            (Some(error), _) if error.downcast_ref().is_some_and(store::Error::is_fenced) => {
+                Deposed.into()
+            }
+            (_, Setback::NoQuorum) => anyhow!("fewer than half of the former nodes can be fenced"),
+            (Some(error), _) => error,
+            (None, Setback::NoCopy(segment)) => anyhow!("no copy of {segment} is left"),
+            (None, _) => anyhow!("there are not two machines to keep it on"),
+        }
+    }
+
+    fn publish(&self, standing: Standing) -> Result<Outcome<Name, Block>> {
+        let checkpoint = standing.checkpoint();
+        let mut copy = JobRecord { standing, ..self.keeper.record() };
+        copy.checkpoints_committed += u64::from(checkpoint > self.committed());
+        let block = self.write(checkpoint, Author::Record, &record::encode(&copy))?;
+        Ok(Outcome::Published(block, block.segment))
+    }
+
+    fn write(&self, checkpoint: Checkpoint, author: Author, bytes: &[u8]) -> Result<Block> {
+        let mut writer = self.writer(checkpoint, author)?;
+        let block = writer.append(bytes)?;
+        writer.finish()?;
+        Ok(block)
+    }
+
+    fn survey(&mut self) -> Outcome<Name, Block> {
+        let inventories = self.ask(self.reachable().cloned().collect(), Client::list);
+        self.formers.retain(|former| inventories.contains_key(&former.name));
+        let mut numbers = BTreeMap::new();
+        let shelf = |(name, inventory): (Name, Inventory)| {
+            let next = numbers.len();
+            let machine = *numbers.entry(inventory.machine).or_insert(next);
+            (name, Shelf { machine, segments: inventory.segments.into_keys().collect() })
+        };
+        Outcome::Surveyed(inventories.into_iter().map(shelf).collect())
+    }
+
+    /// Each store takes in one segment at a time.
+    fn copy(&self, errands: &[Errand<Name>]) -> Result<()> {
+        let address = |name: &str| {
+            &self.reachable().find(|store| store.name == name).expect("it was surveyed").address
+        };
+        let targets = Vec::from_iter(errands.iter().map(|it| &it.to).collect::<BTreeSet<_>>());
+        let fill = |to: &str| {
+            let mut errands = errands.iter().filter(|errand| errand.to == to);
+            errands.try_for_each(|it| self.client.copy(it.segment, address(&it.from), address(to)))
+        };
+        Ok(at_each(&targets, fill).into_iter().collect::<Result<(), _>>()?)
+    }
+
+    fn reachable(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().chain(&self.formers)
+    }
+
+    /// The answers of those that gave one.
+    fn ask<T: Send>(
+        &mut self,
+        stores: Vec<Member>,
+        call: impl Fn(&Client, &str) -> Result<T, store::Error> + Sync,
+    ) -> BTreeMap<Name, T> {
+        let addresses: Vec<_> = stores.iter().map(|store| &store.address).collect();
+        let answers = at_each(&addresses, |address| call(&self.client, address));
+        let mut answered = BTreeMap::new();
+        for (store, answer) in stores.into_iter().zip(answers) {
+            match answer {
+                Ok(answer) => drop(answered.insert(store.name, answer)),
+                Err(error) if error.is_fenced() || self.complaint.is_none() => {
+                    self.complaint = Some(error.into());
+                }
+                Err(_) => {}
+            }
+        }
+        answered
+    }
+}

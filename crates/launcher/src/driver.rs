@@ -1,0 +1,168 @@
+//! A job as a sequence of epochs.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Error, Result};
+use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH};
+use signal_hook::iterator::Signals;
+use tessellate_origin::Host;
+
+use crate::board::{Board, Order, Wish};
+use crate::clock::JobClock;
+use crate::commit::{self, Opened};
+use crate::control::{Control, State};
+use crate::epoch::{self, End, Job, Mishap};
+use crate::pool::{Member, Pool};
+use crate::{Recipe, tell_user};
+
+/// What others send to a process in order to tell it something.
+const FORWARDED_SIGNALS: [i32; 9] =
+    [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH];
+/// After this many epochs in a row without a checkpoint, the job is getting nowhere.
+const FRUITLESS_EPOCHS: u32 = 30;
+/// Or after this many in which no thread even ran.
+const FALSE_STARTS: u32 = 6;
+
+pub struct Driver {
+    pub recipe: Recipe,
+    pub pool: Pool,
+    pub board: Arc<Board>,
+    /// `None` if the job takes no checkpoints.
+    pub host: Option<Host>,
+    pub clock: JobClock,
+    control: Option<Arc<Control>>,
+    /// Why threads are not running, and since when that is known.
+    outage: Option<(String, Instant)>,
+    stopped_at: Instant,
+    fruitless_epochs: u32,
+    false_starts: u32,
+    forwards_signals: bool,
+}
+
+impl Driver {
+    pub fn new(
+        pool: Pool,
+        board: Arc<Board>,
+        host: Option<Host>,
+        control: Option<Arc<Control>>,
+    ) -> Driver {
+        Driver {
+            recipe: board.keeper.record().recipe,
+            pool,
+            board,
+            host,
+            clock: JobClock::default(),
+            control,
+            outage: None,
+            stopped_at: Instant::now(),
+            fruitless_epochs: 0,
+            false_starts: 0,
+            forwards_signals: false,
+        }
+    }
+
+    /// Returns the program's exit status, once all its output has been released.
+    pub fn drive(&mut self, mut opened: Opened) -> Result<u8> {
+        loop {
+            let members = opened.scribe.members.clone();
+            let goes_on = match epoch::run(self, opened) {
+                Ok(End::Exited(status, origin)) => {
+                    return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin);
+                }
+                Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
+                Err(error) => self.weather(error, &members),
+            };
+            let next = goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool));
+            opened = next.map_err(|error| match self.outage.take() {
+                Some((cause, _)) => error.context(format!("{cause}; cannot recover")),
+                None => error,
+            })?;
+        }
+    }
+
+    pub fn can_recover(&self) -> bool {
+        self.host.is_some()
+    }
+
+    /// For when an epoch's threads are about to run.
+    pub fn raise_curtain(&mut self, job: &Arc<Job>) -> Result<()> {
+        if !std::mem::replace(&mut self.forwards_signals, true) {
+            forward_signals(self.board.clone())?;
+        }
+        self.false_starts = 0;
+        if let Some((cause, since)) = self.outage.take() {
+            let record = self.board.keeper.update(|record| record.recoveries += 1)?;
+            self.board.tally.lock().recoveries.push(since.elapsed());
+            let from =
+                record.standing.saved.map_or("the start".into(), |it| it.checkpoint.to_string());
+            tell_user(format_args!(
+                "{cause}; going on from {from} on {} node(s)",
+                job.mesh.nodes()
+            ));
+        }
+        self.board.raise_curtain(job);
+        self.control.iter().for_each(|control| control.note());
+        Ok(())
+    }
+
+    pub fn lower_curtain(&mut self, has_exited: bool) {
+        self.stopped_at = Instant::now();
+        if !has_exited {
+            let mut scene = self.board.scene.lock();
+            (scene.state, scene.job) = (State::Recovering, None);
+        }
+    }
+
+    pub fn on_commit(&mut self) {
+        self.fruitless_epochs = 0;
+        self.pool.forgive();
+        self.control.iter().for_each(|control| control.note());
+    }
+
+    /// Fails if another epoch would do no better.
+    fn weather(&mut self, error: Error, members: &[Member]) -> Result<()> {
+        self.fruitless_epochs += 1;
+        self.false_starts += 1;
+        let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
+        let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {
+            return Err(error);
+        };
+        if !has_hope {
+            return Err(error).context("it has failed again and again");
+        }
+        let name = &members[mishap.node.index()].name;
+        match mishap.accuser {
+            Some(accuser) => self.pool.note_quarrel(&members[accuser.index()].name, name),
+            None => self.pool.blame(name),
+        }
+        self.outage.get_or_insert((mishap.to_string(), self.stopped_at));
+        Ok(())
+    }
+
+    /// The order is answered by the next epoch, once that has made its copies.
+    fn regroup(&mut self, order: &Arc<Order>, members: usize) -> Result<()> {
+        let name = match &order.wish {
+            Wish::Drain(name) => {
+                self.pool.drain(name, members);
+                Ok(name.clone())
+            }
+            Wish::Join(host) => self.pool.join(host.as_deref(), members),
+            Wish::Checkpoint => unreachable!("a checkpoint changes no member"),
+        };
+        match name {
+            Ok(name) => drop(order.carried_out_on.set(name)),
+            Err(error) => self.board.answer(order, Err(format!("{error:#}"))),
+        }
+        Ok(())
+    }
+}
+
+/// Until this is called a signal acts on the launcher itself, whose nodes die with it.
+fn forward_signals(board: Arc<Board>) -> Result<()> {
+    let mut signals = Signals::new(FORWARDED_SIGNALS)?;
+    let forward = move || signals.forever().for_each(|signal| board.signal(signal));
+    thread::Builder::new().name("signals".into()).spawn(forward)?;
+    Ok(())
+}

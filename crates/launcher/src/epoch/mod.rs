@@ -1,0 +1,148 @@
+//! One epoch: a fixed set of fresh workers, from their start to their end.
+
+mod deal;
+mod fleet;
+mod job;
+mod leases;
+mod plan;
+mod roster;
+mod rounds;
+mod start;
+mod supervisor;
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tessellate_net::{IoThreads, Membership, Mesh};
+use tessellate_origin::Origin;
+use tessellate_types::NodeId;
+
+pub use job::Job;
+
+use crate::board::Order;
+use crate::commit::Opened;
+use crate::control::NodeStatus;
+use crate::driver::Driver;
+use crate::pool::Member;
+use crate::record::Deposed;
+use fleet::Fleet;
+use job::Event;
+use supervisor::Supervisor;
+
+/// Each serves the calls of this many nodes.
+const NODES_PER_IO_THREAD: usize = 8;
+const MAX_IO_THREADS: usize = 4;
+/// How long to wait for the workers' figures: at the end of the job, and when it must go on.
+const FIGURES_PATIENCE: Duration = Duration::from_secs(10);
+const FIGURES_HASTE: Duration = Duration::from_millis(200);
+
+pub enum End {
+    /// The program ended with this status. Its held output is still in the origin.
+    Exited(u8, Origin),
+    /// A checkpoint is committed, and the members are to change.
+    Regroup(Arc<Order>),
+}
+
+/// An error that a new epoch may get past.
+#[derive(Debug, thiserror::Error)]
+#[error("{text}")]
+pub struct Mishap {
+    pub node: NodeId,
+    /// Set if the node lives, and only this other one cannot reach it.
+    pub accuser: Option<NodeId>,
+    text: String,
+}
+
+impl Mishap {
+    fn of(node: NodeId, text: String) -> Mishap {
+        Mishap { node, accuser: None, text }
+    }
+}
+
+/// However it ends, none of its threads can be running when it returns.
+pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
+    let members = opened.scribe.members.clone();
+    let membership = Membership {
+        job: opened.scribe.client.job,
+        epoch: opened.scribe.client.epoch,
+        addresses: members.iter().map(|member| member.address.clone()).collect(),
+        slow_link: driver.pool.slow_link(),
+    };
+    driver.clock.catch_up_with(opened.manifest.as_ref());
+    let mut fleet = Fleet::start(membership, &driver.pool.credentials, driver.clock.now())?;
+    let (events, event_queue) = mpsc::channel();
+    let mesh = Mesh::for_launcher(
+        fleet.membership.clone(),
+        driver.pool.credentials.clone(),
+        driver.clock.now(),
+    );
+    let job = Arc::new(Job::new(mesh, driver.board.keeper.clone(), events));
+    let urgent = members.len().div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
+    job.mesh.start(job.clone(), IoThreads { urgent, ..IoThreads::default() })?;
+    show(driver, &members, &fleet);
+
+    let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());
+    let started = start::start(driver, &job, &mut supervisor, opened);
+    let has_started = started.is_ok();
+    let end = started.and_then(|()| watch(driver, &job, &mut supervisor));
+    job.end_rounds();
+    // A loss that comes after the program's end undoes nothing.
+    let end = end.or_else(|error| match job.exit_status.get() {
+        Some(&status) if error.is::<Mishap>() => Ok(End::Exited(status, job.origin().clone())),
+        _ => Err(error),
+    });
+    let has_exited = matches!(end, Ok(End::Exited(..)));
+    if has_started {
+        let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
+        driver.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
+    }
+    driver.lower_curtain(has_exited);
+    if !has_exited && driver.can_recover() && !end.as_ref().is_err_and(|it| it.is::<Deposed>()) {
+        job.origin.get().inspect(|origin| origin.retire());
+        let silent = fleet.put_down(&job.end_leases());
+        driver.pool.silent.extend(silent.iter().map(|node| members[node.index()].name.clone()));
+    } else {
+        drop(fleet);
+    }
+    driver.clock.witness(job.mesh.now());
+    job.mesh.close();
+    end
+}
+
+fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
+    let nodes = members.iter().zip(&fleet.workers).map(|(member, worker)| NodeStatus {
+        address: member.address.clone(),
+        pids: vec![worker.daemon_pid, worker.worker_pid],
+        ..NodeStatus::default()
+    });
+    let mut scene = driver.board.scene.lock();
+    scene.epoch = fleet.membership.epoch;
+    scene.names = members.iter().map(|member| member.name.clone()).collect();
+    scene.nodes = nodes.collect();
+}
+
+fn watch(driver: &mut Driver, job: &Job, supervisor: &mut Supervisor) -> Result<End> {
+    loop {
+        match supervisor.next()? {
+            Event::Ended(status) => return Ok(End::Exited(status, job.origin().clone())),
+            Event::Regroup(order) => return Ok(End::Regroup(order)),
+            Event::Committed => driver.on_commit(),
+            _ => return Err(out_of_turn()),
+        }
+    }
+}
+
+/// Takes one answer from every node. `next` gives `None` for something else.
+fn gather<T>(job: &Job, mut next: impl FnMut() -> Result<Option<(NodeId, T)>>) -> Result<Vec<T>> {
+    let mut answers: Vec<_> = job.nodes().map(|_| None).collect();
+    for _ in job.nodes() {
+        let (node, value) = next()?.ok_or_else(out_of_turn)?;
+        answers[node.index()] = Some(value);
+    }
+    answers.into_iter().collect::<Option<_>>().with_context(out_of_turn)
+}
+
+fn out_of_turn() -> anyhow::Error {
+    anyhow!("a worker spoke out of turn")
+}

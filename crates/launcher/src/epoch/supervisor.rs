@@ -1,0 +1,147 @@
+//! Waits for an epoch's next step, and meanwhile watches for the loss of a node.
+
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use anyhow::{Error, Result, anyhow};
+use tessellate_net::Loss;
+use tessellate_types::NodeId;
+use tessellate_wire::{HEARTBEAT, LEASE, NodeStats, ToWorker};
+
+use super::Mishap;
+use super::fleet::Fleet;
+use super::job::{Event, Job, Trouble};
+
+/// Silence is counted in our own ticks, not read from a clock, so that a pause of the launcher
+/// itself is not held against the nodes. This many are allowed where a loss would halt the job.
+const MANY_TICKS: u32 = 30;
+/// A job that can recover waits only until the node's lease has run out.
+const LEASE_TICKS: u32 = (LEASE.as_millis() / HEARTBEAT.as_millis()) as u32 + 1;
+/// A worker that gives up says why on one connection and then closes them all, so the news of its
+/// loss can outrun the reason. This is how long the reason is waited for.
+const LAST_WORDS: Duration = Duration::from_millis(300);
+
+pub struct Supervisor<'a> {
+    job: &'a Job,
+    fleet: &'a mut Fleet,
+    events: Receiver<Event>,
+    can_recover: bool,
+    next_tick: Instant,
+    /// For each node, and whether it has been heard at all.
+    silences: Vec<(u32, bool)>,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(
+        job: &'a Job,
+        fleet: &'a mut Fleet,
+        events: Receiver<Event>,
+        can_recover: bool,
+    ) -> Supervisor<'a> {
+        let silences = vec![(0, false); fleet.workers.len()];
+        Supervisor {
+            job,
+            fleet,
+            events,
+            can_recover,
+            next_tick: Instant::now() + HEARTBEAT,
+            silences,
+        }
+    }
+
+    /// Waits for one answer from every node. `answer` picks them out of the events.
+    pub fn gather<T>(&mut self, answer: impl Fn(Event) -> Option<(NodeId, T)>) -> Result<Vec<T>> {
+        super::gather(self.job, || Ok(answer(self.next()?)))
+    }
+
+    pub fn next(&mut self) -> Result<Event> {
+        loop {
+            if Instant::now() >= self.next_tick {
+                self.tick()?;
+            }
+            match self.event_before(self.next_tick) {
+                None => {}
+                Some(Event::Heartbeat(node)) => self.silences[node.index()] = (0, true),
+                Some(Event::Trouble(_, trouble)) if self.is_worth_waiting(&trouble) => {}
+                Some(Event::Trouble(node, trouble)) => return Err(self.inquest(node, trouble)),
+                Some(Event::Halt(error)) => return Err(error),
+                Some(event) => return Ok(event),
+            }
+        }
+    }
+
+    /// Stops the threads for good, and takes the figures of whoever gives them in time.
+    pub fn finish(&mut self, patience: Duration) -> Vec<NodeStats> {
+        self.job.nodes().for_each(|node| self.job.tell(node, ToWorker::Finish));
+        let known = |&usage| NodeStats { usage, ..NodeStats::default() };
+        let mut figures: Vec<_> = self.job.usage.lock().iter().map(known).collect();
+        let (deadline, mut awaited) = (Instant::now() + patience, Vec::from_iter(self.job.nodes()));
+        while !awaited.is_empty() {
+            let node = match self.event_before(deadline) {
+                Some(Event::Finished(node, stats)) => {
+                    figures[node.index()] = stats;
+                    node
+                }
+                Some(Event::Trouble(node, _)) => node,
+                Some(_) => continue,
+                None => break,
+            };
+            awaited.retain(|&other| other != node);
+        }
+        figures
+    }
+
+    fn event_before(&self, deadline: Instant) -> Option<Event> {
+        self.events.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok()
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        self.next_tick = Instant::now() + HEARTBEAT;
+        // Without a lease of our own we do not listen, and the silence is ours.
+        if self.job.keeper.lease_left()?.is_zero() {
+            return Ok(());
+        }
+        let origin = self.job.origin.get();
+        origin.inspect(|it| it.set_usage(self.job.usage.lock().iter().copied().sum()));
+        for node in self.job.nodes() {
+            let (ticks, was_heard) = &mut self.silences[node.index()];
+            let allowed = if *was_heard && self.can_recover { LEASE_TICKS } else { MANY_TICKS };
+            *ticks += 1;
+            if *ticks > allowed {
+                let (name, silence) = (self.fleet.name(node), HEARTBEAT * allowed);
+                return Err(Mishap::of(node, format!("lost {name}: silent for {silence:?}")).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Where giving a node up halts the job, one that may be alive is waited for.
+    fn is_worth_waiting(&self, trouble: &Trouble) -> bool {
+        let is_brief = |silence| !self.can_recover && silence < HEARTBEAT * MANY_TICKS;
+        matches!(trouble, Trouble::Lost(Loss::Unreachable(silence), _) if is_brief(*silence))
+    }
+
+    /// Finds the one line that says why the epoch cannot go on.
+    fn inquest(&mut self, node: NodeId, mut trouble: Trouble) -> Error {
+        let deadline = Instant::now() + LAST_WORDS;
+        while let Trouble::Lost(..) = trouble {
+            match self.event_before(deadline) {
+                Some(Event::Trouble(from, reason @ Trouble::Failed(_))) if from == node => {
+                    trouble = reason;
+                }
+                Some(_) => {}
+                None => break,
+            }
+        }
+        let name = self.fleet.name(node);
+        let (loss, witness) = match trouble {
+            Trouble::Failed(why) => return anyhow!("{name}: {why}"),
+            Trouble::Lost(loss, witness) => (loss, witness),
+        };
+        let cause = loss.is_known_dead().then(|| self.fleet.cause_of_loss(node)).flatten();
+        let accuser = witness.filter(|&witness| cause.is_none() && witness != node);
+        let why =
+            cause.unwrap_or(witness.map_or(loss.to_string(), |it| format!("for {it}, {loss}")));
+        Mishap { accuser, ..Mishap::of(node, format!("lost {name}: {why}")) }.into()
+    }
+}

@@ -1,0 +1,96 @@
+//! The daemons that a launcher starts on its own host. One that dies stays dead, as a machine would.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tessellate_net::Credentials;
+use tessellate_node::LocalDaemon;
+
+use super::scratch::Scratch;
+use super::{Name, cores};
+
+pub const STORE_PREFIX: &str = "node-";
+
+pub struct Locals {
+    credentials: Credentials,
+    daemons: BTreeMap<Name, LocalDaemon>,
+    /// Where their stores are.
+    parent: Option<PathBuf>,
+    scratch: Option<Scratch>,
+}
+
+pub fn name_of(number: usize) -> Name {
+    format!("{STORE_PREFIX}{number}")
+}
+
+impl Locals {
+    pub fn new(credentials: Credentials, job_dir: Option<&Path>) -> Locals {
+        Locals {
+            credentials,
+            daemons: BTreeMap::new(),
+            parent: job_dir.map(Into::into),
+            scratch: None,
+        }
+    }
+
+    pub fn start_first(
+        &mut self,
+        count: u16,
+        cores_each: Option<NonZeroUsize>,
+    ) -> Result<Vec<Name>> {
+        let shares = cores::share_out(count.into(), cores_each)?;
+        (0..).zip(shares).map(|(number, cores)| self.start(name_of(number), &cores)).collect()
+    }
+
+    pub fn start_another(
+        &mut self,
+        members: usize,
+        cores_each: Option<NonZeroUsize>,
+    ) -> Result<Name> {
+        let name = (0..).map(name_of).find(|name| !self.daemons.contains_key(name));
+        let shares = cores::share_out(members + 1, cores_each)?;
+        self.start(name.expect("there is no last number"), &shares[members])
+    }
+
+    pub fn serve_the_rest(&mut self) -> Result<()> {
+        let Some(parent) = &self.parent else { return Ok(()) };
+        let cores = cores::share_out(1, None)?.concat();
+        let names =
+            fs::read_dir(parent)?.flatten().filter_map(|it| it.file_name().into_string().ok());
+        for name in names.filter(|name| name.starts_with(STORE_PREFIX)) {
+            if !self.daemons.contains_key(&name) {
+                self.start(name, &cores)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &Name> {
+        self.daemons.keys()
+    }
+
+    pub fn address(&self, name: &Name) -> Option<String> {
+        Some(self.daemons.get(name)?.address.to_string())
+    }
+
+    pub fn clean(&mut self) {
+        for (name, daemon) in std::mem::take(&mut self.daemons) {
+            drop(daemon);
+            // What cannot be removed does no harm.
+            let _ = fs::remove_dir_all(self.parent.as_ref().expect("it has a store").join(name));
+        }
+    }
+
+    fn start(&mut self, name: Name, cores: &[usize]) -> Result<Name> {
+        if self.parent.is_none() {
+            let scratch = Scratch::new().context("cannot make a temporary directory")?;
+            self.parent = Some(self.scratch.insert(scratch).path().into());
+        }
+        let store = self.parent.as_ref().expect("it was just set").join(&name);
+        self.daemons.insert(name.clone(), LocalDaemon::start(&self.credentials, cores, &store)?);
+        Ok(name)
+    }
+}

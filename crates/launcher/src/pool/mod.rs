@@ -1,0 +1,196 @@
+//! The machines that a job may use, and the choice among them for each epoch.
+
+mod cores;
+mod local;
+mod scratch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
+use std::path::Path;
+
+use anyhow::Result;
+use tessellate_net::{Credentials, SlowLink};
+
+use crate::Nodes;
+use local::Locals;
+pub use local::STORE_PREFIX;
+
+/// A node that fails this often, with no checkpoint in between, is used only as a last resort.
+const STRIKES: u32 = 3;
+
+/// What the record calls a node and its store: `HOST:PORT`, or a local node's directory.
+pub type Name = String;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub name: Name,
+    pub address: String,
+}
+
+pub struct Pool {
+    pub credentials: Credentials,
+    nodes: Nodes,
+    locals: Locals,
+    /// In order of preference. The first `wanted` that can be used are the members.
+    candidates: Vec<Name>,
+    wanted: usize,
+    /// These were silent when last asked, and are not waited for long.
+    pub silent: BTreeSet<Name>,
+    strikes: BTreeMap<Name, u32>,
+    /// Pairs that could not reach each other: the accuser, and the accused.
+    quarrels: BTreeSet<(Name, Name)>,
+}
+
+impl Pool {
+    /// Local daemons last no longer than the calling thread.
+    pub fn start(nodes: &Nodes, credentials: Credentials, job_dir: Option<&Path>) -> Result<Pool> {
+        let mut locals = Locals::new(credentials.clone(), job_dir);
+        let (candidates, wanted) = match nodes {
+            Nodes::Local { count, cores_each, .. } => {
+                (locals.start_first(count.get(), *cores_each)?, count.get().into())
+            }
+            Nodes::Hosts { addresses, spares } => {
+                ([&addresses[..], spares].concat(), addresses.len())
+            }
+        };
+        let (silent, strikes, quarrels) = Default::default();
+        let nodes = nodes.clone();
+        Ok(Pool { credentials, nodes, locals, candidates, wanted, silent, strikes, quarrels })
+    }
+
+    /// Serves the stores that former local nodes left in the job's directory.
+    pub fn serve_former_stores(&mut self) -> Result<()> {
+        self.locals.serve_the_rest()
+    }
+
+    pub fn locate(&self, name: &Name) -> Member {
+        Member { name: name.clone(), address: self.locals.address(name).unwrap_or(name.clone()) }
+    }
+
+    pub fn names(&self) -> BTreeSet<Name> {
+        self.candidates.iter().chain(self.locals.names()).cloned().collect()
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self.nodes, Nodes::Local { .. })
+    }
+
+    pub fn slow_link(&self) -> Option<SlowLink> {
+        match self.nodes {
+            Nodes::Local { slow_link, .. } => slow_link,
+            Nodes::Hosts { .. } => None,
+        }
+    }
+
+    /// What a later launcher should use, unless it is told otherwise.
+    pub fn nodes(&self) -> Nodes {
+        let mut nodes = self.nodes.clone();
+        match &mut nodes {
+            Nodes::Local { count, .. } => {
+                *count = NonZeroU16::new(self.wanted as u16).expect("the last is never drained");
+            }
+            Nodes::Hosts { addresses, spares } => {
+                *addresses = self.candidates.clone();
+                *spares = addresses.split_off(self.wanted);
+            }
+        }
+        nodes
+    }
+
+    /// The members of the next epoch, from those that `is_up`.
+    pub fn choose(&mut self, is_up: impl Fn(&Name) -> bool) -> Vec<Member> {
+        // If either is down, that explains the quarrel.
+        self.quarrels.retain(|(accuser, accused)| is_up(accuser) && is_up(accused));
+        let is_trusted = |name: &Name| self.strikes.get(name).is_none_or(|&it| it < STRIKES);
+        let mut usable: Vec<_> = self.candidates.iter().filter(|name| is_up(name)).collect();
+        if usable.iter().any(|name| is_trusted(name)) {
+            usable.retain(|name| is_trusted(name));
+        }
+        let chosen = at_peace(usable, &self.quarrels);
+        let chosen: Vec<_> =
+            chosen.into_iter().take(self.wanted).map(|it| self.locate(it)).collect();
+        // A spare that has stepped in keeps its place when the lost node returns.
+        self.candidates.sort_by_key(|name| !chosen.iter().any(|member| member.name == *name));
+        chosen
+    }
+
+    pub fn blame(&mut self, name: &Name) {
+        *self.strikes.entry(name.clone()).or_default() += 1;
+    }
+
+    pub fn note_quarrel(&mut self, accuser: &Name, accused: &Name) {
+        self.quarrels.insert((accuser.clone(), accused.clone()));
+    }
+
+    /// For when the job has made progress.
+    pub fn forgive(&mut self) {
+        self.strikes.clear();
+    }
+
+    /// No spare takes its place.
+    pub fn drain(&mut self, name: &Name, members: usize) {
+        self.candidates.retain(|candidate| candidate != name);
+        self.wanted = members - 1;
+    }
+
+    /// Adds a host, or else a new local node. It follows the present `members`.
+    pub fn join(&mut self, host: Option<&str>, members: usize) -> Result<Name> {
+        let name = match (host, &self.nodes) {
+            (None, Nodes::Local { cores_each, .. }) => {
+                self.locals.start_another(members, *cores_each)?
+            }
+            (host, _) => host.expect("the order was checked").into(),
+        };
+        self.candidates.retain(|candidate| *candidate != name);
+        self.candidates.insert(members, name.clone());
+        self.wanted = self.wanted.max(members + 1);
+        self.quarrels.retain(|(one, other)| *one != name && *other != name);
+        self.strikes.remove(&name);
+        self.silent.remove(&name);
+        Ok(name)
+    }
+
+    /// Ends the local daemons, and removes their stores.
+    pub fn clean(&mut self) {
+        self.locals.clean();
+    }
+}
+
+/// Drops whoever is in the most quarrels, until there is none. In a tie the accused goes.
+fn at_peace<'a>(mut names: Vec<&'a Name>, quarrels: &BTreeSet<(Name, Name)>) -> Vec<&'a Name> {
+    loop {
+        let mut scores = BTreeMap::<&Name, (u32, u32)>::new();
+        for (accuser, accused) in quarrels {
+            if names.contains(&accuser) && names.contains(&accused) {
+                scores.entry(accuser).or_default().0 += 1;
+                let score = scores.entry(accused).or_default();
+                *score = (score.0 + 1, score.1 + 1);
+            }
+        }
+        let Some((worst, _)) = scores.into_iter().max_by_key(|&(_, score)| score) else {
+            return names;
+        };
+        names.retain(|name| *name != worst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    fn survivors(quarrels: &[&str]) -> String {
+        let names = ["a", "b", "c", "d"].map(String::from);
+        let quarrels = quarrels.iter().map(|pair| (pair[..1].into(), pair[1..].into())).collect();
+        super::at_peace(names.iter().collect(), &quarrels).into_iter().cloned().collect()
+    }
+
+    #[test]
+    fn one_of_a_quarrelling_pair_goes() {
+        assert_eq!(survivors(&[]), "abcd");
+        assert_eq!(survivors(&["ba"]), "bcd");
+        assert_eq!(survivors(&["ab", "cd"]), "ac");
+    }
+
+    #[test]
+    fn a_node_that_accuses_everyone_goes_itself() {
+        assert_eq!(survivors(&["ba", "bc"]), "acd");
+    }
+}

@@ -1,0 +1,155 @@
+//! Holds the record, and with it the launcher's own lease.
+//!
+//! The lease runs from whenever we asked and found the record still ours. A successor first takes
+//! the record and then waits for one whole term.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use anyhow::{Result, ensure};
+use parking_lot::{Condvar, Mutex};
+use tessellate_record::{Error, Version};
+use tessellate_sys::uptime;
+use tessellate_wire::LEASE;
+
+use super::{Holder, JobRecord, Register, Standing, decode, encode};
+
+/// How often the record is rewritten, to show a standby that we live.
+pub const BEAT: Duration = Duration::from_secs(2);
+/// Long enough that each worker's lease fits inside it.
+pub const TERM: Duration = LEASE.saturating_add(BEAT);
+
+/// Another launcher has the job. This one must change nothing more.
+#[derive(Debug)]
+pub struct Deposed;
+
+pub struct Keeper {
+    /// Without one the record is only in memory, and there can be no successor.
+    register: Option<Register>,
+    holder: Holder,
+    /// Locked for the whole of a swap.
+    version: Mutex<Version>,
+    record: Mutex<JobRecord>,
+    /// When it ends, by [`uptime`]. `None` once we are deposed.
+    lease: Mutex<Option<Duration>>,
+    renewed: Condvar,
+}
+
+impl Keeper {
+    /// Replaces version `expected` with `record`, in our name.
+    pub fn claim(
+        register: Option<Register>,
+        expected: Version,
+        mut record: JobRecord,
+    ) -> Result<Arc<Keeper>> {
+        let (holder, is_contested) = (Holder::this(), register.is_some());
+        record.holder = Some(holder.clone());
+        let keeper = Arc::new(Keeper {
+            register,
+            holder,
+            version: Mutex::new(expected),
+            record: Mutex::new(record),
+            lease: Mutex::new(Some(if is_contested { Duration::ZERO } else { Duration::MAX })),
+            renewed: Condvar::new(),
+        });
+        keeper.update(|_| ())?;
+        if is_contested {
+            let keeper = keeper.clone();
+            thread::Builder::new().name("record".into()).spawn(move || keeper.keep_beating())?;
+        }
+        Ok(keeper)
+    }
+
+    pub fn record(&self) -> JobRecord {
+        self.record.lock().clone()
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut JobRecord)) -> Result<JobRecord> {
+        self.try_update(|record| {
+            change(record);
+            Ok(())
+        })
+    }
+
+    /// A thread of an epoch that has ended may still try this, and is refused.
+    pub fn swap(&self, next: Standing, checkpoints_added: u64) -> Result<JobRecord> {
+        self.try_update(|record| {
+            ensure!(record.standing.admits(&next), "{} is over", next.epoch);
+            record.checkpoints_committed += checkpoints_added;
+            record.standing = next;
+            Ok(())
+        })
+    }
+
+    /// What is left of the lease, which may be nothing.
+    pub fn lease_left(&self) -> Result<Duration, Deposed> {
+        Ok(self.lease.lock().ok_or(Deposed)?.saturating_sub(uptime()))
+    }
+
+    /// Never returns once we are deposed.
+    pub fn await_lease(&self) {
+        let has_lapsed = |until: &mut Option<_>| until.is_none_or(|until| until <= uptime());
+        self.renewed.wait_while(&mut self.lease.lock(), has_lapsed);
+    }
+
+    fn try_update(&self, change: impl FnOnce(&mut JobRecord) -> Result<()>) -> Result<JobRecord> {
+        let mut version = self.version.lock();
+        let mut record = self.record();
+        change(&mut record)?;
+        while let Some(register) = &self.register {
+            let asked_at = uptime();
+            match register.swap(*version, &encode(&record)) {
+                Ok(next) => {
+                    *version = next;
+                    self.renew(asked_at);
+                    break;
+                }
+                // It may be our own swap, which had seemed to fail.
+                Err(Error::Conflict) => *version = self.confirm(register)?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        *self.record.lock() = record.clone();
+        Ok(record)
+    }
+
+    /// Checks that the record is still ours, and returns its version.
+    fn confirm(&self, register: &Register) -> Result<Version> {
+        let asked_at = uptime();
+        let ours = register.read()?.filter(|entry| {
+            decode::<JobRecord>(&entry.bytes)
+                .is_ok_and(|it| it.holder.as_ref() == Some(&self.holder))
+        });
+        let Some(entry) = ours else {
+            *self.lease.lock() = None;
+            return Err(Deposed.into());
+        };
+        self.renew(asked_at);
+        Ok(entry.version)
+    }
+
+    fn renew(&self, asked_at: Duration) {
+        self.lease.lock().iter_mut().for_each(|until| *until = (*until).max(asked_at + TERM));
+        self.renewed.notify_all();
+    }
+
+    /// A full disk must not stop the job, so reading will do when writing fails.
+    fn keep_beating(&self) {
+        let register = self.register.as_ref().expect("there is something to rewrite");
+        while self.lease_left().is_ok() {
+            thread::sleep(BEAT);
+            if self.update(|_| ()).is_err() {
+                let _ = self.confirm(register);
+            }
+        }
+    }
+}
+
+impl fmt::Display for Deposed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("another launcher has taken the job over, or its record is gone")
+    }
+}
+
+impl std::error::Error for Deposed {}

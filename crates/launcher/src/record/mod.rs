@@ -1,0 +1,82 @@
+//! The job's record: what is in it, and how one launcher comes to hold it and keeps it.
+
+mod holder;
+mod keeper;
+mod takeover;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessellate_protocol::commit;
+use tessellate_record::{Directory, Etcd};
+use tessellate_types::{Block, JobId};
+
+pub use holder::Holder;
+pub use keeper::{Deposed, Keeper};
+pub use takeover::{Predecessor, await_vacancy, read};
+
+use crate::pool::Name;
+use crate::{Recipe, Site};
+
+/// Raise it with any change to what a record, a manifest or a worker's index holds.
+const FORMAT: u32 = 1;
+const SUBDIRECTORY: &str = "record";
+/// Says where the record is, if it is not in the job's directory.
+const POINTER: &str = "record-location";
+
+pub type Register = Box<dyn tessellate_record::Record>;
+pub type Standing = commit::Record<Name, Block>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub job: JobId,
+    pub standing: Standing,
+    pub recipe: Recipe,
+    /// Every store that may hold something of the job.
+    pub stores: BTreeSet<Name>,
+    pub checkpoints_committed: u64,
+    pub recoveries: u64,
+    /// `None` until it is first claimed.
+    pub holder: Option<Holder>,
+    /// Set when nothing is left to do.
+    pub exit_status: Option<u8>,
+}
+
+/// `None` if the job has nowhere to keep a record.
+pub fn locate(site: &Site) -> Result<Option<Register>> {
+    let pointer = |job_dir: &Path| fs::read_to_string(job_dir.join(POINTER)).ok();
+    let location = site.record.clone().or_else(|| pointer(site.job_dir.as_deref()?));
+    Ok(match (location, &site.job_dir) {
+        (Some(url), _) => Some(Box::new(url.trim().parse::<Etcd>()?)),
+        (None, Some(job_dir)) => Some(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?)),
+        (None, None) => None,
+    })
+}
+
+/// The same for a new job, which follows no earlier one's pointer.
+pub fn locate_anew(site: &Site) -> Result<Option<Register>> {
+    let _ = site.job_dir.as_ref().map(|job_dir| fs::remove_file(job_dir.join(POINTER)));
+    locate(site)
+}
+
+/// Lets `resume` find a record that is kept elsewhere.
+pub fn leave_pointer(site: &Site) -> Result<()> {
+    if let (Some(url), Some(job_dir)) = (&site.record, &site.job_dir) {
+        fs::write(job_dir.join(POINTER), url).context("cannot write in the job's directory")?;
+    }
+    Ok(())
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(FORMAT, value)).expect("every saved type can be serialized")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let (format, rest): (u32, _) = postcard::take_from_bytes(bytes)?;
+    ensure!(format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
+    Ok(postcard::from_bytes(rest)?)
+}
