@@ -26,7 +26,7 @@ covered the handshake and the decoder, but nothing searched by coverage, and not
 | `decoder` | 4.2 million | 9,417 | 0 |
 | `frames` | 0.38 million | 402 | 0 |
 | `handshake` | 0.58 million | 1,118 | 0 |
-| `loader` | 1.9 million | 1,050 | 0 |
+| `loader` | 2.1 million | 1,050 | 0 |
 
 It found nothing. The decoder's coverage was still growing at the end, so two minutes is not enough for it.
 
