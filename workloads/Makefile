@@ -2,11 +2,15 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/digest.py standin
+all: $(OUT)/simreads $(OUT)/crowd $(OUT)/digest.py standin
 
 $(OUT)/simreads: simreads.c
 	mkdir -p $(OUT)
 	$(CC) $(CFLAGS) -Wall -Wextra -o $@ $< $(LDFLAGS)
+
+$(OUT)/crowd: crowd.c
+	mkdir -p $(OUT)
+	$(CC) $(CFLAGS) -Wall -Wextra -pthread -o $@ $< $(LDFLAGS)
 
 $(OUT)/digest.py: digest.py
 	install -D $< $@

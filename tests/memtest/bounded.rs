@@ -75,6 +75,18 @@ fn cluster_migrating_in_little_memory() {
 }
 
 #[test]
+fn cluster_with_the_narrowest_fan_out() {
+    passes_on_cluster(
+        "--nodes 6 --placement spread --fan-out 1 --supply-pages 1 --memory-per-node 4M",
+    );
+}
+
+#[test]
+fn cluster_with_no_tree_and_no_suppliers() {
+    passes_on_cluster("--nodes 4 --placement spread --fan-out 0 --supply-pages 0");
+}
+
+#[test]
 fn cluster_sequential() {
     passes_on_cluster("--nodes 4 --placement spread --consistency sequential");
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, SlowLink};
+use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Placement};
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
@@ -21,6 +22,7 @@ pub struct Recipe {
     pub placement: Placement,
     pub consistency: Consistency,
     pub read_ahead: bool,
+    pub fan_out: FanOut,
     pub migrate_every: Option<Duration>,
     pub checkpoint_every: Option<Duration>,
     /// It is safe to run a child process again after a rollback.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
-use tessellate_types::JobId;
+use tessellate_types::{FanOut, JobId};
 
 use crate::{VERSION, values};
 
@@ -124,6 +124,12 @@ pub struct RunArguments {
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,
+    /// Invalidate more sharers than this over a tree; 0 never uses one
+    #[arg(long, value_name = "N", default_value_t = FanOut::default().recalls)]
+    pub fan_out: u16,
+    /// Let a page's sharers serve readers, each about this many pages at once; 0 leaves it to the owner
+    #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
+    pub supply_pages: u32,
     /// Keep the job's record and control socket here
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,

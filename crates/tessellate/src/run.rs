@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, SlowLink};
 use tessellate_origin::resolve_program;
+use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Placement};
 
 use crate::cli::{self, ResumeArguments, RunArguments};
@@ -75,7 +76,7 @@ fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
 }
 
 fn recipe(arguments: RunArguments) -> Result<Recipe> {
-    let local = local_nodes(&arguments);
+    let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let has_several = arguments.hosts.len() > 1 || arguments.nodes.get() > 1;
     let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
     Ok(Recipe {
@@ -93,12 +94,18 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             cli::Placement::Spread => Placement::Spread,
         },
         read_ahead: !arguments.no_read_ahead,
+        fan_out,
         consistency: match arguments.consistency {
             cli::Consistency::Native => Consistency::Native,
             cli::Consistency::Sequential => Consistency::Sequential,
         },
         migrate_every: arguments.migrate_every,
     })
+}
+
+fn fan_out(arguments: &RunArguments) -> FanOut {
+    let recalls = if arguments.fan_out == 0 { FanOut::FLAT.recalls } else { arguments.fan_out };
+    FanOut { recalls, supplied_pages: arguments.supply_pages }
 }
 
 fn local_nodes(arguments: &RunArguments) -> Nodes {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::Loss;
-use tessellate_types::{Capacity, CpuModel, NodeId, Tid, Usage};
+use tessellate_types::{Capacity, CpuModel, FanOut, NodeId, Tid, Usage};
 
 /// Chosen by a worker, to match a reply with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,6 +94,7 @@ pub struct Plan {
     pub consistency: Consistency,
     /// Whether a fault may ask for more pages than it needs.
     pub read_ahead: bool,
+    pub fan_out: FanOut,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,8 +23,14 @@ pub enum Mark {
     SharerWithheld,
     RecallHeldUpByPin,
     RecallOfDroppedCopy,
-    #[strum(serialize = "write-recalled-500-copies")]
-    WriteRecalled500Copies,
+    RecallRelayed,
+    RecallRelayedTwice,
+    RelayHadDroppedCopy,
+    WithheldInTree,
+    #[strum(serialize = "tree-recalled-500-copies")]
+    TreeRecalled500Copies,
+    SharerSupplied,
+    SupplierHadDroppedCopy,
     NoRoomToAcquire,
     NoRoomToFill,
     SpareDropped,

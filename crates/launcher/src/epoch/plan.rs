@@ -63,6 +63,7 @@ pub fn make(
             placement: recipe.placement,
             consistency: recipe.consistency,
             read_ahead: recipe.read_ahead,
+            fan_out: recipe.fan_out,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

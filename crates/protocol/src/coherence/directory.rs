@@ -1,18 +1,21 @@
-//! The home's side: who holds each page of an extent, and whose turn it is.
+//! The home's side: whose turn it is for each page of an extent, and who must be asked.
 
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
+use super::holders::Holders;
 use super::message::{Body, Done, Goal, Grant, Part, Recall, Request};
-use super::{Host, Site};
+use super::supply::Supply;
+use super::{Host, Site, tree};
 use crate::futex::Visit;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Entry {
-    /// In order of node.
-    holders: SmallVec<[Holder; 1]>,
-    /// Granted, and not yet done.
-    active: Vec<Grant>,
+    holders: Holders,
+    /// Granted, and not yet done. In order of requester.
+    active: Vec<Turn>,
+    /// The pages of the active transfers that are not reads.
+    moving: PageSet,
     /// In order of arrival.
     queued: Vec<(NodeId, Request)>,
     /// Futex operations on pages that are between owners.
@@ -20,18 +23,14 @@ pub(super) struct Entry {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Holder {
-    node: NodeId,
-    /// It may have dropped those that it does not own.
-    copies: PageSet,
-    owns: PageSet,
+struct Turn {
+    grant: Grant,
+    /// The pages of the grant whose content the requester must be sent.
+    lacks: PageSet,
+    supply: Option<Supply>,
 }
 
-impl Holder {
-    fn empty(node: NodeId) -> Holder {
-        Holder { node, copies: PageSet::EMPTY, owns: PageSet::EMPTY }
-    }
-}
+type Recalled = SmallVec<[(NodeId, PageSet); 4]>;
 
 impl Entry {
     pub fn on_request(&mut self, from: NodeId, request: Request) {
@@ -43,31 +42,21 @@ impl Entry {
     }
 
     pub fn on_done(&mut self, from: NodeId, done: Done) {
-        let index = self.active.iter().position(|g| (g.requester, g.need) == (from, done.need));
-        let grant = self.active.remove(index.expect("done with a transfer that was not granted"));
+        let index = self.find(from, done.need).expect("done with a transfer that was not granted");
+        let Turn { grant, supply, .. } = self.active.remove(index);
         assert!(grant.pages.covers(done.gained) && done.gained.covers(grant.need | done.sole));
 
-        let moved = if grant.goal == Goal::Read { PageSet::EMPTY } else { done.gained };
-        for holder in &mut self.holders {
-            holder.copies -= done.sole | (moved & holder.owns);
-            holder.owns -= moved;
+        if let Some(supply) = supply {
+            *self.holders.load_mut(supply.supplier) -= supply.weight();
         }
-        if grant.goal != Goal::Discard {
-            let requester = self.holder_mut(from);
-            requester.copies |= done.gained;
-            requester.owns |= moved;
-        }
-        self.holders.retain(|holder| !holder.copies.is_empty());
+        self.moving -= grant.pages;
+        self.holders.record(from, grant.goal, done);
     }
 
     pub fn route_visits<H: Host>(&mut self, site: &mut Site<H>) {
-        if self.visits.is_empty() {
-            return;
-        }
-        let moving = self.busy(|grant| grant.goal != Goal::Read);
-        for visit in self.visits.extract_if(.., |visit| !moving.contains(visit.slot())) {
-            match self.holders.iter().find(|holder| holder.owns.contains(visit.slot())) {
-                Some(owner) => site.send(owner.node, Body::Visit(visit)),
+        for visit in self.visits.extract_if(.., |visit| !self.moving.contains(visit.slot())) {
+            match self.holders.owner_of(PageSet::single(visit.slot())) {
+                Some((owner, _)) => site.send(owner, Body::Visit(visit)),
                 None => visit.answer_untouched(site),
             }
         }
@@ -75,27 +64,38 @@ impl Entry {
 
     /// Grants every request that conflicts with no active transfer and no earlier request.
     pub fn start_transfers<H: Host>(&mut self, site: &mut Site<H>) {
-        let mut spoken_for = PageSet::EMPTY;
-        let mut index = 0;
-        while let Some(&(requester, request)) = self.queued.get(index) {
-            let grant = match spoken_for.overlaps(request.need) {
-                true => None,
-                false => self.decide(requester, request),
-            };
-            if let Some(grant) = grant {
-                self.queued.remove(index);
-                self.start(site, grant, request.has);
-            } else {
-                spoken_for |= request.need;
-                index += 1;
-            }
+        let mut queued = std::mem::take(&mut self.queued);
+        let (mut to_read, mut to_take) = (PageSet::EMPTY, PageSet::EMPTY);
+        for (_, request) in &queued {
+            *(if request.goal == Goal::Read { &mut to_read } else { &mut to_take }) |= request.need;
         }
+
+        let mut spoken_for = PageSet::EMPTY;
+        queued.retain(|&(requester, request)| {
+            if !spoken_for.overlaps(request.need)
+                && let Some(grant) = self.decide(requester, request, to_read, to_take)
+                && let Some(turn) = self.find_content(site, grant, request.has)
+            {
+                self.start(site, turn);
+                return false;
+            }
+            spoken_for |= request.need;
+            true
+        });
+        self.queued = queued;
     }
 
-    /// Chooses the goal and the pages, or returns `None` if the request has to wait.
-    fn decide(&self, requester: NodeId, request: Request) -> Option<Grant> {
-        let untouched = PageSet::ALL - self.holders.iter().map(|holder| holder.owns).collect();
-        let first_touch = request.need.overlaps(untouched) && request.goal != Goal::Discard;
+    /// Chooses the goal and the pages, or returns `None` if the request has to wait. Wanted pages
+    /// are left out if they would hold up a queued request that needs to read or take them.
+    fn decide(
+        &self,
+        requester: NodeId,
+        request: Request,
+        to_read: PageSet,
+        to_take: PageSet,
+    ) -> Option<Grant> {
+        let (need, untouched) = (request.need, self.holders.untouched());
+        let first_touch = need.overlaps(untouched) && request.goal != Goal::Discard;
         let (goal, want) = match request.goal {
             // Somebody has to own a page, so its first reader does.
             Goal::Read if first_touch => (Goal::Write, untouched),
@@ -105,72 +105,115 @@ impl Entry {
         };
 
         // Reads can overlap, but not one node's: its `Done` may have been overtaken.
-        let busy = self.busy(|active| {
-            goal != Goal::Read || active.goal != Goal::Read || active.requester == requester
-        });
-        if request.need.overlaps(busy) {
+        let (rivals, awaited) = match goal {
+            Goal::Read => (self.turns_of(requester), to_take),
+            _ => (&self.active[..], to_take | to_read),
+        };
+        let busy = rivals.iter().map(|turn| turn.grant.pages).chain([self.moving]);
+        if busy.clone().any(|pages| pages.overlaps(need)) {
             return None;
         }
-        let needed_by_others = self.queued.iter().map(|(_, queued)| queued.need).collect();
-        let pages = request.need | (want - busy - needed_by_others);
-        let still_shared = PageSet::EMPTY;
-        Some(Grant { requester, goal, need: request.need, pages, still_shared, parts: 0 })
+        let pages = need | (want - busy.collect() - awaited);
+        Some(Grant { requester, goal, need, pages, still_shared: PageSet::EMPTY, parts: 0 })
     }
 
-    fn start<H: Host>(&mut self, site: &mut Site<H>, mut grant: Grant, claimed: PageSet) {
-        let requester = self.holder(grant.requester);
+    /// Works out what the requester lacks. Returns `None` if a read has to wait for a supplier.
+    fn find_content<H: Host>(
+        &self,
+        site: &Site<H>,
+        mut grant: Grant,
+        claimed: PageSet,
+    ) -> Option<Turn> {
+        let requester = grant.requester;
+        let listed = self.holders.get(requester).map_or(PageSet::EMPTY, |holder| holder.copies);
         let lacks = match grant.goal {
             Goal::Discard => PageSet::EMPTY,
             // A copy is good if the requester still had it when it asked, and has not been
             // invalidated since.
-            _ => grant.pages - requester.owns - (requester.copies & claimed),
+            _ => grant.pages - self.holders.owned_by(requester) - (listed & claimed),
         };
 
-        let mut recalls: SmallVec<[(NodeId, PageSet, PageSet); 4]> = SmallVec::new();
-        for holder in &self.holders {
+        let mut supply = None;
+        if grant.goal == Goal::Read
+            && site.fan_out.supplied_pages > 0
+            && let Some((owner, owns)) = self.holders.owner_of(lacks & grant.need)
+        {
+            let pages = (lacks & owns & grant.need, lacks & owns);
+            let chosen = self.holders.choose_supplier(site, requester, owner, pages)?;
+            grant.pages -= (lacks & owns) - chosen.pages;
+            supply = Some(chosen);
+        }
+        Some(Turn { grant, lacks: lacks & grant.pages, supply })
+    }
+
+    fn start<H: Host>(&mut self, site: &mut Site<H>, turn: Turn) {
+        let Turn { mut grant, lacks, supply } = turn;
+        let (owners, sharers) = self.to_recall(&mut grant, lacks);
+        let branches = tree::branches(&sharers, site.fan_out.recalls);
+        let parts = owners.len() + branches.len();
+        grant.parts = parts.max(1).try_into().expect("a node holds an extent once");
+
+        let index = self.find(grant.requester, grant.need).expect_err("a page was granted twice");
+        self.active.insert(index, Turn { grant, ..turn });
+        if grant.goal != Goal::Read {
+            self.moving |= grant.pages;
+        }
+        if let Some(supply) = supply {
+            *self.holders.load_mut(supply.supplier) += supply.weight();
+        }
+
+        if parts == 0 {
+            site.send(grant.requester, Body::Part(Part::empty(grant)));
+        }
+        for (owner, pages) in owners {
+            let send = pages & self.holders.owned_by(owner) & lacks;
+            let recall = Recall { grant, pages, send };
+            match supply.filter(|supply| supply.owner == owner && supply.supplier != owner) {
+                Some(supply) => site.send(supply.supplier, Body::Supply { owner, recall }),
+                None => site.send(owner, Body::Recall(recall)),
+            }
+        }
+        branches.for_each(|branch| site.send_branch(grant, None, branch));
+    }
+
+    /// The nodes that own some of the pages to be recalled from them, and the rest. Notes the
+    /// copies that an adoption leaves in place.
+    fn to_recall(&self, grant: &mut Grant, lacks: PageSet) -> (Recalled, Recalled) {
+        let (mut owners, mut sharers) = (Recalled::new(), Recalled::new());
+        if grant.goal == Goal::Read {
+            let suppliers = self.holders.owners().filter(|(_, owns)| owns.overlaps(lacks));
+            owners.extend(suppliers.map(|(owner, owns)| (owner, owns & lacks)));
+            return (owners, sharers);
+        }
+        for holder in self.holders.all().iter().filter(|it| it.copies.overlaps(grant.pages)) {
+            let owns = self.holders.owned_by(holder.node);
             let pages = match grant.goal {
                 Goal::Discard => holder.copies,
                 _ if holder.node == grant.requester => continue,
-                Goal::Read => holder.owns & lacks,
-                Goal::Write => holder.copies,
                 Goal::Adopt => {
-                    grant.still_shared |= (holder.copies - holder.owns) & grant.pages;
-                    holder.owns
+                    grant.still_shared |= (holder.copies - owns) & grant.pages;
+                    owns
                 }
+                _ => holder.copies,
             } & grant.pages;
-            if !pages.is_empty() {
-                recalls.push((holder.node, pages, pages & holder.owns & lacks));
+            if pages.overlaps(owns) {
+                owners.push((holder.node, pages));
+            } else if !pages.is_empty() {
+                sharers.push((holder.node, pages));
             }
         }
-
-        grant.parts = recalls.len().max(1).try_into().expect("a node holds an extent once");
-        self.active.push(grant);
-        if recalls.is_empty() {
-            site.send(grant.requester, Body::Part(Part::empty(grant)));
-        }
-        for (node, pages, send) in recalls {
-            site.send(node, Body::Recall(Recall { grant, pages, send }));
-        }
+        (owners, sharers)
     }
 
-    fn busy(&self, counts: impl Fn(&Grant) -> bool) -> PageSet {
-        self.active.iter().filter(|grant| counts(grant)).map(|grant| grant.pages).collect()
+    fn find(&self, requester: NodeId, need: PageSet) -> Result<usize, usize> {
+        let name = |turn: &Turn| (turn.grant.requester, turn.grant.need);
+        self.active.binary_search_by_key(&(requester, need), name)
     }
 
-    fn find(&self, node: NodeId) -> Result<usize, usize> {
-        self.holders.binary_search_by_key(&node, |holder| holder.node)
-    }
-
-    fn holder(&self, node: NodeId) -> Holder {
-        self.find(node).map_or(Holder::empty(node), |index| self.holders[index])
-    }
-
-    fn holder_mut(&mut self, node: NodeId) -> &mut Holder {
-        let index = self.find(node).unwrap_or_else(|index| {
-            self.holders.insert(index, Holder::empty(node));
-            index
-        });
-        &mut self.holders[index]
+    fn turns_of(&self, node: NodeId) -> &[Turn] {
+        let start = self.active.partition_point(|turn| turn.grant.requester < node);
+        let end = self.active.partition_point(|turn| turn.grant.requester <= node);
+        &self.active[start..end]
     }
 
     pub fn is_settled(&self) -> bool {
@@ -178,6 +221,6 @@ impl Entry {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.is_settled() && self.holders.is_empty()
+        self.is_settled() && self.holders.all().is_empty()
     }
 }

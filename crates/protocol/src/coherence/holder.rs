@@ -47,10 +47,7 @@ impl<C> Line<C> {
         // Protect before copying, or a store could land in a copy that is about to be dropped.
         let send = pages & recall.send;
         self.stop_writes(site, send);
-        let resident = send & self.has.resident;
-        if !resident.is_empty() {
-            part.content = Some((resident, site.host.copy(site.extent, resident)));
-        }
+        part.content = self.content(site, send);
 
         if grant.goal != Goal::Read {
             self.invalidate(site, pages);
@@ -60,6 +57,9 @@ impl<C> Line<C> {
                 _ => part.queue = queue,
             }
         }
-        site.send(grant.requester, Body::Part(part));
+        match self.relays.iter().any(|relay| relay.grant == grant) {
+            true => self.on_ack(site, grant, part.still_shared),
+            false => site.send(grant.requester, Body::Part(part)),
+        }
     }
 }

@@ -5,6 +5,7 @@ use tessellate_types::{Access, PageSet};
 use super::cut::LastCut;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
+use super::tree::Relay;
 use super::{Host, NoRoom, Site};
 use crate::Ticket;
 use crate::futex::Queue;
@@ -57,6 +58,7 @@ pub(super) struct Line<C> {
     pub transfers: Vec<Transfer<C>>,
     /// Held up by a pin.
     pub recalls: Vec<Recall>,
+    pub relays: Vec<Relay>,
     pub last_cut: LastCut,
 }
 
@@ -69,6 +71,7 @@ impl<C> Default for Line<C> {
             waiting: Vec::new(),
             transfers: Vec::new(),
             recalls: Vec::new(),
+            relays: Vec::new(),
             last_cut: LastCut::default(),
         }
     }
@@ -110,6 +113,16 @@ impl<C> Line<C> {
             }
         }
         self.has.resident |= pages;
+    }
+
+    /// Copies those of `pages` that are not blank. Nobody must be able to write them.
+    pub fn content<H: Host<Content = C>>(
+        &self,
+        site: &mut Site<H>,
+        pages: PageSet,
+    ) -> Option<(PageSet, C)> {
+        let resident = pages & self.has.resident;
+        (!resident.is_empty()).then(|| (resident, site.host.copy(site.extent, resident)))
     }
 
     pub fn allow_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
@@ -154,7 +167,10 @@ impl<C> Line<C> {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.waiting.is_empty() && self.transfers.is_empty() && self.recalls.is_empty()
+        self.waiting.is_empty()
+            && self.transfers.is_empty()
+            && self.recalls.is_empty()
+            && self.relays.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {

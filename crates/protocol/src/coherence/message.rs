@@ -49,6 +49,12 @@ pub enum Body<C> {
     Request(Request),
     /// Home to holder.
     Recall(Recall),
+    /// Home to a sharer, for a read: answer in the owner's place, or else pass the recall on to it.
+    Supply { owner: NodeId, recall: Recall },
+    /// Home or sharer to sharer.
+    Branch(Branch),
+    /// Sharer to the sharer that sent it a branch: every copy in it is gone, bar these.
+    Ack { grant: Grant, still_shared: PageSet },
     /// Holder to requester; or home to requester, if no holder has to be asked.
     Part(Part<C>),
     /// Requester to home.
@@ -102,6 +108,15 @@ pub struct Recall {
     pub pages: PageSet,
     /// Those that the requester has no copy of.
     pub send: PageSet,
+}
+
+/// A recall of several sharers' copies, for the first of them to see to.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Branch {
+    pub grant: Grant,
+    /// Who collects the acknowledgement. Without one, it goes to the requester as a part.
+    pub parent: Option<NodeId>,
+    pub sharers: Vec<(NodeId, PageSet)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -23,6 +23,9 @@
 //! A request names pages of one extent: some that it *needs*, and more that it *wants*, which the
 //! home or a holder may leave out.
 //!
+//! No node deals with every sharer of a widely read page: they are recalled over a `tree`, and they
+//! `supply` further readers. [`FanOut`] sets the limits.
+//!
 //! # Progress
 //!
 //! Pages are handed to a waiter *pinned*, and recalls wait for the pin's release. That cannot
@@ -32,10 +35,13 @@
 mod cut;
 mod directory;
 mod holder;
+mod holders;
 mod host;
 mod line;
 mod message;
 mod requester;
+mod supply;
+mod tree;
 mod visit;
 
 use std::collections::BTreeMap;
@@ -46,7 +52,7 @@ pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;
 use line::Line;
 pub use message::{Body, Goal, Message, Need};
-use tessellate_types::{Addr, Extent, NodeId, PageSet};
+use tessellate_types::{Addr, Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
 use crate::futex::{Op, Requeue, Visit, Waiter};
@@ -59,6 +65,7 @@ use crate::futex::{Op, Requeue, Visit, Waiter};
 pub struct Shard<C> {
     me: NodeId,
     nodes: u16,
+    fan_out: FanOut,
     lines: BTreeMap<Extent, Line<C>>,
     directory: BTreeMap<Extent, Entry>,
 }
@@ -68,6 +75,7 @@ struct Site<'a, H> {
     host: &'a mut H,
     me: NodeId,
     home: NodeId,
+    fan_out: FanOut,
     extent: Extent,
 }
 
@@ -78,8 +86,8 @@ impl<H: Host> Site<'_, H> {
 }
 
 impl<C> Shard<C> {
-    pub fn new(me: NodeId, nodes: u16) -> Self {
-        Shard { me, nodes, lines: BTreeMap::new(), directory: BTreeMap::new() }
+    pub fn new(me: NodeId, nodes: u16, fan_out: FanOut) -> Self {
+        Shard { me, nodes, fan_out, lines: BTreeMap::new(), directory: BTreeMap::new() }
     }
 
     /// Asks for pages. The host's `resolve` tells when they are here, perhaps before this returns.
@@ -183,6 +191,15 @@ impl<C> Shard<C> {
             Body::Recall(recall) => {
                 self.with_line(host, extent, |line, _| line.recalls.push(recall))
             }
+            Body::Supply { owner, recall } => {
+                self.with_line(host, extent, |line, site| line.on_supply(site, owner, recall));
+            }
+            Body::Branch(branch) => {
+                self.with_line(host, extent, |line, site| line.on_branch(site, branch));
+            }
+            Body::Ack { grant, still_shared } => {
+                self.with_line(host, extent, |line, site| line.on_ack(site, grant, still_shared));
+            }
             Body::Part(part) => self.with_line(host, extent, |line, site| line.on_part(site, part)),
             Body::Visit(visit) => {
                 self.with_line(host, extent, |line, site| line.visit(site, visit))
@@ -217,7 +234,7 @@ impl<C> Shard<C> {
     }
 
     fn site<'a, H>(&self, host: &'a mut H, extent: Extent) -> Site<'a, H> {
-        Site { host, me: self.me, home: extent.home(self.nodes), extent }
+        Site { host, me: self.me, home: extent.home(self.nodes), fan_out: self.fan_out, extent }
     }
 
     /// Makes a change to a line, and then does whatever that has made possible.

@@ -24,7 +24,7 @@ pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::Heat;
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Extent, NodeId, PageSet, Span, WINDOW};
+use tessellate_types::{Extent, FanOut, NodeId, PageSet, Span, WINDOW};
 pub use view::View;
 
 use crate::checkpoint::Saving;
@@ -54,9 +54,9 @@ struct ShardState {
 }
 
 impl Memory {
-    pub fn new(me: NodeId, nodes: u16, budget_frames: u64) -> Memory {
+    pub fn new(me: NodeId, nodes: u16, fan_out: FanOut, budget_frames: u64) -> Memory {
         let shard = |_| {
-            let protocol = Shard::new(me, nodes);
+            let protocol = Shard::new(me, nodes, fan_out);
             Mutex::new(ShardState { protocol, holds: Vec::new(), heat: FxHashMap::default() })
         };
         Memory {

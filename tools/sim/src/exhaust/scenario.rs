@@ -1,4 +1,4 @@
-use tessellate_types::{Addr, NodeId, PageSet};
+use tessellate_types::{Addr, FanOut, NodeId, PageSet};
 
 use crate::coverage::Mark;
 use crate::model::program::Op;
@@ -63,6 +63,11 @@ impl Scenario {
 
     pub(super) fn budget(mut self, node: usize, frames: u32) -> Scenario {
         self.plan.budgets[node] = frames;
+        self
+    }
+
+    pub(super) fn fan_out(mut self, recalls: u16, supplied_pages: u32) -> Scenario {
+        self.plan.fan_out = FanOut { recalls, supplied_pages };
         self
     }
 

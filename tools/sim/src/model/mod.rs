@@ -26,11 +26,11 @@ use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
 use tessellate_protocol::coherence::{Body, Goal, Message, Shard};
-use tessellate_types::{Addr, Extent, NodeId, Page, PageSet, WINDOW};
+use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
 use crate::coverage::Mark;
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, require};
 
 /// What a cluster is to do.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -43,6 +43,7 @@ pub struct Plan {
     pub threads: Vec<(NodeId, Vec<Op>)>,
     /// What some words must hold at the end.
     pub totals: BTreeMap<Addr, u32>,
+    pub fan_out: FanOut,
     /// Checkpoint rounds, one after another.
     pub rounds: Vec<Fate>,
     /// The budgets of the nodes that carry on after each crash. Crashes begin with the first commit.
@@ -81,7 +82,7 @@ impl Plan {
 impl Cluster {
     pub fn new(plan: Plan) -> Cluster {
         let mut cluster = Cluster {
-            nodes: Node::cluster(&plan.budgets),
+            nodes: Node::cluster(&plan.budgets, plan.fan_out),
             launcher: Memo::new(Launcher::default()),
             loaders: Vec::new(),
             threads: plan.threads.iter().map(|(node, _)| Thread::new(*node)).collect(),
@@ -156,6 +157,11 @@ impl Step<'_> {
         let extent = message.extent;
         let had = self.nodes[to.index()].shard.holdings(extent);
         node::note_paths(self.driver, had, &message.body);
+        if let Body::Part(part) = &message.body {
+            let most = u32::from(self.plan.fan_out.recalls) + part.grant.pages.count();
+            let parts = part.grant.parts.into();
+            require!(self.oracle, most >= parts, "{to} must hear from {parts} nodes");
+        }
         let is_recall = matches!(message.body, Body::Recall(_));
 
         self.call(to, &[extent], |shard, host| shard.receive(host, from, message));

@@ -8,7 +8,7 @@ use tessellate_protocol::coherence::{
 };
 use tessellate_protocol::futex::{Answer, Queue};
 use tessellate_protocol::mapping::{Authority, Regions};
-use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
+use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
 use super::round::{Keeper, Part};
@@ -28,10 +28,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn cluster(budgets: &[u32]) -> Vec<Memo<Node>> {
+    pub fn cluster(budgets: &[u32], fan_out: FanOut) -> Vec<Memo<Node>> {
         let count = budgets.len() as u16;
         let nodes = NodeId::all(count).zip(budgets).map(|(me, &budget)| Node {
-            shard: Shard::new(me, count),
+            shard: Shard::new(me, count, fan_out),
             memory: Memory { budget, ..Memory::default() },
             claims: BTreeMap::new(),
             authority: None,
@@ -264,12 +264,26 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(!has.held.covers(recall.pages), Mark::RecallOfDroppedCopy);
             driver.note_if(has.blank().overlaps(recall.send), Mark::BlankPageSent);
         }
+        Body::Supply { recall, .. } => {
+            let has_copy = has.held.covers(recall.send);
+            driver.note(if has_copy { Mark::SharerSupplied } else { Mark::SupplierHadDroppedCopy });
+        }
+        Body::Branch(branch) => {
+            let relays = branch.sharers.len() > 1;
+            driver.note_if(relays, Mark::RecallRelayed);
+            driver.note_if(relays && branch.parent.is_some(), Mark::RecallRelayedTwice);
+            driver.note_if(relays && has.held.is_empty(), Mark::RelayHadDroppedCopy);
+            let size = branch.sharers.len() * usize::from(branch.grant.parts);
+            driver.note_if(branch.parent.is_none() && size >= 500, Mark::TreeRecalled500Copies);
+        }
+        Body::Ack { still_shared, .. } => {
+            driver.note_if(!still_shared.is_empty(), Mark::WithheldInTree);
+        }
         Body::Part(part) => {
             let grant = part.grant;
             let (write, adopt) = (grant.goal == Goal::Write, grant.goal == Goal::Adopt);
             driver.note_if(grant.pages.count() > 32, Mark::FirstTouch);
             driver.note_if(write && has.resident.covers(grant.need), Mark::UpgradeWithoutData);
-            driver.note_if(write && grant.parts >= 500, Mark::WriteRecalled500Copies);
             driver.note_if(adopt, Mark::Adopted);
             driver.note_if(adopt && !grant.still_shared.is_empty(), Mark::AdoptedWhileShared);
             driver.note_if(!part.refused.is_empty(), Mark::OwnerWithheld);

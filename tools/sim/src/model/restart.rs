@@ -42,7 +42,7 @@ impl Step<'_> {
         *self.oracle = image.truth.clone();
 
         let regions: Vec<Region> = image.regions.values().flatten().copied().collect();
-        *self.nodes = Node::cluster(budgets);
+        *self.nodes = Node::cluster(budgets, self.plan.fan_out);
         for (me, node) in NodeId::all(count).zip(self.nodes.iter_mut()) {
             node.memory.halted = true;
             node.authority(me, count).restore(&regions, Span::at(Addr::NULL, 0));

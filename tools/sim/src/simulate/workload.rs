@@ -7,7 +7,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tessellate_protocol::futex::{ANY_BITSET, Requeue};
 use tessellate_protocol::mapping::Request;
 use tessellate_types::{
-    Access, Addr, Backing, Extent, FileId, Mapping, NodeId, PAGE_SIZE, Page, Prot, Region, Span,
+    Access, Addr, Backing, Extent, FanOut, FileId, Mapping, NodeId, PAGE_SIZE, Page, Prot, Region,
+    Span,
 };
 
 use super::Random;
@@ -41,6 +42,7 @@ pub fn crowd(random: &mut Random) -> Plan {
         pages: [hot, arrived, all_here, written].map(Addr::page).into(),
         threads,
         totals: [(hot, 1), (arrived, nodes)].into(),
+        fan_out: fan_out(random),
         ..Plan::default()
     }
 }
@@ -70,10 +72,22 @@ pub fn mixed(random: &mut Random) -> Plan {
         writer.plan.threads.push((node, program));
     }
     let mut plan = writer.plan;
+    plan.fan_out = fan_out(random);
     if random.random_bool(0.4) {
         add_checkpoints(random, &mut plan);
     }
     plan
+}
+
+/// Mostly so small that a few nodes make a tree, and have to wait for a supplier.
+fn fan_out(random: &mut Random) -> FanOut {
+    let (usual, flat) = (FanOut::default(), FanOut::FLAT);
+    let recalls = [1, 2, 2, 3, usual.recalls, flat.recalls];
+    let supplied_pages = [1, 1, 8, usual.supplied_pages, flat.supplied_pages];
+    FanOut {
+        recalls: *recalls.choose(random).expect("not empty"),
+        supplied_pages: *supplied_pages.choose(random).expect("not empty"),
+    }
 }
 
 /// Node 0 always has room, so that there is somewhere to evict to.

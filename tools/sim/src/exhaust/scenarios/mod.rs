@@ -3,6 +3,7 @@
 //! It matters little where a page has its home, since messages to oneself are reordered too.
 
 mod checkpoints;
+mod crowds;
 
 use tessellate_protocol::coherence::Goal;
 use tessellate_protocol::futex::Requeue;
@@ -24,7 +25,16 @@ const O: Addr = Addr(P.0 - 4096);
 const P_AND_Q: PageSet = PageSet(0b11);
 
 pub fn scenarios() -> Vec<Scenario> {
-    [transfers(), evictions(), instructions(), mappings(), futexes(), checkpoints::all()].concat()
+    [
+        transfers(),
+        evictions(),
+        instructions(),
+        mappings(),
+        futexes(),
+        crowds::all(),
+        checkpoints::all(),
+    ]
+    .concat()
 }
 
 fn transfers() -> Vec<Scenario> {

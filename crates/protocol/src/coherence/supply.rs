@@ -1,0 +1,76 @@
+//! Reads of widely read pages, supplied by their sharers.
+//!
+//! ```text
+//! requester --Request--> home --Supply--> sharer --Part--> requester
+//!                                           \--Recall--> owner, if its copy is gone
+//! ```
+//!
+//! Any copy will do, since no write can start until the read is done. A node is given only so many
+//! reads of an extent at once. The others wait at the home, and each read that ends adds a
+//! supplier, so a crowd that arrives together is served in a few waves.
+
+use tessellate_types::{NodeId, PageSet};
+
+use super::holders::{Holder, Holders};
+use super::line::Line;
+use super::message::{Body, Part, Recall};
+use super::{Host, Site};
+
+/// What a read costs its supplier besides the pages, in pages.
+const OVERHEAD: u32 = 3;
+
+/// A node's job of sending some of one owner's pages to a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Supply {
+    pub supplier: NodeId,
+    pub owner: NodeId,
+    pub pages: PageSet,
+}
+
+impl Supply {
+    pub fn weight(self) -> u32 {
+        self.pages.count() + OVERHEAD
+    }
+}
+
+impl Holders {
+    /// Finds a node that is free to send `needed`, and if possible all of `pages`.
+    ///
+    /// The home saves a hop. A sharer next to the reader is likely to be its supplier again, so few
+    /// connections are opened. The owner comes last, since it may own all of a large table.
+    pub fn choose_supplier<H: Host>(
+        &self,
+        site: &Site<H>,
+        reader: NodeId,
+        owner: NodeId,
+        (needed, pages): (PageSet, PageSet),
+    ) -> Option<Supply> {
+        let sharers = || self.round_from(reader).filter(|holder| holder.node != owner);
+        let candidates = || self.get(site.me).into_iter().chain(sharers()).chain(self.get(owner));
+        let is_free =
+            |holder: &&Holder| holder.node != reader && holder.load < site.fan_out.supplied_pages;
+        let having = |pages| candidates().filter(is_free).find(|it| it.copies.covers(pages));
+        let supplier = having(pages).or_else(|| having(needed))?;
+        Some(Supply { supplier: supplier.node, owner, pages: pages & supplier.copies })
+    }
+}
+
+impl<C> Line<C> {
+    /// Nothing can be in the way: a mere copy is protected already, and never pinned for writing.
+    pub fn on_supply<H: Host<Content = C>>(
+        &mut self,
+        site: &mut Site<H>,
+        owner: NodeId,
+        recall: Recall,
+    ) {
+        assert!(!self.has.owned.overlaps(recall.send), "asked to stand in for itself");
+        if !self.has.held.covers(recall.send) {
+            return site.send(owner, Body::Recall(recall));
+        }
+        let content = self.content(site, recall.send);
+        site.send(
+            recall.grant.requester,
+            Body::Part(Part { content, ..Part::empty(recall.grant) }),
+        );
+    }
+}

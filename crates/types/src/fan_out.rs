@@ -1,0 +1,22 @@
+use serde::{Deserialize, Serialize};
+
+/// How much one node does by itself for a page that many nodes read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FanOut {
+    /// The most sharers that a node invalidates directly. More are reached over a tree.
+    pub recalls: u16,
+    /// A node gets no further reads of an extent to serve while it has this many pages of it to
+    /// send. With zero there is no limit, and the owner serves them all.
+    pub supplied_pages: u32,
+}
+
+impl FanOut {
+    /// The home invalidates every sharer, and the owner serves every reader.
+    pub const FLAT: FanOut = FanOut { recalls: u16::MAX, supplied_pages: 0 };
+}
+
+impl Default for FanOut {
+    fn default() -> FanOut {
+        FanOut { recalls: 32, supplied_pages: 128 }
+    }
+}
