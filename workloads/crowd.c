@@ -4,8 +4,8 @@
 //   crowd table THREADS ROUNDS MB  all read a table that the main thread has written
 //   crowd barrier THREADS ROUNDS   all meet at a pthread barrier, over and over
 //
-// It prints medians in microseconds. With `--placement spread` and THREADS + 1 nodes, each thread
-// has a node to itself.
+// It prints medians in microseconds: of the write, and from its end until the last thread has been
+// woken and has read. With `--placement spread` and THREADS + 1 nodes, each thread has its own node.
 
 #include <errno.h>
 #include <error.h>
@@ -71,27 +71,27 @@ static uint64_t value(unsigned round, size_t index) {
     return (round + 1) * 0x9e3779b97f4a7c15 + index;
 }
 
-// Returns how long it took to read the table in each round.
+// Returns when it had read the table in each round.
 static void *read_rounds(void *unused) {
     double *times = map_apart(rounds * sizeof *times);
     for (unsigned round = 0; round < rounds; round++) {
         await(published, round + 1);
-        double start = now_us();
         for (size_t index = 0; index < words; index += 64)
             if (table[index] != value(round, index)) error(1, 0, "a stale read in round %u", round);
-        times[round] = now_us() - start;
+        times[round] = now_us();
         if (++*arrived == threads * (round + 1)) publish(all_arrived, round + 1);
     }
     (void)unused;
     return times;
 }
 
-static void write_rounds(double *times) {
+static void write_rounds(double *times, double *ends) {
     for (unsigned round = 0; round < rounds; round++) {
         usleep(QUIET_US);
         double start = now_us();
         for (size_t index = 0; index < words; index++) table[index] = value(round, index);
-        times[round] = now_us() - start;
+        ends[round] = now_us();
+        times[round] = ends[round] - start;
         publish(published, round + 1);
         await(all_arrived, round + 1);
     }
@@ -128,18 +128,19 @@ int main(int argc, char **argv) {
     pthread_barrier_init(barrier, 0, threads);
 
     pthread_t *crowd = map_apart(threads * sizeof *crowd);
-    double *writes = map_apart(rounds * sizeof *writes), *slowest = map_apart(rounds * sizeof *slowest);
+    double *writes = map_apart(rounds * sizeof *writes), *written = map_apart(rounds * sizeof *written);
     for (unsigned index = 0; index < threads; index++)
         if ((errno = pthread_create(&crowd[index], 0, is_barrier ? meet : read_rounds, 0)))
             error(2, errno, "pthread_create");
-    if (!is_barrier) write_rounds(writes);
+    if (!is_barrier) write_rounds(writes, written);
 
-    double *times = 0;
+    double *times = 0, *all_read = map_apart(rounds * sizeof *all_read);
     for (unsigned index = 0; index < threads; index++) {
         pthread_join(crowd[index], (void **)&times);
         for (unsigned round = 0; round < rounds; round++)
-            if (times[round] > slowest[round]) slowest[round] = times[round];
+            if (times[round] - written[round] > all_read[round])
+                all_read[round] = times[round] - written[round];
     }
     if (is_barrier) printf("barrier_us %.0f\n", median(times));
-    else printf("write_us %.0f slowest_read_us %.0f\n", median(writes), median(slowest));
+    else printf("write_us %.0f all_read_us %.0f\n", median(writes), median(all_read));
 }
