@@ -65,6 +65,10 @@ impl Driver {
 
     /// Returns the program's exit status, once all its output has been released.
     pub fn drive(&mut self, mut opened: Opened) -> Result<u8> {
+        if let (Some(ending), Some(host)) = (opened.ending.take(), &self.host) {
+            let keeper = &self.board.keeper;
+            return commit::conclude_for_another(keeper, &mut self.pool, host, ending, opened);
+        }
         loop {
             let members = opened.scribe.members.clone();
             let goes_on = match epoch::run(self, opened) {

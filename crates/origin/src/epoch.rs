@@ -134,11 +134,10 @@ impl Origin {
 
     /// The job is over for good. Returns once all its output has been released.
     pub fn commit_exit(&self) -> Result<()> {
-        let Some(Rollback { host, tracker }) = &self.0.files.rollback else { return Ok(()) };
-        self.retire();
-        tracker.check()?;
+        let Some(Rollback { tracker, .. }) = &self.0.files.rollback else { return Ok(()) };
+        let tail = self.tail()?;
         tracker.fence.mark_finished()?;
-        host.release_everything()?;
+        tail.release().context("releasing the program's output")?;
         tracker.fence.clear_directory()
     }
 

@@ -4,6 +4,7 @@
 
 mod cancel;
 mod epoch;
+mod exit;
 mod files;
 mod given;
 mod host;
@@ -19,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use epoch::{Cut, NotNow};
+pub use exit::{SavedTail, Tail};
 pub use host::{Host, Settings};
 pub use image::{OriginImage, Sink, Source};
 use parking_lot::{Condvar, Mutex, RwLock};

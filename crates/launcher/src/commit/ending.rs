@@ -1,31 +1,65 @@
 //! Commits the program's exit, and cleans up after it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tessellate_origin::Origin;
-use tessellate_store::at_each;
+use tessellate_origin::{Host, Origin, Tail};
+use tessellate_store::{Reader, at_each};
+use tessellate_types::Checkpoint;
 
-use super::opening::client;
+use super::opening::{client, try_reopen};
+use super::{Ending, Opened, Stage, Stored};
 use crate::pool::Pool;
-use crate::record::Keeper;
+use crate::record::{Deposed, Keeper};
 use crate::tell_user;
 
 /// Cleaning a store is worth only a short wait.
 const PATIENCE: Duration = Duration::from_secs(2);
+const UNRELEASED: &str = "the program has ended, but its output cannot be released";
 
 /// Returns `status` once the held output has been released.
-pub fn conclude(keeper: &Keeper, pool: &mut Pool, status: u8, origin: &Origin) -> Result<u8> {
-    origin.commit_exit().context("the program has ended, but its output cannot be released")?;
-    if let Err(error) = keeper.update(|record| record.exit_status = Some(status)) {
+pub fn conclude(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, origin: &Origin) -> Result<u8> {
+    let tail = origin.tail()?;
+    let is_kept = match tail.is_empty() || !keeper.is_durable() {
+        true => tail.is_empty(),
+        false => unless_deposed(commit_tail(keeper, pool, status, &tail))?.is_ok(),
+    };
+    // If no successor could finish the release, the origin makes sure that none runs the program.
+    if is_kept { tail.release() } else { origin.commit_exit() }.context(UNRELEASED)?;
+    close(keeper, pool, status)?;
+    if let Some(Err(error)) = is_kept.then(|| origin.commit_exit()) {
         tell_user(format_args!("warning: after the program ended: {error:#}"));
     }
-    clean(keeper, pool);
     Ok(status)
 }
 
+/// The same, for a launcher that finds the exit committed already.
+pub fn conclude_for_another(
+    keeper: &Keeper,
+    pool: &mut Pool,
+    host: &Host,
+    Ending { status, tail }: Ending,
+    Opened { scribe, catalog, .. }: Opened,
+) -> Result<u8> {
+    let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
+    tail.release(host, scribe.client.epoch, &mut source).context(UNRELEASED)?;
+    close(keeper, pool, status).map(|()| status)
+}
+
+/// In an epoch of its own, with no workers, so that a node that was just lost is no obstacle.
+fn commit_tail(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, tail: &Tail) -> Result<()> {
+    let mut scribe = try_reopen(keeper, pool, 0)?.scribe;
+    let checkpoint = Checkpoint(scribe.committed().0 + 1);
+    let tail = scribe.store_bulk(checkpoint, |sink| tail.save(sink))?;
+    scribe.commit(checkpoint, &Stage::Ended(Ending { status, tail }))
+}
+
 /// Closing each store's ledger also keeps the job from being salvaged and run again.
-pub fn clean(keeper: &Keeper, pool: &mut Pool) {
+fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
+    if let Err(error) = unless_deposed(keeper.update(|record| record.exit_status = Some(status)))? {
+        tell_user(format_args!("warning: after the program ended: {error:#}"));
+    }
     let record = keeper.record();
     if record.recipe.checkpoint_every.is_some() {
         let mut client = client(pool, &record);
@@ -34,4 +68,13 @@ pub fn clean(keeper: &Keeper, pool: &mut Pool) {
         at_each(&Vec::from_iter(hosts), |store| client.forget(store));
     }
     pool.clean();
+    Ok(())
+}
+
+/// The program's work is done, so its status stands after any other failure.
+fn unless_deposed<T>(outcome: Result<T>) -> Result<Result<T>> {
+    match outcome {
+        Err(error) if error.is::<Deposed>() => Err(error),
+        outcome => Ok(outcome),
+    }
 }

@@ -1,15 +1,23 @@
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Cluster;
-use tessellate_origin::OriginImage;
+use tessellate_origin::{OriginImage, SavedTail};
 use tessellate_store::Reader;
 use tessellate_types::{Block, JobTime, Segment};
 use tessellate_wire::{NodeImage, Part};
 
 use crate::pool::Name;
 use crate::record;
+
+/// How far a commit says that the job has come.
+#[derive(Serialize, Deserialize)]
+pub enum Stage<Running = Box<Manifest>> {
+    Running(Running),
+    Ended(Ending),
+}
 
 /// All of a checkpoint but its bulk. The program and its options are in the record.
 #[derive(Serialize, Deserialize)]
@@ -27,18 +35,35 @@ pub struct SavedNode {
     pub part: Part,
 }
 
-impl Manifest {
-    pub fn read(reader: &Reader, block: &Block) -> Result<Manifest> {
-        record::decode(&reader.read(block)?)
-            .with_context(|| format!("cannot read {}", block.segment))
-    }
+#[derive(Serialize, Deserialize)]
+pub struct Ending {
+    pub status: u8,
+    pub tail: SavedTail,
+}
 
-    /// `block` is where the manifest itself is.
+impl Stage {
+    pub fn read(reader: &Reader, block: &Block) -> Result<Stage> {
+        let bytes = reader.read(block)?;
+        record::decode(&bytes).with_context(|| format!("cannot read {}", block.segment))
+    }
+}
+
+impl<Running: Deref<Target = Manifest>> Stage<Running> {
+    /// `block` is where this itself is.
     pub fn needs(&self, block: &Block) -> BTreeSet<Segment> {
-        let memory = self.nodes.iter().flat_map(|node| &node.part.segments).copied();
-        memory.chain(self.origin.segments()).chain([block.segment]).collect()
+        let mut needs = BTreeSet::from([block.segment]);
+        match self {
+            Stage::Ended(ending) => needs.extend(ending.tail.segments()),
+            Stage::Running(manifest) => {
+                needs.extend(manifest.nodes.iter().flat_map(|node| &node.part.segments));
+                needs.extend(manifest.origin.segments());
+            }
+        }
+        needs
     }
+}
 
+impl Manifest {
     pub fn resident_bytes(&self) -> u64 {
         self.nodes.iter().map(|node| node.part.resident_bytes).sum()
     }

@@ -8,8 +8,8 @@ mod salvage;
 mod scribe;
 
 pub use bulk::Stored;
-pub use ending::conclude;
-pub use manifest::{Manifest, SavedNode};
+pub use ending::{conclude, conclude_for_another};
+pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use opening::{Opened, begin, obstacle, reopen};
 pub use salvage::salvage;
-pub use scribe::Scribe;
+pub use scribe::{Scribe, is_refusal};

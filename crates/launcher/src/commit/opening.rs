@@ -11,7 +11,7 @@ use tessellate_store::{
 };
 use tessellate_types::{Epoch, JobId, Segment};
 
-use super::{Manifest, Scribe};
+use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, JobRecord, Keeper};
 
@@ -29,6 +29,8 @@ pub struct Opened {
     pub catalog: Catalog,
     /// `None` if the program is to start from the beginning.
     pub manifest: Option<Manifest>,
+    /// Set instead if it has ended.
+    pub ending: Option<Ending>,
     /// The copies of the manifest that were found wanting.
     pub damaged: BTreeSet<(Segment, String)>,
     /// Whether every member of the last epoch answered.
@@ -66,7 +68,7 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
     let client = client(pool, &keeper.record());
     let scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
     let (catalog, damaged) = Default::default();
-    Opened { scribe, catalog, damaged, manifest: None, are_all_within_reach: true }
+    Opened { scribe, catalog, damaged, manifest: None, ending: None, are_all_within_reach: true }
 }
 
 /// Any later epoch. It fails only if the job cannot go on.
@@ -91,7 +93,7 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
     unreachable!("the attempts never run out")
 }
 
-fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<Opened> {
+pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<Opened> {
     let record = keeper.update(|record| {
         record.standing = record.standing.successor();
         record.stores.extend(pool.names());
@@ -104,10 +106,15 @@ fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<O
 
     let mut catalog = Catalog::default();
     inventories.iter().for_each(|(name, it)| catalog.add(&pool.locate(name).address, it));
-    let (mut manifest, mut needs) = (None, BTreeSet::new());
+    let (mut manifest, mut ending, mut needs) = (None, None, BTreeSet::new());
     let reader = Reader::new(client.clone(), catalog.clone());
     if let Some(saved) = record.standing.saved {
-        needs = manifest.insert(Manifest::read(&reader, &saved.manifest)?).needs(&saved.manifest);
+        let stage = Stage::read(&reader, &saved.manifest)?;
+        needs = stage.needs(&saved.manifest);
+        match stage {
+            Stage::Running(running) => manifest = Some(*running),
+            Stage::Ended(ended) => ending = Some(ended),
+        }
     }
     if let Some(lost) = needs.iter().find(|&&segment| catalog.holders(segment).is_empty()) {
         bail!("both copies of {lost} are gone");
@@ -121,7 +128,14 @@ fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<O
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
     scribe.turn = attempt;
     scribe.open()?;
-    Ok(Opened { scribe, catalog, manifest, damaged: reader.damaged(), are_all_within_reach })
+    Ok(Opened {
+        scribe,
+        catalog,
+        manifest,
+        ending,
+        damaged: reader.damaged(),
+        are_all_within_reach,
+    })
 }
 
 pub fn client(pool: &Pool, record: &JobRecord) -> Client {

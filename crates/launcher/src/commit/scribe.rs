@@ -8,7 +8,7 @@ use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf
 use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, at_each};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
-use super::Manifest;
+use super::{Manifest, Stage};
 use crate::pool::{Member, Name};
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
 
@@ -81,11 +81,10 @@ impl Scribe {
     }
 
     /// Once it returns, the checkpoint may be confirmed.
-    pub fn commit(&mut self, checkpoint: Checkpoint, manifest: &Manifest) -> Result<()> {
-        let block = self.write(checkpoint, Author::Manifest, &record::encode(manifest))?;
-        let step =
-            self.leader.commit(Saved { checkpoint, manifest: block }, manifest.needs(&block));
-        self.follow(step, 1)
+    pub fn commit(&mut self, checkpoint: Checkpoint, stage: &Stage<&Manifest>) -> Result<()> {
+        let block = self.write(checkpoint, Author::Manifest, &record::encode(stage))?;
+        let step = self.leader.commit(Saved { checkpoint, manifest: block }, stage.needs(&block));
+        self.follow(step, matches!(stage, Stage::Running(_)).into())
     }
 
     /// Replaces copies that were found damaged. Each is named with its store's address.
@@ -113,7 +112,7 @@ impl Scribe {
         loop {
             let outcome = match step {
                 Step::Done => return Ok(()),
-                Step::Publish(standing) => self.publish(standing),
+                Step::Publish(standing) => self.publish(standing, checkpoints_added),
                 Step::Survey => Ok(self.survey()),
                 Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
                 Step::Mark(names, mark) => {
@@ -130,15 +129,15 @@ impl Scribe {
                 self.complaint = Some(error);
                 Outcome::Failed
             });
+            let is_refused = self.complaint.iter().any(is_refusal);
+            let outcome = if is_refused { Outcome::Refused } else { outcome };
             step = self.leader.advance(outcome).map_err(|setback| self.explain(setback))?;
         }
     }
 
     fn explain(&mut self, setback: Setback) -> Error {
         match (self.complaint.take(), setback) {
-            (Some(error), _) if error.downcast_ref().is_some_and(store::Error::is_fenced) => {
-                Deposed.into()
-            }
+            (_, Setback::Deposed) => Deposed.into(),
             (_, Setback::NoQuorum) => anyhow!("fewer than half of the former nodes can be fenced"),
             (Some(error), _) => error,
             (None, Setback::NoCopy(segment)) => anyhow!("no copy of {segment} is left"),
@@ -146,10 +145,10 @@ impl Scribe {
         }
     }
 
-    fn publish(&self, standing: Standing) -> Result<Outcome<Name, Block>> {
+    fn publish(&self, standing: Standing, checkpoints_added: u64) -> Result<Outcome<Name, Block>> {
         let checkpoint = standing.checkpoint();
         let mut copy = JobRecord { standing, ..self.keeper.record() };
-        copy.checkpoints_committed += u64::from(checkpoint > self.committed());
+        copy.checkpoints_committed += checkpoints_added;
         let block = self.write(checkpoint, Author::Record, &record::encode(&copy))?;
         Ok(Outcome::Published(block, block.segment))
     }
@@ -210,4 +209,9 @@ impl Scribe {
         }
         answered
     }
+}
+
+/// Whether a store has said that a newer epoch has begun.
+pub fn is_refusal(error: &Error) -> bool {
+    error.downcast_ref().is_some_and(store::Error::is_fenced)
 }

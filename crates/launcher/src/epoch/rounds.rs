@@ -12,13 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, anyhow, ensure};
 use tessellate_linux::Cluster;
 use tessellate_origin::{Cut, NotNow};
-use tessellate_store as store;
 use tessellate_types::{Checkpoint, Epoch, JobTime, NodeId, Segment};
 use tessellate_wire::{NodeImage, Part, Progress, Step, ToWorker};
 
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
-use crate::commit::{Manifest, SavedNode, Scribe};
+use crate::commit::{Manifest, SavedNode, Scribe, Stage, is_refusal};
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -174,7 +173,7 @@ impl Rounds {
         order: Option<Arc<Order>>,
     ) -> Result<(), Over> {
         self.rest(GRACE)?;
-        if error.is::<Deposed>() || error.downcast_ref().is_some_and(store::Error::is_fenced) {
+        if error.is::<Deposed>() || is_refusal(&error) {
             self.job.report(Event::Halt(Deposed.into()));
             return Err(Over);
         }
@@ -275,7 +274,7 @@ impl Rounds {
             });
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };
-        self.scribe.commit(self.attempt, &manifest)?;
+        self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
 
         self.base = Some(self.attempt);
         self.board.forget_signals(signals);

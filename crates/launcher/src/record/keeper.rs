@@ -61,6 +61,10 @@ impl Keeper {
         Ok(keeper)
     }
 
+    pub fn is_durable(&self) -> bool {
+        self.register.is_some()
+    }
+
     pub fn record(&self) -> JobRecord {
         self.record.lock().clone()
     }

@@ -123,6 +123,10 @@ impl HeldOutput {
         Ok(guests)
     }
 
+    pub fn released(&self) -> u64 {
+        self.state.lock().released
+    }
+
     /// Returns the length of all that the guest has written.
     pub fn cut(&self) -> Result<u64> {
         let mut state = self.state.lock();

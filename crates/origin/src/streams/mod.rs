@@ -13,7 +13,7 @@ use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
 pub use replayed::{ReplayedInput, SavedInput};
@@ -80,9 +80,8 @@ impl Host {
             let output = match known.entry(number) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let received = self.settings.output_received.filter(|_| number == 1);
-                    let output = HeldOutput::new(self.given.get(number)?.file, number, fence)?;
-                    output.take_over(&saved, received, source.as_deref_mut())?;
+                    let output =
+                        self.take_output_over(number, fence, &saved, source.as_deref_mut())?;
                     entry.insert(output)
                 }
             };
@@ -91,6 +90,18 @@ impl Host {
         let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
         *self.streams.numbers.lock() = inodes.collect::<Result<_>>()?;
         Ok(pipes)
+    }
+
+    pub(crate) fn take_output_over(
+        &self,
+        number: i32,
+        fence: &Arc<Fence>,
+        saved: &SavedOutput,
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Arc<HeldOutput>> {
+        let received = self.settings.output_received.filter(|_| number == 1);
+        let output = HeldOutput::new(self.given.get(number)?.file, number, fence)?;
+        output.take_over(saved, received, source).map(|()| output)
     }
 
     fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {
@@ -116,14 +127,6 @@ impl Host {
         for (number, input) in self.streams.inputs.lock().iter() {
             input.commit(image.inputs[number].position);
         }
-    }
-
-    /// All at once, since one reader may be waiting on several.
-    pub(crate) fn release_everything(&self) -> Result<()> {
-        let (outputs, _) = self.cut_streams()?;
-        outputs.values().for_each(|(output, end)| output.commit(*end));
-        let released = outputs.values().try_for_each(|(output, _)| output.await_release());
-        released.context("releasing the program's output")
     }
 }
 

@@ -67,6 +67,8 @@ pub enum Outcome<Store, Block> {
     Marked(Roll<Store>),
     Swapped,
     Failed,
+    /// Some store, even one that could be done without, knows of a newer epoch.
+    Refused,
 }
 
 /// Why a task was given up. The epoch can go on, unless it was being opened.
@@ -79,6 +81,8 @@ pub enum Setback {
     MemberUnmarked,
     /// Fewer than half of the former members could be fenced.
     NoQuorum,
+    /// The epoch is over. A disk may have forgotten a rival's fence, so no quorum outweighs this.
+    Deposed,
 }
 
 type Next<Store, Block> = Result<Step<Store, Block>, Setback>;
@@ -152,6 +156,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
             Outcome::Marked(stores) => self.on_marked(&stores),
             Outcome::Swapped => Ok(self.on_swapped()),
             Outcome::Failed => Err(Setback::StepFailed),
+            Outcome::Refused => Err(Setback::Deposed),
         };
         if matches!(next, Ok(Step::Done) | Err(_)) {
             self.task = None;

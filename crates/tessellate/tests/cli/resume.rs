@@ -1,13 +1,17 @@
 //! Losing the launcher.
 
 use std::fs;
+use std::io::Read;
 use std::mem::replace;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
+use tempfile::TempDir;
+use tessellate_harness::EtcdCluster;
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::signal;
-use crate::support::{assert_refused, eventually, tessellate};
+use crate::support::{Owned, TESSELLATE, assert_refused, eventually, tessellate};
 
 #[test]
 fn a_job_is_resumed_on_more_nodes_and_on_fewer() {
@@ -28,12 +32,51 @@ fn a_job_is_resumed_on_more_nodes_and_on_fewer() {
 
 #[test]
 fn a_finished_job_is_not_run_again() {
-    let scratch = tempfile::TempDir::new().unwrap();
+    let scratch = TempDir::new().unwrap();
     let job_dir = scratch.path().to_str().unwrap();
     let first = tessellate(["run", "-n", "2", "--job-dir", job_dir, "sh", "-c", "echo hi; exit 3"]);
     assert_eq!(first.stdout, "hi\n", "{first}");
     assert!(!scratch.path().join("node-0").exists());
     assert_refused(&tessellate(["resume", job_dir]), 3, &["already finished"]);
+}
+
+#[test]
+fn output_that_was_held_at_the_exit_outlives_the_launcher() {
+    let scratch = TempDir::new().unwrap();
+    let job_dir = scratch.path().to_str().unwrap();
+    // More than a pipe holds, and different each time it is run.
+    let script = "for i in $(seq 20000); do echo $i $$; done; exit 3";
+    let mut command = Command::new(TESSELLATE);
+    command.args(["run", "-n", "2", "--job-dir", job_dir, "sh", "-c", script]).stdin(Stdio::null());
+    let mut first = Owned(command.stdout(Stdio::piped()).spawn().unwrap());
+    let (mut pipe, mut received) = (first.0.stdout.take().unwrap(), vec![0]);
+    pipe.read_exact(&mut received).unwrap();
+    first.0.kill().and_then(|()| first.0.wait()).unwrap();
+    pipe.read_to_end(&mut received).unwrap();
+
+    let second = tessellate(["resume", job_dir, "--output-received", &received.len().to_string()]);
+    let expected: String = (1..=20000).map(|line| format!("{line} {}\n", first.0.id())).collect();
+    assert!(String::from_utf8(received).unwrap() + &second.stdout == expected, "{}", second.stderr);
+    assert_refused(&tessellate(["resume", job_dir]), 3, &["already finished"]);
+}
+
+#[test]
+fn with_the_record_in_etcd_a_standby_takes_over() {
+    let (machines, mut etcd) = (Machines::start(2), EtcdCluster::start(3));
+    let record = format!("--record etcd://{}/job", etcd.endpoints.join(","));
+    let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));
+    let standby = bank.start_resuming("--standby");
+    bank.order("checkpoint");
+    etcd.members[0].kill().unwrap();
+    bank.await_progress();
+    bank.order("checkpoint");
+    assert_eq!(bank.status()["epoch"], 0);
+
+    bank.kill_launcher();
+    bank.launcher = standby;
+    bank.await_own_epoch();
+    assert!(!fs::exists(format!("{}/record", bank.job_dir)).unwrap());
+    assert_eq!(bank.close()["checkpoints_committed"], 2);
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use tessellate_protocol::commit::{Leader, Outcome, Salvage, SalvageStep, Saved, Shelf, Step};
+use tessellate_protocol::commit::{
+    Leader, Outcome, Salvage, SalvageStep, Saved, Setback, Shelf, Step,
+};
 use tessellate_types::{Author, Checkpoint, JobId, Segment};
 
 use super::history::{History, State, state_of};
@@ -17,6 +19,7 @@ pub struct Launcher {
     pub requests: VecDeque<Request>,
     answers: BTreeMap<Store, Option<Disk>>,
     has_failed: bool,
+    pub was_refused: bool,
     pub cut_off_from: Option<Store>,
     floor: State,
 }
@@ -88,6 +91,7 @@ impl Launcher {
             requests,
             answers: [].into(),
             has_failed: false,
+            was_refused: false,
             cut_off_from: None,
             floor,
         }
@@ -119,6 +123,9 @@ impl Launcher {
     fn conclude(&mut self, around: &mut Around) {
         let (answers, has_failed) = (mem::take(&mut self.answers), mem::take(&mut self.has_failed));
         let next = match &mut self.role {
+            Role::Leading(epoch) if self.was_refused => {
+                epoch.follow(Outcome::Refused, self.floor, around)
+            }
             Role::Leading(epoch) => epoch.conclude(answers, has_failed, self.floor, around),
             Role::Salvaging(salvage) => {
                 go_on_salvaging(salvage, answers, self.cut_off_from, around)
@@ -151,9 +158,17 @@ impl Epoch {
             }
             _ => {}
         }
-        let outcome = self.outcome(answers, has_failed, around.bug);
+        self.follow(self.outcome(answers, has_failed, around.bug), floor, around)
+    }
+
+    fn follow(
+        &mut self,
+        outcome: Outcome<Store, Segment>,
+        floor: State,
+        around: &mut Around,
+    ) -> Option<Vec<Request>> {
         match (self.leader.advance(outcome), self.task) {
-            (Err(_), Task::Open) => None,
+            (Err(Setback::Deposed), _) | (Err(_), Task::Open) => None,
             (Ok(Step::Done), Task::Open) => {
                 around.history.restore(self.memory, floor);
                 let step = self.leader.mend();

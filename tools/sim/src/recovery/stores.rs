@@ -55,6 +55,13 @@ impl Stores {
         (0..).zip(&self.disks).filter(move |(_, disk)| has(disk)).map(|(store, _)| store)
     }
 
+    /// Whether a store would answer that a newer epoch has begun.
+    pub fn refuses(&self, request: &Request) -> bool {
+        let Request::Mark(store, mark) = *request else { return false };
+        let is_fenced = |disk: &Disk| disk.ledger.admit(mark.epoch).is_err();
+        !self.ignore_fences && self.disks[usize::from(store)].iter().any(is_fenced)
+    }
+
     /// `None` if it is refused. Listing and fencing answer with the disk as it was.
     pub fn serve(&mut self, request: &Request) -> Option<Disk> {
         match *request {

@@ -116,7 +116,9 @@ impl World {
             Event::Serve(index) => {
                 let Launcher { requests, cut_off_from, .. } = &self.launchers[index];
                 let is_reachable = cut_off_from.is_none() || requests[0].store() != *cut_off_from;
+                let is_refused = is_reachable && self.stores.refuses(&requests[0]);
                 let answer = is_reachable.then(|| self.stores.serve(&requests[0])).flatten();
+                self.launchers[index].was_refused |= is_refused;
                 self.with(index, |launcher, around| launcher.hear(answer, around));
             }
             Event::TimeOut(index) => {

@@ -1,0 +1,65 @@
+//! Output that is still held when the program ends. Saving it lets another launcher release it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tessellate_types::{Epoch, Segment};
+
+use crate::epoch::Rollback;
+use crate::image::{Sink, Source};
+use crate::streams::{HeldOutput, SavedOutput};
+use crate::{Host, Origin};
+
+/// Each stream with its final length.
+#[derive(Default)]
+pub struct Tail(BTreeMap<i32, (Arc<HeldOutput>, u64)>);
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedTail(BTreeMap<i32, SavedOutput>);
+
+impl Origin {
+    /// For when the program has ended. [`Origin::commit_exit`] must still follow.
+    pub fn tail(&self) -> Result<Tail> {
+        let Some(Rollback { host, tracker }) = &self.0.files.rollback else {
+            return Ok(Tail::default());
+        };
+        self.retire();
+        tracker.check()?;
+        Ok(Tail(host.cut_streams()?.0))
+    }
+}
+
+impl Tail {
+    pub fn is_empty(&self) -> bool {
+        self.0.values().all(|(output, end)| output.released() == *end)
+    }
+
+    pub fn save(&self, sink: &mut dyn Sink) -> Result<SavedTail> {
+        let saved = self.0.iter().map(|(&number, (it, end))| Ok((number, it.save(*end, sink)?)));
+        saved.collect::<Result<_>>().map(SavedTail)
+    }
+
+    /// All at once, since one reader may be waiting on several.
+    pub fn release(&self) -> Result<()> {
+        self.0.values().for_each(|(output, end)| output.commit(*end));
+        self.0.values().try_for_each(|(output, _)| output.await_release())
+    }
+}
+
+impl SavedTail {
+    pub fn segments(&self) -> BTreeSet<Segment> {
+        self.0.values().flat_map(|output| &output.blocks).map(|block| block.segment).collect()
+    }
+
+    /// Releases what an earlier launcher did not, and touches no file of the job's.
+    pub fn release(&self, host: &Host, epoch: Epoch, source: &mut dyn Source) -> Result<()> {
+        let (fence, mut tail) = (Arc::new(host.raise_fence(epoch)?), Tail::default());
+        for (&number, saved) in &self.0 {
+            let output = host.take_output_over(number, &fence, saved, Some(source))?;
+            tail.0.insert(number, (output, saved.end));
+        }
+        tail.release()
+    }
+}
