@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use crate::checked;
 
+/// How late Linux lets an ordinary thread's timers be. Programs that poll with the shortest
+/// possible sleep depend on it not to spin.
+pub const TIMER_SLACK: Duration = Duration::from_micros(50);
+
 /// For a thread that others wait on: when it wakes it goes ahead of guests that are computing
 /// (from Linux 6.12), and its timers are exact. It gets no larger share of the CPU. Best effort.
 pub fn mark_latency_critical() {
     const SHORTEST_SLICE: Duration = Duration::from_micros(100);
     set_policy(libc::SCHED_OTHER, SHORTEST_SLICE);
-    // SAFETY: the call takes only numbers.
-    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, 1_u64) };
+    set_timer_slack(Duration::from_nanos(1));
 }
 
 /// For bulk work: when it wakes it preempts nobody. Best effort.
@@ -19,9 +22,15 @@ pub fn mark_batch() {
     set_policy(libc::SCHED_BATCH, Duration::ZERO);
 }
 
-/// Undoes either mark's effect on scheduling, for a thread that inherited one. Best effort.
+/// Undoes either mark's effect, for a thread that inherited one. Best effort.
 pub fn mark_ordinary() {
     set_policy(libc::SCHED_OTHER, Duration::ZERO);
+    set_timer_slack(TIMER_SLACK);
+}
+
+fn set_timer_slack(slack: Duration) {
+    // SAFETY: the call takes only numbers.
+    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, slack.as_nanos() as u64) };
 }
 
 /// A `slice` of zero asks for the default.

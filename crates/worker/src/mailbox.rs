@@ -1,12 +1,12 @@
 //! How a waiting thread hears the answer to what it asked.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::Outcome;
@@ -15,7 +15,9 @@ use tessellate_protocol::{Ticket, futex};
 use crate::peer::Response;
 
 /// A ticket's low bits say which mailbox it belongs to, and the rest count up.
-const SLOT_BITS: u32 = 16;
+const SLOT_BITS: u32 = u16::BITS;
+/// Slots are made this many at a time, and never move, so finding one takes no lock.
+const ROW: usize = 256;
 
 #[derive(Debug)]
 pub enum Mail {
@@ -37,74 +39,85 @@ macro_rules! unpack {
 pub(crate) use unpack;
 
 /// All of a node's mailboxes.
-#[derive(Default)]
 pub struct PostOffice {
-    slots: RwLock<Vec<Option<Arc<Slot>>>>,
-    tickets_issued: AtomicU64,
+    rows: Vec<OnceLock<Vec<Slot>>>,
+    vacant: Mutex<Vec<u16>>,
 }
 
-struct Slot {
-    owner: Thread,
-    letters: Mutex<Letters>,
+/// Aligned so that two threads' slots share no cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Slot(Mutex<Letters>);
+
+#[derive(Default)]
+struct Letters {
+    /// It outlasts the slot's owner, so the next one never gets mail that was meant for the last.
+    serial: u64,
+    mail: VecDeque<Mail>,
+    /// The owner, while it dozes.
+    sleeper: Option<Thread>,
     /// Cleared by the sender, so that a thread which only lacks a core counts as awake.
     dozing: Arc<AtomicBool>,
 }
 
-#[derive(Default)]
-struct Letters {
-    awaited: Option<Ticket>,
-    mail: VecDeque<Mail>,
+impl Letters {
+    fn rouse(&mut self) -> Option<Thread> {
+        self.dozing.store(false, Ordering::Relaxed);
+        self.sleeper.take()
+    }
+}
+
+impl Default for PostOffice {
+    fn default() -> PostOffice {
+        let rows = (0..(1 << SLOT_BITS) / ROW).map(|_| OnceLock::new()).collect();
+        PostOffice { rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()) }
+    }
 }
 
 impl PostOffice {
     /// A mailbox for the calling thread.
     pub fn open(&self) -> Mailbox<'_> {
-        let (letters, dozing) = Default::default();
-        let slot = Arc::new(Slot { owner: thread::current(), letters, dozing });
-        let mut slots = self.slots.write();
-        let index = slots.iter().position(Option::is_none).unwrap_or_else(|| {
-            slots.push(None);
-            slots.len() - 1
-        });
-        assert!(index < 1 << SLOT_BITS, "too many threads on one node");
-        slots[index] = Some(slot.clone());
-        Mailbox { office: self, index, slot }
+        let index = self.vacant.lock().pop().expect("too many threads on one node");
+        let mailbox = Mailbox { office: self, index, letters: self.letters(index) };
+        mailbox.ticket();
+        mailbox
     }
 
     /// Mail for a ticket that its thread has moved on from is dropped.
     pub fn deliver(&self, ticket: Ticket, mail: Mail) {
-        let index = (ticket.0 % (1 << SLOT_BITS)) as usize;
-        let Some(slot) = self.slots.read()[index].clone() else { return };
-        let mut letters = slot.letters.lock();
-        if letters.awaited == Some(ticket) {
+        let mut letters = self.letters(ticket.0 as u16).lock();
+        if letters.serial == ticket.0 >> SLOT_BITS {
             letters.mail.push_back(mail);
+            let sleeper = letters.rouse();
             drop(letters);
-            slot.dozing.store(false, Ordering::Relaxed);
-            slot.owner.unpark();
+            sleeper.inspect(Thread::unpark);
         }
+    }
+
+    fn letters(&self, index: u16) -> &Mutex<Letters> {
+        let new_row = || (0..ROW).map(|_| Slot::default()).collect();
+        &self.rows[usize::from(index) / ROW].get_or_init(new_row)[usize::from(index) % ROW].0
     }
 }
 
 /// One thread's mail. It awaits answers to one ticket at a time.
 pub struct Mailbox<'a> {
     office: &'a PostOffice,
-    index: usize,
-    slot: Arc<Slot>,
+    index: u16,
+    letters: &'a Mutex<Letters>,
 }
 
 impl Mailbox<'_> {
     /// Starts a new operation, and loses interest in the last.
     pub fn ticket(&self) -> Ticket {
-        let serial = self.office.tickets_issued.fetch_add(1, Ordering::Relaxed);
-        let ticket = Ticket(serial << SLOT_BITS | self.index as u64);
-        let mut letters = self.slot.letters.lock();
-        letters.awaited = Some(ticket);
+        let mut letters = self.letters.lock();
+        letters.serial += 1;
         letters.mail.clear();
-        ticket
+        Ticket(letters.serial << SLOT_BITS | u64::from(self.index))
     }
 
     pub fn take(&self) -> Option<Mail> {
-        self.slot.letters.lock().mail.pop_front()
+        self.letters.lock().mail.pop_front()
     }
 
     pub fn wait(&self) -> Mail {
@@ -122,21 +135,27 @@ impl Mailbox<'_> {
 
     /// Sleeps until there is mail, the thread is unparked or `limit` passes. May return early.
     pub fn doze(&self, limit: Option<Duration>) {
-        self.slot.dozing.store(true, Ordering::Relaxed);
+        let mut letters = self.letters.lock();
+        if !letters.mail.is_empty() {
+            return;
+        }
+        letters.sleeper = Some(thread::current());
+        letters.dozing.store(true, Ordering::Relaxed);
+        drop(letters);
         match limit {
             Some(limit) => thread::park_timeout(limit),
             None => thread::park(),
         }
-        self.slot.dozing.store(false, Ordering::Relaxed);
+        self.letters.lock().rouse();
     }
 
     pub fn dozing(&self) -> Arc<AtomicBool> {
-        self.slot.dozing.clone()
+        self.letters.lock().dozing.clone()
     }
 }
 
 impl Drop for Mailbox<'_> {
     fn drop(&mut self) {
-        self.office.slots.write()[self.index] = None;
+        self.office.vacant.lock().push(self.index);
     }
 }

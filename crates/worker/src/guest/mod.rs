@@ -197,23 +197,26 @@ impl Guest {
     }
 
     /// The next mail, or `None` at the deadline.
+    ///
+    /// As on Linux, a deadline that has only just passed is still worth a sleep.
     fn receive(
         &self,
         patience: Patience,
         deadline: Option<JobTime>,
     ) -> Result<Option<Mail>, Interrupted> {
+        let mut slack = sys::thread::TIMER_SLACK;
         loop {
             if let Some(mail) = self.mailbox.take() {
                 return Ok(Some(mail));
             }
-            let left = deadline.map(|deadline| deadline.since(self.node.now()));
-            if left == Some(Duration::ZERO) {
+            let (now, slack) = (self.node.now(), std::mem::take(&mut slack));
+            if deadline.is_some_and(|deadline| deadline + slack <= now) {
                 return Ok(None);
             }
             if patience == Patience::UntilWanted && self.attention.is_wanted() {
                 return Err(Interrupted);
             }
-            self.mailbox.doze(left);
+            self.mailbox.doze(deadline.map(|deadline| deadline.since(now)));
         }
     }
 
