@@ -29,6 +29,44 @@ static void never_runs_backwards(clockid_t clock) {
     in_parallel(compare_notes);
 }
 
+static atomic_long ticks;
+HANDLER(on_tick) { ticks += now(CLOCK_MONOTONIC) > 0; }
+
+// Nearly all of this loop's time is spent inside the clock, so that is where signals and migrations
+// find it. The sums live in the registers that a call must preserve.
+static void read_while_interrupted(long index) {
+    long reads = 0, twice = index, thrice = 0, last = read_clock(true);
+    for (long end = ticks + 100; ticks < end; reads++, twice += 2, thrice += 3) {
+        __asm__ volatile("" : "+r"(reads), "+r"(twice), "+r"(thrice));
+        long time = read_clock(reads % 1000 == 0);
+        CHECK(time >= last);
+        last = time;
+    }
+    CHECK(twice == index + 2 * reads && thrice == 3 * reads);
+    CHECK(read_clock(true) >= last);
+}
+
+static void survives_interruptions(void) {
+    struct itimerval often = {{0, 1000}, {0, 1000}}, never = {};
+    struct team team;
+    chosen = CLOCK_MONOTONIC;
+    handle(SIGALRM, on_tick, SA_RESTART);
+    start_team(&team, read_while_interrupted);
+    change_mask(SIG_BLOCK, SIGALRM);
+    OK(setitimer(ITIMER_REAL, &often, NULL));
+    join_team(&team);
+    OK(setitimer(ITIMER_REAL, &never, NULL));
+}
+
+// The clock's own frames are the first to touch some of these pages.
+static void read_at_every_depth(void) {
+    for (long depth = 0; depth < 4 * PAGE; depth += 16) {
+        volatile char *padding = __builtin_alloca(16);
+        *padding = now(CLOCK_MONOTONIC) > 0;
+        CHECK(*padding);
+    }
+}
+
 static void wall_clocks_agree(void) {
     struct timeval day;
     struct timespec resolution;
@@ -51,4 +89,6 @@ int main(void) {
     RUN(never_runs_backwards(CLOCK_MONOTONIC_RAW));
     RUN(never_runs_backwards(CLOCK_MONOTONIC_COARSE));
     RUN(everywhere(wall_clocks_agree));
+    RUN(everywhere(read_at_every_depth));
+    RUN(survives_interruptions());
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, SlowLink};
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Placement};
+use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct Recipe {
     pub working_directory: OsString,
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
+    pub shortcuts: Shortcuts,
     pub consistency: Consistency,
     pub read_ahead: bool,
     pub fan_out: FanOut,

@@ -115,6 +115,10 @@ pub trait Machine {
     // Time.
 
     fn now(&self) -> JobTime;
+    /// A library that reads the wall clocks as their system calls do, on any node.
+    fn vdso(&self) -> Option<&'static [u8]> {
+        None
+    }
     /// Can be interrupted. `None` sleeps until it is.
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted>;
     fn yield_now(&mut self);

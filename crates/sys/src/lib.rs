@@ -3,6 +3,7 @@
 //!
 //! - [`Window`] is the guest's memory on this node.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
+//! - [`vdso`] lets it read the clock without trapping.
 //! - [`cpu`] finds what the CPUs of a cluster have in common.
 //! - [`child`] starts the real processes that a guest asks for.
 //!
@@ -22,6 +23,7 @@ mod self_test;
 mod signals;
 pub mod thread;
 mod vcpu;
+pub mod vdso;
 mod window;
 
 pub use alarm::Alarm;
@@ -33,6 +35,13 @@ pub use window::{OutOfMappings, Window, leave_room_for_window};
 /// Turns the C convention, -1 and `errno`, into a `Result`.
 fn checked<T: From<i8> + PartialEq>(result: T) -> std::io::Result<T> {
     if result == T::from(-1) { Err(std::io::Error::last_os_error()) } else { Ok(result) }
+}
+
+fn read_clock(id: libc::clockid_t) -> std::io::Result<std::time::Duration> {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a live structure.
+    checked(unsafe { libc::clock_gettime(id, &mut time) })?;
+    Ok(std::time::Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
 /// Codes for `arch_prctl`.

@@ -121,6 +121,9 @@ pub struct RunArguments {
     pub migrate_every: Option<Duration>,
     #[arg(long, value_enum, default_value = "native")]
     pub consistency: Consistency,
+    /// Make the program trap to read the clock, to measure what its vDSO gains
+    #[arg(long)]
+    pub no_vdso: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -9,7 +9,7 @@ use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, 
 use tessellate_net::{Credentials, Key, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Placement};
+use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 use crate::cli::{self, ResumeArguments, RunArguments};
 use crate::{credentials, key_file};
@@ -88,6 +88,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
         rerun_children: arguments.rerun_children,
+        shortcuts: Shortcuts { vdso: !arguments.no_vdso },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {
             cli::Placement::Auto => Placement::Auto,

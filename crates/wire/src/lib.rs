@@ -91,10 +91,18 @@ pub struct Plan {
     /// Of every node.
     pub capacities: Vec<Capacity>,
     pub placement: Placement,
+    pub shortcuts: Shortcuts,
     pub consistency: Consistency,
     /// Whether a fault may ask for more pages than it needs.
     pub read_ahead: bool,
     pub fan_out: FanOut,
+}
+
+/// Ways to save time inside one node, which can be turned off to measure them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shortcuts {
+    /// The guest reads the clock without a trap.
+    pub vdso: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

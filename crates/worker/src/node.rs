@@ -77,6 +77,11 @@ impl Node {
             mesh,
             warned: Mutex::default(),
         }));
+        let (offset_ns, realtime) =
+            (node.mesh.clock_offset_ns(), node.plan.cluster.realtime_at_zero);
+        if let Err(error) = tessellate_sys::vdso::open_gate(offset_ns, realtime) {
+            node.fail(format!("cannot map the program's clock: {error}"));
+        }
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("evictor", || memory::evict(node));
         node.spawn("placement", || placement::watch(node));

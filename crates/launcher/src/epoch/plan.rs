@@ -61,6 +61,7 @@ pub fn make(
             memory_budget_bytes,
             capacities: capacities.clone(),
             placement: recipe.placement,
+            shortcuts: recipe.shortcuts,
             consistency: recipe.consistency,
             read_ahead: recipe.read_ahead,
             fan_out: recipe.fan_out,

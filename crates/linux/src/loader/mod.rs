@@ -11,7 +11,7 @@ mod script;
 mod stack;
 
 pub use check::{HEAD_LEN, Unloadable, check};
-use tessellate_types::{Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
+use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
 use crate::calls::{self, Caller, Description, Limit, ProcessCall};
 use crate::context::query;
@@ -104,6 +104,7 @@ impl Executable {
         let env = stack.push_strings(&self.env);
         let args = stack.push_strings(&self.args);
         auxiliary.extend(describe_machine(machine, caller, &mut stack)?);
+        auxiliary.extend(map_vdso(machine)?.map(|at| [libc::AT_SYSINFO_EHDR, at.0]));
         let (pointer, bytes) = stack.finish(&args, &env, &auxiliary);
         machine.write(pointer, &bytes)?;
         let (args, env) = (self.args, self.env);
@@ -137,8 +138,16 @@ fn follow_scripts(
     Err(Errno::ELOOP)
 }
 
-/// The entries of the auxiliary vector that do not depend on the program. There is no vDSO, whose
-/// clock would be the node's and not the job's.
+fn map_vdso(machine: &mut dyn Machine) -> Result<Option<Addr>, Errno> {
+    let Some(image) = machine.vdso() else { return Ok(None) };
+    let len = (image.len() as u64).next_multiple_of(PAGE_SIZE);
+    let at = machine.map(Place::Anywhere, len, Mapping::anonymous(Prot::READ_WRITE))?;
+    machine.write(at, image)?;
+    machine.protect(Span::at(at, len), Prot(Prot::READ.0 | Prot::EXEC.0))?;
+    Ok(Some(at))
+}
+
+/// The entries of the auxiliary vector that do not depend on the program.
 fn describe_machine(
     machine: &mut dyn Machine,
     caller: Caller,

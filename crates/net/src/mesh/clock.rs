@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -11,12 +12,12 @@ pub fn monotonic_now() -> JobTime {
 
 /// The job clock: this machine's monotonic clock, plus an offset that only grows.
 pub struct Clock {
-    offset_ns: AtomicI64,
+    pub offset_ns: Arc<AtomicI64>,
 }
 
 impl Clock {
     pub fn new(start: JobTime) -> Clock {
-        Clock { offset_ns: offset_to_reach(start).into() }
+        Clock { offset_ns: Arc::new(offset_to_reach(start).into()) }
     }
 
     pub fn now(&self) -> JobTime {

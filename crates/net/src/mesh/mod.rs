@@ -194,6 +194,11 @@ impl Mesh {
         self.0.clock.now()
     }
 
+    /// For those who cannot call [`Mesh::now`]: it is this, plus a later `CLOCK_MONOTONIC`.
+    pub fn clock_offset_ns(&self) -> Arc<std::sync::atomic::AtomicI64> {
+        self.0.clock.offset_ns.clone()
+    }
+
     /// Never waits for the network and never calls the handler. `to` is not this process.
     pub fn send(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
         let (shared, route) = (&*self.0, Route { peer: to, lane });

@@ -5,11 +5,7 @@ use crate::{checked, signals};
 
 /// The time since boot. Unlike `Instant`, it goes on while the machine is suspended.
 pub fn uptime() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the pointer is to a live structure.
-    checked(unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) })
-        .expect("Linux has this clock");
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    crate::read_clock(libc::CLOCK_BOOTTIME).expect("Linux has this clock")
 }
 
 /// Has the kernel kick the thread that made it, at a given [`uptime`].

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::{checked, signals};
+use crate::{read_clock, signals};
 
 /// Lets other threads interrupt a [`Vcpu`](crate::Vcpu) and read its clock. It may outlive it.
 #[derive(Clone, Debug)]
@@ -49,9 +49,6 @@ impl Kicker {
 
 fn thread_cpu_time(thread: i32) -> Duration {
     const ONE_THREAD_AS_SCHEDULED: i32 = 0b110;
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the pointer is to a live structure.
-    checked(unsafe { libc::clock_gettime(!thread << 3 | ONE_THREAD_AS_SCHEDULED, &mut time) })
-        .expect("a thread drops its Vcpu before it exits");
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    read_clock(!thread << 3 | ONE_THREAD_AS_SCHEDULED)
+        .expect("a thread drops its Vcpu before it exits")
 }

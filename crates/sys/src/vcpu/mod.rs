@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW};
 
 use crate::cpu::host;
-use crate::{PageFault, Window, fault, signals};
+use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
@@ -125,14 +125,18 @@ impl Vcpu {
         LAYOUT.import(state, unsafe { self.frame.xsave_area_mut() })
     }
 
-    /// Runs until the next signal. `None` means that it was for a `CPUID`, now answered.
+    /// Runs until the next signal. `None` means that it was for a `CPUID` or the time, now answered.
     fn resume(&mut self, registers: &mut Registers) -> Option<Trap> {
         if !self.frame.accepts(registers) {
             let trap_number = GENERAL_PROTECTION_VECTOR;
             return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
         }
         self.frame.run(registers);
-        match self.classify(registers) {
+        let trap = self.classify(registers);
+        let was_in_gate = vdso::leave_gate(registers, self.frame.xsave_area());
+        match trap {
+            // The host's vDSO cannot read this machine's clock.
+            Trap::Syscall if was_in_gate => None,
             Trap::Exception(exception) if exception.trap_number == GENERAL_PROTECTION_VECTOR => {
                 self.answer_cpuid(registers, exception)
             }

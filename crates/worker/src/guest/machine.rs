@@ -109,6 +109,10 @@ impl Machine for Guest {
         self.node.now()
     }
 
+    fn vdso(&self) -> Option<&'static [u8]> {
+        self.node.plan.shortcuts.vdso.then(tessellate_sys::vdso::image)
+    }
+
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {
         self.sleep(Patience::UntilWanted, deadline)
     }

@@ -1,0 +1,35 @@
+//! The guest's side: a shared library of one page, with no more tables than C libraries and the
+//! runtimes of Go and Rust look for.
+
+use std::arch::global_asm;
+use std::slice;
+
+use super::{GATE, REALTIME_AT_ZERO};
+
+const REALTIME_CLOCKS: u32 =
+    1 << libc::CLOCK_REALTIME | 1 << libc::CLOCK_REALTIME_COARSE | 1 << libc::CLOCK_TAI;
+const MONOTONIC_CLOCKS: u32 = 1 << libc::CLOCK_MONOTONIC
+    | 1 << libc::CLOCK_MONOTONIC_COARSE
+    | 1 << libc::CLOCK_MONOTONIC_RAW
+    | 1 << libc::CLOCK_BOOTTIME;
+
+global_asm!(
+    include_str!("image.s"),
+    gate = const GATE,
+    realtime_at_zero = const GATE + REALTIME_AT_ZERO,
+    realtime_clocks = const REALTIME_CLOCKS,
+    monotonic_clocks = const MONOTONIC_CLOCKS,
+    clock_gettime = const libc::SYS_clock_gettime,
+);
+
+unsafe extern "C" {
+    static tessellate_vdso: u8;
+    static tessellate_vdso_end: u8;
+}
+
+/// It runs at any address, on nodes that have called [`open_gate`](super::open_gate).
+pub fn image() -> &'static [u8] {
+    let (start, end) = (&raw const tessellate_vdso, &raw const tessellate_vdso_end);
+    // SAFETY: the assembly put read-only bytes between the two.
+    unsafe { slice::from_raw_parts(start, end.addr() - start.addr()) }
+}
