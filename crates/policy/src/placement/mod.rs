@@ -14,6 +14,7 @@
 mod balance;
 mod blame;
 mod sample;
+mod spin;
 #[cfg(test)]
 mod tests;
 
@@ -22,7 +23,8 @@ use std::time::Duration;
 
 pub use balance::{Move, deal, spread};
 use blame::Blame;
-pub use sample::{Sample, Spot, has_pause, stood_still};
+pub use sample::{Sample, Spot};
+pub use spin::{Spinning, has_pause, stood_still};
 use tessellate_types::Capacity;
 
 use crate::Watermarks;

@@ -3,7 +3,6 @@
 use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::Registers;
 
 /// A kilobyte of the program's code. A phase is known by where its threads are found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,26 +78,4 @@ impl<'a> Sum<&'a Sample> for Sample {
             all
         })
     }
-}
-
-/// Whether a thread got nowhere between being let go and being interrupted.
-///
-/// Either it never ran, because the time went to the kernel or the runtime, or it went round a loop
-/// that changes nothing but, at most, one register with a lock's or a flag's value in it.
-pub fn stood_still(before: &Registers, after: &Registers) -> bool {
-    const LARGEST_FLAG: u64 = 0xff;
-    let general = |r: &Registers| {
-        [
-            r.rax, r.rbx, r.rcx, r.rdx, r.rsi, r.rdi, r.rbp, r.rsp, r.r8, r.r9, r.r10, r.r11,
-            r.r12, r.r13, r.r14, r.r15,
-        ]
-    };
-    let changes = general(before).into_iter().zip(general(after)).map(|(old, new)| old ^ new);
-    let mut changes = changes.filter(|change| *change != 0);
-    changes.next().is_none_or(|change| change <= LARGEST_FLAG) && changes.next().is_none()
-}
-
-/// Whether the code around an interrupted instruction has a `PAUSE`, the mark of a spin that counts.
-pub fn has_pause(code: &[u8]) -> bool {
-    code.windows(2).any(|pair| pair == [0xf3, 0x90])
 }

@@ -191,9 +191,10 @@ impl Guest {
         self.node.tell(to, Peer::Thread(traveller));
     }
 
-    /// Stalls while the node has no lease, and arranges to be kicked when this one ends.
+    /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.
     fn check_lease(&self) {
-        self.lease_end.set(self.node.lease.await_valid());
+        let end = self.node.lease.await_valid();
+        self.lease_end.set(self.next_look().map_or(end, |soon| end.min(sys::uptime() + soon)));
     }
 
     /// The next mail, or `None` at the deadline.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_policy::placement::{Spot, has_pause, stood_still};
+use tessellate_policy::placement::{Spinning, Spot, has_pause, stood_still};
 use tessellate_sys::CpuTicker;
 use tessellate_types::{Addr, Registers};
 
@@ -19,6 +19,10 @@ pub struct Profile {
     /// The thread's CPU time, as far as the meter has been told of it.
     booked: Duration,
     was_useful: bool,
+    last_found: Registers,
+    /// A thread that is watched closely must not outweigh the others.
+    next_sighting: Duration,
+    spinning: Spinning,
 }
 
 impl Profile {
@@ -27,7 +31,14 @@ impl Profile {
         node.placer.meter.as_ref()?;
         let ticker = CpuTicker::for_this_thread(PERIOD)
             .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
-        Some(Profile { _ticker: ticker, booked: Duration::ZERO, was_useful: false })
+        Some(Profile {
+            _ticker: ticker,
+            booked: Duration::ZERO,
+            was_useful: false,
+            last_found: Registers::default(),
+            next_sighting: Duration::ZERO,
+            spinning: Spinning::default(),
+        })
     }
 }
 
@@ -40,14 +51,26 @@ impl Guest {
         let mut code = [0; 2 * NEARBY_BYTES];
         let from = Addr(found.rip.saturating_sub(NEARBY_BYTES as u64));
         let pauses = self.node.window.try_read(from, &mut code).is_ok() && has_pause(&code);
-        profile.was_useful = !pauses && !stood_still(let_go, found);
-        meter.on_sighting(Spot::of(found.rip));
+        let stood_still = stood_still(let_go, found);
+        profile.was_useful = !pauses && !stood_still;
+        // After a trap, standing still may only mean that the runtime took the time.
+        let spins = pauses || (stood_still && profile.last_found == *let_go);
+        profile.last_found = *found;
+        let must_yield = profile.spinning.on_look(spins, self.node.placer.is_crowded());
+
         self.book_cpu_time();
-        if pauses {
-            // The program was told of the whole cluster's cores, and may be spinning on the one that
-            // the thread which it waits for needs.
+        if let Some(profile) = self.profile.as_mut().filter(|it| it.booked >= it.next_sighting) {
+            profile.next_sighting = profile.booked + PERIOD / 2;
+            meter.on_sighting(Spot::of(found.rip));
+        }
+        if must_yield {
             std::thread::yield_now();
         }
+    }
+
+    /// How soon to interrupt the thread again, if sooner than usual.
+    pub fn next_look(&self) -> Option<Duration> {
+        self.profile.as_ref()?.spinning.next_look()
     }
 
     pub fn book_cpu_time(&mut self) {

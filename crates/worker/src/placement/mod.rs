@@ -7,7 +7,7 @@ mod director;
 mod meter;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,7 @@ pub struct Placer {
     era: AtomicU32,
     /// The last era that began with a gathering, or zero.
     gathered_in: AtomicU32,
+    crowded: AtomicBool,
     reports: Mutex<Reports>,
     pub decisions: Mutex<Vec<Decision>>,
 }
@@ -59,9 +60,15 @@ impl Placer {
             width: AtomicU16::new(1),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
+            crowded: AtomicBool::new(false),
             reports: Mutex::default(),
             decisions: Mutex::default(),
         }
+    }
+
+    /// Whether threads were waiting for a core at the last tick.
+    pub fn is_crowded(&self) -> bool {
+        self.crowded.load(SeqCst)
     }
 }
 
@@ -131,6 +138,8 @@ pub fn watch(node: &'static Node) {
         if census.is_none() {
             continue;
         }
+        let cores = node.plan.capacities[node.id.index()].cores;
+        node.placer.crowded.store(sample.awake > cores.into(), SeqCst);
         // Some were on their way here when the order came.
         node.send_strays_home();
         if sample.movable == 0 {
