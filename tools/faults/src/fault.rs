@@ -41,6 +41,8 @@ pub enum Fault {
     ClockJump,
     /// Followed by `resume`, unless there is a standby.
     KillLauncher,
+    /// The launcher dies, and the job's directory with it. It is resumed from the nodes' copies.
+    LoseRecord,
     /// Until another has taken over.
     PauseLauncher,
     ShortPauseLauncher,
@@ -62,7 +64,7 @@ impl Fault {
     }
 
     pub fn ends_launcher(self) -> bool {
-        matches!(self, KillLauncher | PauseLauncher)
+        matches!(self, KillLauncher | LoseRecord | PauseLauncher)
     }
 
     /// Damage that nobody has read stays, and would make a double failure of the next.
@@ -80,7 +82,7 @@ impl Fault {
     pub fn longest_stall(self) -> Option<f64> {
         match self {
             // The promise is only that the job ends well.
-            KillLauncher | PauseLauncher | CorruptEveryCopy => None,
+            KillLauncher | LoseRecord | PauseLauncher | CorruptEveryCopy => None,
             KillWorker | KillNode | OldDisk | EmptyDisk | CorruptOneCopy | Drain => Some(10.0),
             _ => Some(20.0),
         }

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::fault::Fault;
 
 const FILE: &str = "history.jsonl";
+/// A launcher whose predecessor died inside a write to the pipe halts, and names this option.
+pub const ASKS_FOR_COUNT: &str = "--output-received";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {

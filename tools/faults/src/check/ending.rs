@@ -2,7 +2,7 @@
 
 use super::{Promise, Report};
 use crate::fault::Fault;
-use crate::history::{Entry, Event};
+use crate::history::{ASKS_FOR_COUNT, Entry, Event};
 
 const OWN_FAILURE: i32 = 125;
 /// A store may hold so many times the guest's memory: its own pages and another's, in a committed
@@ -13,6 +13,7 @@ const STORE_ALLOWANCE_BYTES: u64 = 16 << 20;
 /// Returns whether the program ran to its end.
 pub fn check(history: &[Entry], report: &mut Report) -> bool {
     let (mut has_finished, mut may_halt, mut may_never_finish) = (false, false, false);
+    let is_pause = |fault| fault == Fault::PauseLauncher;
     for (index, Entry { event, .. }) in history.iter().enumerate() {
         match event {
             Event::Struck { fault, is_second, .. } => {
@@ -24,8 +25,9 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                 let words = last_words(&history[..index], launcher);
                 let is_orderly = status == Some(OWN_FAILURE) && !words.contains("internal error");
                 let is_excused = match status {
-                    None => was_struck(history, Fault::KillLauncher),
-                    _ => is_orderly && (may_halt || was_struck(history, Fault::PauseLauncher)),
+                    None => was_struck(history, |it| it.ends_launcher()),
+                    _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
+                    _ => is_orderly && (may_halt || was_struck(history, is_pause)),
                 };
                 if !is_excused || (is_orderly && words.is_empty()) {
                     let how = format!("launcher {launcher} ended with {status:?}: {words}");
@@ -42,8 +44,8 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
     has_finished
 }
 
-fn was_struck(history: &[Entry], wanted: Fault) -> bool {
-    history.iter().any(|it| matches!(it.event, Event::Struck { fault, .. } if fault == wanted))
+fn was_struck(history: &[Entry], is_meant: impl Fn(Fault) -> bool) -> bool {
+    history.iter().any(|it| matches!(it.event, Event::Struck { fault, .. } if is_meant(fault)))
 }
 
 fn last_words(history: &[Entry], speaker: usize) -> &str {

@@ -134,7 +134,10 @@ impl Trial {
         if let Some(second) = blow.second.filter(|_| self.await_recovery(epoch)) {
             wounds.push(self.strike(second, [victims[2], victims[1]], true)?);
         }
-        if wounds.iter().any(|wound| wound.fault.ends_launcher()) && !self.plan.has_standby {
+        if blow.fault == Fault::LoseRecord {
+            let (hosts, key) = (self.cluster.addresses().join(","), self.cluster.key.display());
+            self.job.resume(&["--from-copies", "--hosts", &hosts, "--key", &key.to_string()])?;
+        } else if wounds.iter().any(|wound| wound.fault.ends_launcher()) && !self.plan.has_standby {
             self.job.resume(&[])?;
         }
         let runs = self.hold(blow.fault) || self.await_new_epoch(epoch, wounds.len() > 1);

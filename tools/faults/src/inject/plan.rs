@@ -60,6 +60,7 @@ impl Dealer {
         }
         let rng = &mut self.rng;
         let loses_launcher = blows.iter().any(|blow| blow.fault.ends_launcher());
+        let loses_record = blows.iter().any(|blow| blow.fault == LoseRecord);
         Plan {
             number,
             seed: rng.random::<u32>().into(),
@@ -68,7 +69,7 @@ impl Dealer {
             stdout_is_file: rng.random_bool(0.3),
             migrates: rng.random_bool(0.3),
             checkpoint_every_ms: [300, 1000, 3000][rng.random_range(0..3)],
-            has_standby: loses_launcher && rng.random(),
+            has_standby: loses_launcher && !loses_record && rng.random(),
             blows,
         }
     }
@@ -79,7 +80,7 @@ impl Dealer {
             self.deck.shuffle(&mut self.rng);
         }
         let fault = self.deck.pop().expect("there is a kind of fault");
-        let needs_checkpoint = fault.must_be_last() || fault == OldDisk;
+        let needs_checkpoint = fault.must_be_last() || matches!(fault, OldDisk | LoseRecord);
         let moment = match self.rng.random_range(0..9) {
             0..2 if is_first && !needs_checkpoint => Moment::BeforeFirstCheckpoint,
             0..4 => Moment::DuringCheckpoint,

@@ -1,5 +1,7 @@
 //! How each fault is caused, and put right.
 
+use std::fs;
+
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
@@ -29,7 +31,7 @@ impl Trial {
     ) -> Result<Wound> {
         let launcher_pid = self.job.status.lock().launcher_pid;
         let target = match fault {
-            KillLauncher | PauseLauncher | ShortPauseLauncher => "the launcher".into(),
+            KillLauncher | LoseRecord | PauseLauncher | ShortPauseLauncher => "the launcher".into(),
             _ => self.cluster.machines[machine].address.clone(),
         };
         self.job.history.note(Event::Struck { fault, target: target.clone(), is_second });
@@ -46,6 +48,11 @@ impl Trial {
             CorruptEveryCopy => self.corrupt(&Vec::from_iter(0..self.plan.nodes), other)?,
             ClockJump => victim.set_clock(self.rng.random_range(-YEAR_S..YEAR_S))?,
             KillLauncher => self.signal_launcher(launcher_pid, Signal::KILL),
+            LoseRecord => {
+                self.signal_launcher(launcher_pid, Signal::KILL);
+                self.job.await_end();
+                fs::remove_dir_all(self.job.job_dir())?;
+            }
             PauseLauncher | ShortPauseLauncher => self.signal_launcher(launcher_pid, Signal::STOP),
             Drain => {
                 let members = self.job.status.lock().members();

@@ -4,13 +4,14 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
 use anyhow::Result;
 
 use super::Job;
 use super::workload::{STDOUT, WORK};
-use crate::history::Event;
+use crate::history::{ASKS_FOR_COUNT, Event};
 
 #[derive(Clone, Copy)]
 pub struct Launcher {
@@ -68,32 +69,41 @@ impl Job {
         Ok(())
     }
 
-    fn listen(&self, launcher: usize, mut child: Child) {
+    fn listen(self: &Arc<Job>, launcher: usize, mut child: Child) {
         let (stdout, stderr) = (child.stdout.take(), child.stderr.take().expect("it is piped"));
-        thread::scope(|scope| {
+        let last_line = thread::scope(|scope| {
             scope.spawn(|| stdout.map(|pipe| self.read_stdout(launcher, pipe)));
-            self.read_stderr(launcher, stderr);
+            self.read_stderr(launcher, stderr)
         });
         let status = child.wait().expect("it is our child").code();
         self.history.note(Event::Exited { launcher, status });
+        if last_line.contains(ASKS_FOR_COUNT) && !self.is_closed() {
+            let count = self.piped_bytes.load(SeqCst).to_string();
+            self.resume(&[ASKS_FOR_COUNT, &count]).expect("cannot start a launcher");
+        }
         self.launchers.lock()[launcher].end = Some(status);
     }
 
     fn read_stdout(&self, launcher: usize, mut pipe: impl Read) {
         let mut buffer = vec![0; 1 << 16];
         while let Ok(size @ 1..) = pipe.read(&mut buffer) {
+            self.piped_bytes.fetch_add(size, SeqCst);
             let text = String::from_utf8_lossy(&buffer[..size]).into();
             self.history.note(Event::Piped { launcher, text });
         }
     }
 
-    fn read_stderr(&self, launcher: usize, pipe: impl Read) {
+    /// Returns the last line.
+    fn read_stderr(&self, launcher: usize, pipe: impl Read) -> String {
+        let mut last_line = String::new();
         for line in BufReader::new(pipe).split(b'\n').map_while(Result::ok) {
             let line = String::from_utf8_lossy(&line).into_owned();
             if let Some(address) = line.strip_prefix("ledger pulse ") {
                 self.pulses.lock().extend(u64::from_str_radix(address, 16));
             }
+            last_line.clone_from(&line);
             self.history.note(Event::Stderr { launcher, line });
         }
+        last_line
     }
 }

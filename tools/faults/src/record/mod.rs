@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
@@ -53,6 +53,7 @@ pub struct Job {
     pub status: Mutex<Status>,
     /// Where the ledger's pulse threads count.
     pulses: Mutex<Vec<u64>>,
+    piped_bytes: AtomicUsize,
     is_closed: AtomicBool,
     watchers: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -69,13 +70,14 @@ impl Job {
             launchers: Mutex::default(),
             status: Mutex::default(),
             pulses: Mutex::default(),
+            piped_bytes: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             watchers: Mutex::default(),
         });
         job.run()?;
-        job.watch(status::watch);
+        job.watch(|job| status::watch(job));
         if job.setup.is_local && job.setup.workload.is_ledger() {
-            job.watch(pulse::watch);
+            job.watch(|job| pulse::watch(job));
         }
         Ok(job)
     }
@@ -88,7 +90,7 @@ impl Job {
         self.setup.directory.join(name)
     }
 
-    pub fn watch(self: &Arc<Job>, watcher: impl FnOnce(&Job) + Send + 'static) {
+    pub fn watch(self: &Arc<Job>, watcher: impl FnOnce(&Arc<Job>) + Send + 'static) {
         let job = self.clone();
         self.watchers.lock().push(thread::spawn(move || watcher(&job)));
     }
