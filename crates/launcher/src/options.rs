@@ -50,6 +50,7 @@ pub struct Site {
     pub rerun_children: bool,
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
+    pub keep_new_files: bool,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
 }

@@ -205,6 +205,7 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
         rerun_children: recipe.rerun_children || site.rerun_children,
         output_received: site.output_received,
+        keep_new_files: site.keep_new_files,
     };
     recipe.checkpoint_every.map(|_| Host::new(settings)).transpose()
 }

@@ -26,6 +26,8 @@ pub struct Settings {
     pub rerun_children: bool,
     /// How many bytes of piped standard output earlier launchers delivered, if the user knows.
     pub output_received: Option<u64>,
+    /// If the undo log is lost: what has appeared since the checkpoint is not the job's.
+    pub keep_new_files: bool,
 }
 
 /// A launcher has one for all its epochs. A handle; clones share it.
@@ -92,6 +94,10 @@ impl Host {
 
     pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
         Fence::raise(&self.directory, epoch, self.settings.directory.is_some())
+    }
+
+    pub(crate) fn is_on_way_to_undo(&self, path: &Path) -> bool {
+        self.directory.starts_with(path)
     }
 
     pub(crate) fn first_process(&self, program: &Path) -> Table {

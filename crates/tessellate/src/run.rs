@@ -24,6 +24,7 @@ pub fn run(arguments: RunArguments) -> Result<u8> {
         stats: arguments.stats.clone(),
         rerun_children: false,
         output_received: None,
+        keep_new_files: false,
         credentials: credentials_from,
     };
     tessellate_launcher::run(recipe(arguments)?, &site)
@@ -37,6 +38,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         stats: arguments.stats,
         rerun_children: arguments.rerun_children,
         output_received: arguments.output_received,
+        keep_new_files: arguments.keep_new_files,
         credentials: credentials_from,
     };
     let local =

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
 use rangemap::RangeSet;
-use rustix::fs::{FileType, Stat};
+use rustix::fs::{FileType, Stat, fstat};
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
@@ -40,6 +40,7 @@ impl Tracker {
     pub fn cut(self: &Arc<Self>, open: OpenFiles) -> Result<FilesCut> {
         self.check()?;
         let spool = Arc::new(Spool { file: self.fence.scratch_file()?, len: 0.into() });
+        let cut_at = fstat(&spool.file).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
         let named = ledger.refresh_names()?;
@@ -70,7 +71,13 @@ impl Tracker {
         ledger.is_saving = true;
         Ok(FilesCut {
             tracker: self.clone(),
-            image: SavedFiles { mark, names: ledger.names.clone(), files: described, inputs },
+            image: SavedFiles {
+                mark,
+                cut_at,
+                names: ledger.names.clone(),
+                files: described,
+                inputs,
+            },
             changed,
             sparse: ledger.sparse.clone(),
             unsynced: ledger.unsynced.clone(),

@@ -161,6 +161,8 @@ pub struct SavedFile {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedFiles {
     pub mark: Mark,
+    /// By the clock that stamps files, in seconds and nanoseconds.
+    pub cut_at: (i64, i64),
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,

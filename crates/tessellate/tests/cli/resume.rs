@@ -118,7 +118,8 @@ fn the_nodes_copies_stand_in_for_a_lost_directory() {
 
     fs::rename(&hidden[0], stores[0]).unwrap();
     fs::remove_dir_all(&hidden[1]).unwrap();
-    bank.resume(&options);
+    // The test's own files are in the job's working directory.
+    bank.resume(&format!("{options} --keep-new-files"));
     assert_eq!(bank.nodes().len(), 2);
     bank.order("checkpoint");
     bank.close();

@@ -6,6 +6,7 @@
 
 mod content;
 mod names;
+mod unlogged;
 
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
@@ -99,7 +100,10 @@ impl<'a> Plan<'a> {
         mut source: Option<&mut (dyn Source + '_)>,
         events: Arc<dyn Events>,
     ) -> Result<Restored> {
-        if !self.has_log {
+        if let Some(image) = self.image.filter(|_| !self.has_log) {
+            if !self.host.settings.keep_new_files {
+                self.refuse_new_names(image)?;
+            }
             events.warn(
                 "the undo log is gone, so files that the job first touched after its last \
                  checkpoint, if any, stay as they are",

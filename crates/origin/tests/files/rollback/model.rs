@@ -197,6 +197,19 @@ fn what_the_job_wrote_comes_back_without_the_disk_or_the_log() {
 }
 
 #[test]
+fn without_the_log_a_name_made_after_the_checkpoint_stops_a_resume() {
+    let mut job = Job::start(Vec::new());
+    job.make("early", b"A");
+    job.checkpoint();
+    job.make("late", b"C");
+    job.kill_launcher();
+    fs::remove_dir_all(job.undo.path()).unwrap();
+    assert_fails(job.resume(Vec::new()), "/late");
+    job.settings.keep_new_files = true;
+    job.resume(Vec::new()).unwrap();
+}
+
+#[test]
 fn a_write_to_a_file_with_unknown_links_cannot_be_undone() {
     let mut job = Job::start(Vec::new());
     let fd = job.create("one", b"old");
