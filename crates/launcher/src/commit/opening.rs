@@ -73,9 +73,9 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
 
 /// Any later epoch. It fails only if the job cannot go on.
 pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
-    let started = Instant::now();
+    let (started, mut failures) = (Instant::now(), 0);
     for attempt in 0.. {
-        let error = match try_reopen(keeper, pool, attempt as usize) {
+        let error = match try_reopen(keeper, pool, attempt) {
             Ok(opened) => return Ok(opened),
             Err(error) => error,
         };
@@ -85,7 +85,9 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
         }
         let may_pass = !pool.silent.is_empty() || error.is::<tessellate_record::Error>();
         let is_worth_waiting = may_pass && started.elapsed() < OUTAGE_PATIENCE;
-        if error.is::<Deposed>() || (attempt + 1 >= ATTEMPTS && !is_worth_waiting) {
+        // Waiting uses up none: a machine that comes back refuses calls until its daemon is up.
+        failures += u32::from(!is_worth_waiting);
+        if error.is::<Deposed>() || failures >= ATTEMPTS {
             return Err(error);
         }
         thread::sleep(RETRY_PAUSE);
@@ -117,13 +119,14 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
         }
     }
     if let Some(lost) = needs.iter().find(|&&segment| catalog.holders(segment).is_empty()) {
-        bail!("both copies of {lost} are gone");
+        bail!("both copies of {lost} are gone, or out of reach");
     }
 
     let are_all_within_reach =
         record.standing.stores().iter().all(|it| inventories.contains_key(it));
     let formers = inventories.keys().map(|name| pool.locate(name));
-    let formers = formers.filter(|store| !members.contains(store)).collect();
+    let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
+    catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();
     let machines = inventories.into_iter().map(|(name, it)| (name, it.machine)).collect();
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
     scribe.turn = attempt;

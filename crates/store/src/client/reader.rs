@@ -21,17 +21,21 @@ const STRETCH_BYTES: u64 = 64 << 20;
 
 /// Which stores said that they have each segment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Catalog(BTreeMap<Segment, Vec<String>>);
+pub struct Catalog {
+    holders: BTreeMap<Segment, Vec<String>>,
+    /// Asked last: a node that was left out of the job may be beyond some member's reach.
+    pub outsiders: BTreeSet<String>,
+}
 
 impl Catalog {
     pub fn add(&mut self, store: &str, inventory: &Inventory) {
         for &segment in inventory.segments.keys() {
-            self.0.entry(segment).or_default().push(store.into());
+            self.holders.entry(segment).or_default().push(store.into());
         }
     }
 
     pub fn holders(&self, segment: Segment) -> &[String] {
-        self.0.get(&segment).map_or(&[], Vec::as_slice)
+        self.holders.get(&segment).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -98,7 +102,11 @@ impl Reader {
         stores.sort_by_cached_key(|store| {
             let failed_at = self.with_peer(store, |peer| peer.failed_at);
             let is_suspect = failed_at.is_some_and(|time| time.elapsed() < SUSPICION);
-            (self.directory_of(store).is_none(), is_suspect)
+            (
+                self.directory_of(store).is_none(),
+                is_suspect,
+                self.catalog.outsiders.contains(*store),
+            )
         });
         stores
     }

@@ -58,6 +58,18 @@ fn damage_anywhere_in_a_segment_is_not_copied_and_can_be_mended() {
 }
 
 #[test]
+fn an_outsider_is_not_asked_while_a_member_has_a_copy() {
+    let site = Site::of(2);
+    let block = site.put(0, 1, b"GATTACA").unwrap();
+    flip_bit(&site.file(0, "manifest"), block.offset);
+    let mut catalog = site.catalog();
+    catalog.outsiders.insert(site.stores[0].clone());
+    let reader = Reader::new(client(0), catalog);
+    assert_eq!(reader.read(&block).unwrap(), b"GATTACA");
+    assert!(reader.damaged().is_empty());
+}
+
+#[test]
 fn a_silent_store_is_waited_for_once_and_holds_up_no_other() {
     let site = Site::of(2);
     let block = site.put(0, 1, b"GATTACA").unwrap();
