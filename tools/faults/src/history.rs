@@ -16,6 +16,8 @@ use crate::fault::Fault;
 const FILE: &str = "history.jsonl";
 /// A launcher whose predecessor died inside a write to the pipe halts, and names this option.
 pub const ASKS_FOR_COUNT: &str = "--output-received";
+/// One that has lost the undo log names this, and lists the files that it could not undo.
+pub const ASKS_FOR_REMOVAL: &str = "--keep-new-files";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {

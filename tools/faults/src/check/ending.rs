@@ -2,7 +2,7 @@
 
 use super::{Promise, Report};
 use crate::fault::Fault;
-use crate::history::{ASKS_FOR_COUNT, Entry, Event};
+use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event};
 
 const OWN_FAILURE: i32 = 125;
 /// A store may hold so many times the guest's memory: its own pages and another's, in a committed
@@ -27,6 +27,9 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                 let is_excused = match status {
                     None => was_struck(history, |it| it.ends_launcher()),
                     _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
+                    _ if is_orderly && words.contains(ASKS_FOR_REMOVAL) => {
+                        was_struck(history, |it| it == Fault::LoseRecord)
+                    }
                     _ => is_orderly && (may_halt || was_struck(history, is_pause)),
                 };
                 if !is_excused || (is_orderly && words.is_empty()) {

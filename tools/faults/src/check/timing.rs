@@ -15,8 +15,9 @@ pub fn check(history: &[Entry], marks: &[Mark], report: &mut Report) {
         _ => None,
     });
     let struck: Vec<_> = struck.collect();
+    let start = history.first().map_or(0.0, |entry| entry.at);
     let first = struck.first().map_or(f64::MAX, |&(at, ..)| at);
-    if let Some(stall) = longest_silence(marks, 0.0, first).filter(|&it| it > LONGEST_STALL_S) {
+    if let Some(stall) = longest_silence(marks, start, first).filter(|&it| it > LONGEST_STALL_S) {
         report.breach(Promise::RunsAgainSoon, format!("a stall of {stall:.1} s"));
     }
     for (index, &(at, fault, is_second)) in struck.iter().enumerate() {
@@ -35,8 +36,9 @@ pub fn check(history: &[Entry], marks: &[Mark], report: &mut Report) {
 /// Among the silences that end after `from` and begin before `until`, leaving out the part before
 /// `from`, and any that the next fault brought about.
 fn longest_silence(marks: &[Mark], from: f64, until: f64) -> Option<f64> {
-    let silences = marks.windows(2).filter(|pair| pair[1].at > from && pair[0].at < until);
-    silences.map(|pair| pair[1].at.min(until) - pair[0].at.max(from)).max_by(f64::total_cmp)
+    let times: Vec<_> = [0.0].into_iter().chain(marks.iter().map(|mark| mark.at)).collect();
+    let silences = times.windows(2).filter(|pair| pair[1] > from && pair[0] < until);
+    silences.map(|pair| pair[1].min(until) - pair[0].max(from)).max_by(f64::total_cmp)
 }
 
 fn check_cost(

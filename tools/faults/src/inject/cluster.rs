@@ -2,17 +2,17 @@
 
 use std::fs::{self, File};
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use tessellate_harness::{Build, repository};
 
 use super::disk::Disk;
 use super::network::{Network, PORT};
 use crate::shell::{self, within};
-
-const FAKETIME: &str = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1";
 
 pub struct Machine {
     pub address: String,
@@ -92,11 +92,11 @@ impl Cluster {
             "env",
         ]);
         if self.has_false_clocks {
+            let source = repository().join("tools/faults/false_clock.c");
+            let library = Build::new(source).shared_library().compile()?;
             self.machines[index].set_clock(0)?;
-            let clock = self.machines[index].home.join("clock");
-            command.arg(format!("FAKETIME_TIMESTAMP_FILE={}", clock.display()));
-            command.args(["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]);
-            command.arg(format!("LD_PRELOAD={FAKETIME}"));
+            command.arg(format!("FALSE_CLOCK={}/clock", self.machines[index].home.display()));
+            command.arg(format!("LD_PRELOAD={}", library.display()));
         }
         Ok(command)
     }
@@ -147,9 +147,9 @@ impl Machine {
 
     /// Moves the time of day that its processes see.
     pub fn set_clock(&self, offset_s: i64) -> Result<()> {
-        let draft = self.home.join("clock.new");
-        fs::write(&draft, format!("{offset_s:+}\n"))?;
-        Ok(fs::rename(draft, self.home.join("clock"))?)
+        let path = self.home.join("clock");
+        let file = File::options().create(true).write(true).truncate(false).open(path)?;
+        Ok(file.write_all_at(&offset_s.to_ne_bytes(), 0)?)
     }
 }
 

@@ -25,9 +25,12 @@ use crate::record::{Job, Setup};
 use crate::shell::{sleep, within};
 use cluster::{Cluster, Machine};
 use plan::{Blow, Moment};
+use strike::Wound;
 
 /// Time for a daemon that was cut off to learn that its job is over.
 const CLEAN_UP_S: f64 = 30.0;
+/// Long enough for a launcher to give up on machines that it cannot do without.
+const LONGEST_OUTAGE_S: f64 = 75.0;
 
 pub struct Bed {
     pub tessellate: PathBuf,
@@ -140,15 +143,26 @@ impl Trial {
         } else if wounds.iter().any(|wound| wound.fault.ends_launcher()) && !self.plan.has_standby {
             self.job.resume(&[])?;
         }
-        let runs = self.hold(blow.fault) || self.await_new_epoch(epoch, wounds.len() > 1);
-        wounds.into_iter().try_for_each(|wound| self.heal(wound))?;
-
-        // Two failures may halt a job. Both disks are back now, so it must be possible to go on.
-        if blow.second.is_some() && !self.job.has_launcher() && !self.job.has_finished() {
-            self.job.resume(&["--hosts", &self.cluster.addresses().join(",")])?;
-            return Ok(self.await_new_epoch(epoch, false));
+        if wounds.len() > 1 {
+            return self.outlast(wounds, epoch);
         }
+        let runs = self.hold(blow.fault) || self.await_new_epoch(epoch);
+        wounds.into_iter().try_for_each(|wound| self.heal(wound))?;
         Ok(runs)
+    }
+
+    /// Two failures may take both copies, or a majority, and so stall or halt the job. Once both
+    /// machines are back with their disks, it must be possible to go on.
+    fn outlast(&mut self, wounds: Vec<Wound>, epoch: u64) -> Result<bool> {
+        within(LONGEST_OUTAGE_S, || !self.job.has_launcher() || self.runs_after(epoch));
+        // That epoch may be the one that the second fault is about to end.
+        sleep(self.rng.random_range(1.0..20.0));
+        wounds.into_iter().try_for_each(|wound| self.heal(wound))?;
+        if self.settle() || self.job.has_launcher() || self.job.has_finished() {
+            return Ok(self.job.has_launcher());
+        }
+        self.job.resume(&["--hosts", &self.cluster.addresses().join(",")])?;
+        Ok(self.await_new_epoch(epoch))
     }
 
     /// Brings every machine back into the job, and has a checkpoint confirmed there.
@@ -201,19 +215,15 @@ impl Trial {
         has_noticed && self.job.has_launcher()
     }
 
-    /// After a second fault, a new epoch may be the one that it is about to end.
-    fn await_new_epoch(&self, epoch: u64, after_second: bool) -> bool {
-        let is_new = || {
-            let status = self.job.status.lock();
-            status.is_running() && status.epoch > epoch
-        };
-        let runs = self.job.expect("a new epoch", is_new);
-        if runs && after_second {
-            sleep(self.rng.clone().random_range(1.0..20.0));
-        } else if runs {
-            // Old threads that still ran would now be seen beside the new.
-            sleep(0.5);
-        }
-        runs && self.job.has_launcher()
+    fn runs_after(&self, epoch: u64) -> bool {
+        let status = self.job.status.lock();
+        status.is_running() && status.epoch > epoch
+    }
+
+    fn await_new_epoch(&self, epoch: u64) -> bool {
+        let runs = self.job.expect("a new epoch", || self.runs_after(epoch));
+        // Old threads that still ran would now be seen beside the new.
+        sleep(0.5);
+        runs
     }
 }

@@ -1,7 +1,8 @@
 //! Starts launchers, and listens to them.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +12,7 @@ use anyhow::Result;
 
 use super::Job;
 use super::workload::{STDOUT, WORK};
-use crate::history::{ASKS_FOR_COUNT, Event};
+use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Event};
 
 #[derive(Clone, Copy)]
 pub struct Launcher {
@@ -71,17 +72,32 @@ impl Job {
 
     fn listen(self: &Arc<Job>, launcher: usize, mut child: Child) {
         let (stdout, stderr) = (child.stdout.take(), child.stderr.take().expect("it is piped"));
-        let last_line = thread::scope(|scope| {
+        let last_words = thread::scope(|scope| {
             scope.spawn(|| stdout.map(|pipe| self.read_stdout(launcher, pipe)));
             self.read_stderr(launcher, stderr)
         });
         let status = child.wait().expect("it is our child").code();
         self.history.note(Event::Exited { launcher, status });
-        if last_line.contains(ASKS_FOR_COUNT) && !self.is_closed() {
-            let count = self.piped_bytes.load(SeqCst).to_string();
-            self.resume(&[ASKS_FOR_COUNT, &count]).expect("cannot start a launcher");
+        if !self.is_closed()
+            && let Err(error) = self.do_as_told(&last_words)
+        {
+            self.history.note(Event::Refused { command: "resume".into(), why: error.to_string() });
         }
         self.launchers.lock()[launcher].end = Some(status);
+    }
+
+    /// Two halts ask the operator to do something, and to resume.
+    fn do_as_told(self: &Arc<Job>, last_words: &str) -> Result<()> {
+        if last_words.contains(ASKS_FOR_COUNT) {
+            self.resume(&[ASKS_FOR_COUNT, &self.piped_bytes.load(SeqCst).to_string()])?;
+        } else if last_words.contains(ASKS_FOR_REMOVAL) {
+            let listed = last_words.split([':', ',']).map(|word| Path::new(word.trim()));
+            for path in listed.filter(|path| path.starts_with(self.path(WORK))) {
+                fs::remove_file(path).or_else(|_| fs::remove_dir_all(path))?;
+            }
+            self.resume(&[ASKS_FOR_REMOVAL])?;
+        }
+        Ok(())
     }
 
     fn read_stdout(&self, launcher: usize, mut pipe: impl Read) {
@@ -93,17 +109,19 @@ impl Job {
         }
     }
 
-    /// Returns the last line.
+    /// Returns the launcher's own last message.
     fn read_stderr(&self, launcher: usize, pipe: impl Read) -> String {
-        let mut last_line = String::new();
+        let mut last_words = String::new();
         for line in BufReader::new(pipe).split(b'\n').map_while(Result::ok) {
             let line = String::from_utf8_lossy(&line).into_owned();
             if let Some(address) = line.strip_prefix("ledger pulse ") {
                 self.pulses.lock().extend(u64::from_str_radix(address, 16));
             }
-            last_line.clone_from(&line);
+            if line.starts_with("tessellate") {
+                last_words.clone_from(&line);
+            }
             self.history.note(Event::Stderr { launcher, line });
         }
-        last_line
+        last_words
     }
 }
