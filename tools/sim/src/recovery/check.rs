@@ -40,10 +40,11 @@ const fn large(name: &'static str, stores: u8, members: u8, budget: Budget) -> S
 
 const TWO: Budget = Budget { checkpoints: 2, ..NOTHING };
 
-pub const SCENARIOS: [Scenario; 9] = [
+pub const SCENARIOS: [Scenario; 10] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
+    scenario("salvage-after-lost-marks", 2, 2, Budget { salvages: 1, timeouts: 2, ..TWO }),
     scenario("salvage-with-old-disk", 2, 2, Budget { salvages: 1, old_disks: 1, ..TWO }),
     scenario("salvage-and-lead", 2, 2, Budget { salvages: 1, takeovers: 1, ..TWO }),
     large("recover-onto-spare", 3, 2, Budget { takeovers: 1, timeouts: 1, lost_disks: 1, ..TWO }),
@@ -142,18 +143,21 @@ fn recovers(mut world: World) -> bool {
     }
     world.budget = Budget { takeovers: 1, checkpoints: 1, ..NOTHING };
     let before = state_of(&world.stores.directories[0]);
-    let settle = |world: &mut World, event| {
-        world.apply(event);
-        while !world.launchers[index].requests.is_empty() {
-            world.apply(Event::Serve(index));
-        }
-    };
     settle(&mut world, Event::TakeOver { directory: 0, members, cut_off_from: None });
     if world.launchers[index].can_cut() {
         settle(&mut world, Event::Cut(index));
     }
     let after = state_of(&world.stores.directories[0]);
     after != before && after == world.history.confirmed && world.history.violation.is_none()
+}
+
+/// Applies `event`, and lets the newest launcher do all that it can.
+fn settle(world: &mut World, event: Event) {
+    world.apply(event);
+    let newest = world.launchers.len() - 1;
+    while !world.launchers[newest].requests.is_empty() {
+        world.apply(Event::Serve(newest));
+    }
 }
 
 fn explain(violation: &str, events: &[Event]) -> String {
@@ -183,12 +187,34 @@ mod tests {
         assert!((0..4000).into_par_iter().filter(run).count() > 2000, "too few commit anything");
     }
 
+    /// The limit that docs/failures.md states. Each side must get by without one store, so they
+    /// share only one, and here that one forgets.
+    #[test]
+    fn a_false_salvage_a_partition_and_a_forgetful_disk_together_are_too_much() {
+        let budget = Budget { salvages: 1, takeovers: 2, partitions: 3, lost_disks: 1, ..NOTHING };
+        let mut world = World::new(3, 3, Budget { checkpoints: 3, ..budget }, None);
+        let lead = |directory, members: [u8; 2], cut_off_from| Event::TakeOver {
+            directory,
+            members: members.into(),
+            cut_off_from: Some(cut_off_from),
+        };
+        let salvage = Event::Salvage { cut_off_from: Some(0) };
+        for event in [Event::Cut(0), salvage, lead(1, [1, 2], 0), Event::Cut(2), Event::Wipe(1)] {
+            settle(&mut world, event);
+        }
+        assert_eq!(world.history.violation, None);
+        settle(&mut world, lead(0, [0, 1], 2));
+        assert!(world.history.violation.is_some());
+    }
+
     #[test]
     fn seeded_bugs_are_caught() {
         for bug in [Bug::NoFences, Bug::MarksUnheard, Bug::NoOpening, Bug::SweepsFailedCommits] {
             let caught =
                 (0..20_000).into_par_iter().find_map_any(|it| simulate(it, Some(bug)).err());
             let why = caught.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+            let mut small = SCENARIOS.iter().filter(|scenario| !scenario.large);
+            assert!(small.any(|it| exhaust(it, Some(bug)).is_err()), "{bug:?} passed the search");
             assert!([FORKED, WENT_BACK, LOST].iter().any(|it| why.contains(it)), "{bug:?}: {why}");
         }
     }

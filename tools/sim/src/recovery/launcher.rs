@@ -128,7 +128,7 @@ impl Launcher {
             }
             Role::Leading(epoch) => epoch.conclude(answers, has_failed, self.floor, around),
             Role::Salvaging(salvage) => {
-                go_on_salvaging(salvage, answers, self.cut_off_from, around)
+                go_on_salvaging(salvage, answers, self.cut_off_from, self.floor, around)
             }
             Role::Gone => unreachable!("it asks nothing"),
         };
@@ -267,6 +267,7 @@ fn go_on_salvaging(
     salvage: &mut Salvage<Store, Segment>,
     answers: BTreeMap<Store, Option<Disk>>,
     cut_off_from: Option<Store>,
+    floor: State,
     around: &mut Around,
 ) -> Option<Vec<Request>> {
     answers
@@ -284,6 +285,7 @@ fn go_on_salvaging(
                 salvage.on_record(mark, around.stores.published[&mark.manifest].clone());
             }
             SalvageStep::Done(record) => {
+                around.history.restore(state_of(&record), floor);
                 around.stores.directories.push(record);
                 return None;
             }
