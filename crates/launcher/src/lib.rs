@@ -23,6 +23,7 @@ mod stats;
 pub use control::{NodeStatus, State, Status, checkpoint, drain, join, migrate, status};
 pub use options::{Nodes, Recipe, Site};
 pub use run::{Resumption, Source, resume, run};
+pub use tessellate_linux::loader::Relink;
 
 /// The exit status for Tessellate's own failures.
 pub const OWN_FAILURE: u8 = 125;

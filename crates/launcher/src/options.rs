@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use tessellate_linux::loader::Relink;
 use tessellate_net::{Credentials, SlowLink};
 use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Placement, Shortcuts};
@@ -24,6 +25,8 @@ pub struct Recipe {
     pub consistency: Consistency,
     pub read_ahead: bool,
     pub fan_out: FanOut,
+    pub long_holds: bool,
+    pub relink: Relink,
     pub migrate_every: Option<Duration>,
     pub checkpoint_every: Option<Duration>,
     /// It is safe to run a child process again after a rollback.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, CpuModel, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
 
 use crate::calls::{Call, Caller, Reply};
+use crate::loader::Relink;
 use crate::{Errno, Thread};
 
 /// The cluster, as the one machine that the guest is told about. Fixed for a job.
@@ -16,6 +17,7 @@ pub struct Cluster {
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,
+    pub relink: Relink,
 }
 
 impl Cluster {

@@ -1,33 +1,120 @@
+//! What a node's own faults and losses say about its use of one extent.
+
 use std::time::Duration;
 
-use tessellate_types::{JobTime, PageSet};
+use tessellate_types::{EXTENT_PAGES, JobTime, PageSet};
 
-/// How long a page stays after the thread that faulted for it has been let go. Without a hold, a
-/// contended page would leave again before the thread had run one instruction.
-pub const HOLD: Duration = Duration::from_micros(50);
+use crate::Bouncing;
 
 /// A page counts as in use for this long after a fault in its extent.
 const WARM: Duration = Duration::from_millis(2);
+/// Needing a page back this soon shows that it should not have been lent.
+const TOO_SOON: Duration = Duration::from_millis(20);
+const GRUDGE: Duration = Duration::from_millis(250);
 
-/// What a node's own faults say about its use of one extent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Heat {
     last_fault: JobTime,
-    faulted: PageSet,
+    warm: PageSet,
+    /// Faulted on since another node last disturbed the extent.
+    demanded: PageSet,
+    bouncing: Bouncing,
+    /// Given up to another node's guess, at `lent_at`.
+    lent: PageSet,
+    lent_at: JobTime,
+    regretted: PageSet,
 }
 
 impl Heat {
-    pub fn on_fault(&mut self, pages: PageSet, now: JobTime) {
-        *self = Heat { faulted: self.in_use(now) | pages, last_fault: now };
+    pub fn on_fault(&mut self, pages: PageSet, is_spinning: bool, now: JobTime) {
+        self.bouncing.on_fault(pages, is_spinning, now);
+        self.warm = self.warm(now) | pages;
+        self.last_fault = now;
+        self.demanded |= pages;
+        if self.lent.overlaps(pages) && now.since(self.lent_at) < TOO_SOON {
+            self.regretted |= std::mem::take(&mut self.lent);
+        }
     }
 
-    /// The pages that should not be given to another node's mere guess.
-    pub fn in_use(&self, now: JobTime) -> PageSet {
-        if now.since(self.last_fault) < WARM { self.faulted } else { PageSet::EMPTY }
+    /// Another node has taken these pages, or the right to write them.
+    pub fn on_taken(&mut self, pages: PageSet, now: JobTime) {
+        // One page that keeps bouncing says nothing about its neighbours.
+        self.demanded =
+            if pages == self.bouncing.page() { self.demanded - pages } else { PageSet::EMPTY };
+        self.bouncing.on_taken(pages, now);
+    }
+
+    pub fn bouncing(&self) -> Bouncing {
+        self.bouncing
+    }
+
+    /// The neighbours to fetch with a page. Each undisturbed fault after the second doubles them,
+    /// so a table that is only read is copied whole in eight faults, and one that is fought over
+    /// goes a page at a time.
+    pub fn neighbours(&self, slot: u32) -> PageSet {
+        let doublings = (self.demanded | PageSet::single(slot)).count().saturating_sub(2);
+        let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
+        let start = slot / size * size;
+        PageSet::run(start..start + size) - self.bouncing.page()
+    }
+
+    /// Of the pages that another node merely guesses it will want, those that should stay.
+    pub fn withhold(&mut self, wanted: PageSet, now: JobTime) -> PageSet {
+        if now.since(self.lent_at) > GRUDGE {
+            self.regretted = PageSet::EMPTY;
+        }
+        let kept = wanted & (self.warm(now) | self.regretted | self.bouncing.hot_page());
+        if kept != wanted {
+            (self.lent, self.lent_at) = (wanted - kept, now);
+        }
+        kept
     }
 
     /// Extents are evicted in this order. One that was only taken in for another node goes first.
     pub fn last_fault(&self) -> JobTime {
         self.last_fault
+    }
+
+    fn warm(&self, now: JobTime) -> PageSet {
+        if now.since(self.last_fault) < WARM { self.warm } else { PageSet::EMPTY }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Touches every page in a scattered order, and counts the faults.
+    fn faults_to_read_all(mut disturb: impl FnMut(&mut Heat, u32)) -> u32 {
+        let (mut heat, mut held, mut faults) = (Heat::default(), PageSet::EMPTY, 0);
+        for slot in (0..EXTENT_PAGES).map(|n| n * 37 % EXTENT_PAGES) {
+            if !held.contains(slot) {
+                held |= heat.neighbours(slot);
+                heat.on_fault(PageSet::single(slot), false, JobTime(0));
+                disturb(&mut heat, slot);
+                faults += 1;
+            }
+        }
+        faults
+    }
+
+    #[test]
+    fn only_an_undisturbed_extent_is_copied_whole() {
+        assert_eq!(faults_to_read_all(|_, _| ()), 8);
+        assert_eq!(
+            faults_to_read_all(|heat, slot| heat.on_taken(PageSet::single(slot), JobTime(0))),
+            64
+        );
+        assert!(faults_to_read_all(|heat, _| heat.on_taken(PageSet::single(63), JobTime(0))) <= 10);
+    }
+
+    #[test]
+    fn pages_that_were_missed_are_not_lent_again_for_a_while() {
+        let (mut heat, run) = (Heat::default(), PageSet::run(8..16));
+        let at = |ms| JobTime(0) + Duration::from_millis(ms);
+        assert_eq!(heat.withhold(run, at(1000)), PageSet::EMPTY);
+        heat.on_fault(PageSet::single(9), false, at(1001));
+        assert_eq!(heat.withhold(run, at(1100)), run);
+        assert_eq!(heat.withhold(run, at(2000)), PageSet::EMPTY);
     }
 }

@@ -6,9 +6,13 @@
 
 mod eviction;
 mod heat;
+mod hold;
 pub mod placement;
 mod read_ahead;
+mod updates;
 
 pub use eviction::Watermarks;
-pub use heat::{HOLD, Heat};
+pub use heat::Heat;
+pub use hold::{Bouncing, LONGEST_VISIT, SHORTEST_HOLD};
 pub use read_ahead::ReadAhead;
+pub use updates::Updates;

@@ -133,6 +133,15 @@ pub struct RunArguments {
     /// Let a page's sharers serve readers, each about this many pages at once; 0 leaves it to the owner
     #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
     pub supply_pages: u32,
+    /// Give up every page as soon as its thread has run, however often it comes back
+    #[arg(long)]
+    pub no_long_holds: bool,
+    /// Leave the program's table of library calls beside its global variables
+    #[arg(long)]
+    pub no_jump_slot_move: bool,
+    /// Do not add a page to the program's large allocations to keep them apart
+    #[arg(long)]
+    pub no_padding: bool,
     /// Keep the job's record and control socket here
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,

@@ -5,7 +5,9 @@ use std::time::Duration;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result};
-use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
+use tessellate_launcher::{
+    Nodes, OWN_FAILURE, Recipe, Relink, Resumption, Site, Source, tell_user,
+};
 use tessellate_net::{Credentials, Key, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
@@ -98,6 +100,11 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         },
         read_ahead: !arguments.no_read_ahead,
         fan_out,
+        long_holds: !arguments.no_long_holds,
+        relink: Relink {
+            move_jump_slots: !arguments.no_jump_slot_move,
+            pad_allocations: !arguments.no_padding,
+        },
         consistency: match arguments.consistency {
             cli::Consistency::Native => Consistency::Native,
             cli::Consistency::Sequential => Consistency::Sequential,

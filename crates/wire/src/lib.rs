@@ -96,6 +96,8 @@ pub struct Plan {
     /// Whether a fault may ask for more pages than it needs.
     pub read_ahead: bool,
     pub fan_out: FanOut,
+    /// Whether a page that keeps coming back may be kept for longer.
+    pub long_holds: bool,
 }
 
 /// Ways to save time inside one node, which can be turned off to measure them.

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
+use tessellate_linux::loader::Relink;
 use tessellate_sys::cpu;
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Plan};
@@ -38,6 +39,7 @@ pub fn make(
         Consistency::Sequential => 1,
     };
     let present = Cluster {
+        relink: if reports.len() > 1 { recipe.relink } else { Relink::default() },
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
@@ -65,6 +67,7 @@ pub fn make(
             consistency: recipe.consistency,
             read_ahead: recipe.read_ahead,
             fan_out: recipe.fan_out,
+            long_holds: recipe.long_holds,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

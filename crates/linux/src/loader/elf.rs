@@ -35,6 +35,7 @@ pub struct Elf {
     /// Where the interpreter's path is in the file.
     pub interpreter: Option<Range<u64>>,
     pub executable_stack: bool,
+    pub dynamic: Option<Addr>,
 }
 
 #[derive(Debug)]
@@ -93,6 +94,7 @@ impl Elf {
             extent: extent(&segments, header.relocatable)?,
             segments,
             interpreter: interpreter.transpose()?,
+            dynamic: of_kind(abi::PT_DYNAMIC).next().map(|entry| Addr(entry.p_vaddr)),
             executable_stack: of_kind(abi::PT_GNU_STACK)
                 .any(|entry| entry.p_flags & abi::PF_X != 0),
         })

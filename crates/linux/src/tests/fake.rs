@@ -30,7 +30,13 @@ impl Fake {
     pub fn new() -> Fake {
         let (cpu_model, realtime_at_zero) = (CpuModel::default(), Duration::ZERO);
         Fake {
-            cluster: Cluster { cpus: 1, memory_bytes: 0, cpu_model, realtime_at_zero },
+            cluster: Cluster {
+                cpus: 1,
+                memory_bytes: 0,
+                cpu_model,
+                realtime_at_zero,
+                relink: Default::default(),
+            },
             memory: vec![0; MEMORY_END as usize],
             now: JobTime(0),
             interrupt_after: None,

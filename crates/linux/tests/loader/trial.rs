@@ -17,7 +17,13 @@ use tessellate_types::{
 /// Every path leads to `file`, so it is its own interpreter. Returns whether it loaded.
 pub fn try_to_load(file: &[u8]) -> bool {
     let (cpu_model, realtime_at_zero) = (CpuModel::default(), Duration::ZERO);
-    let cluster = Cluster { cpus: 1, memory_bytes: 0, cpu_model, realtime_at_zero };
+    let cluster = Cluster {
+        cpus: 1,
+        memory_bytes: 0,
+        cpu_model,
+        realtime_at_zero,
+        relink: tessellate_linux::loader::Relink::ALL,
+    };
     let mut machine = Strict { cluster, file, open: 0, regions: Regions::default() };
     let caller = Caller { process: Tid(1), thread: Tid(1) };
 

@@ -114,7 +114,13 @@ fn execve_waits_until_an_exited_thread_has_cleared_its_id() {
 fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
     let (mut table, _) = two_threads();
     let (cpu_model, realtime_at_zero) = (CpuModel::default(), Duration::ZERO);
-    let cluster = Cluster { cpus: 1, memory_bytes: 0, cpu_model, realtime_at_zero };
+    let cluster = Cluster {
+        cpus: 1,
+        memory_bytes: 0,
+        cpu_model,
+        realtime_at_zero,
+        relink: Default::default(),
+    };
     let notice = TimerNotice::Signal { signal: USR1, value: Some(9), thread: None };
     let id = table.new_timer(JOB, false, notice).unwrap();
     let setting = TimerSetting { first: SECOND, is_absolute: false, interval: SECOND };

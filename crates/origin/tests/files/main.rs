@@ -61,6 +61,7 @@ fn cluster() -> Cluster {
         memory_bytes: 1 << 40,
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
+        relink: Default::default(),
     }
 }
 

@@ -34,9 +34,9 @@ impl Guest {
         let mut outcome = attempt(self.node.window);
         while let Err(fault) = outcome {
             let region = self.region_allowing(fault.addr, fault.access, false);
-            let rest = fault.addr.page().extent().pages_in(Span { start: fault.addr, ..span });
-            let pins =
-                self.fault_in(fault, region.or(Err(Errno::EFAULT))?, rest, Patience::UntilDone);
+            let region = region.or(Err(Errno::EFAULT))?;
+            let plan = self.plan_access(fault, region, span);
+            let pins = self.fault_in(fault, region, &plan, Patience::UntilDone);
             let _pins = pins.or(Err(Errno::EFAULT))?;
             outcome = attempt(self.node.window);
         }

@@ -1,11 +1,10 @@
 //! From a page fault to a page that the thread can use, or to the signal that Linux would send.
 
 use tessellate_linux::Interrupted;
-use tessellate_policy::HOLD;
-use tessellate_protocol::coherence::Need;
 use tessellate_sys::PageFault;
-use tessellate_types::{Access, Addr, Exception, PageSet, Prot, Region};
+use tessellate_types::{Access, Addr, Exception, Prot, Region, Registers};
 
+use super::ahead::Plan;
 use super::pins::Pins;
 use super::{Guest, Patience};
 
@@ -56,16 +55,20 @@ impl Refusal {
 
 impl Guest {
     /// Serves a fault of the guest's own code.
-    pub fn on_fault(&mut self, fault: PageFault) -> Result<(), Miss> {
+    pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+        self.tighten_grip();
+        self.is_spinning = self.looks_like_spinning(registers);
+        let served = self.serve(Addr(registers.rip), fault);
+        self.is_spinning = false;
+        self.loosen_grip();
+        served
+    }
+
+    fn serve(&mut self, instruction: Addr, fault: PageFault) -> Result<(), Miss> {
         let region = self.region_allowing(fault.addr, fault.access, fault.fetch)?;
-        let want = match self.node.plan.read_ahead {
-            false => PageSet::EMPTY,
-            // Nobody can be writing it, so more of it can do no harm.
-            true if !region.mapping.prot.allows(Access::Write) => PageSet::ALL,
-            true => self.read_ahead.on_fault(fault.addr.page()),
-        };
-        let pins = self.fault_in(fault, region, want, Patience::UntilWanted)?;
-        pins.hold(HOLD);
+        let plan = self.plan_fault(instruction, fault, region);
+        let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
+        self.hold(pins, plan.need);
         Ok(())
     }
 
@@ -74,16 +77,14 @@ impl Guest {
         &mut self,
         fault: PageFault,
         region: Region,
-        want: PageSet,
+        plan: &Plan,
         patience: Patience,
     ) -> Result<Pins, Miss> {
-        let (page, extent) = (fault.addr.page(), fault.addr.page().extent());
-        let want = want & extent.pages_in(region.span);
-        let need = Need { extent, goal: fault.access.into(), pages: page.as_set(), want };
-        let pins = self.pin_filled(&[need], patience)?;
+        let pins = self.pin_filled(&[plan.need], patience)?;
         if let (Some(undo), Access::Write) = (&mut self.undo, fault.access) {
-            undo.before_store(self.node, page, region);
+            undo.before_store(self.node, fault.addr.page(), region);
         }
+        self.fetch_further(plan, pins.were_blank);
         Ok(pins)
     }
 

@@ -25,7 +25,10 @@ impl Guest {
             self.send_futex(ticket, word, Op::Wait { expected, bitset });
             drop(pins);
             match self.sleep_in_queue(ticket, deadline) {
-                (End::Woken, _) => return Ok(WaitEnd::Woken),
+                (End::Woken, _) => {
+                    self.take_over(word);
+                    return Ok(WaitEnd::Woken);
+                }
                 (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
                 (End::Mismatch, _) => return Err(Errno::EAGAIN),
                 (End::Blank, _) => pins = Some(self.own(&[word])?),
@@ -70,7 +73,11 @@ impl Guest {
     pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
         let _stalled = self.attention.activity.stall();
         self.send_futex(self.mailbox.ticket(), word, Op::Wake { count, bitset });
-        unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
+        let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
+        if woken > 0 {
+            self.hand_over(word);
+        }
+        woken
     }
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.

@@ -3,10 +3,12 @@
 //! The thread can be stopped or moved only at the top of [`Guest::run`], where it is nothing but
 //! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
 
+mod ahead;
 mod copy;
 mod fault;
 mod fork;
 mod futex;
+mod grip;
 mod machine;
 mod mappings;
 mod pins;
@@ -19,13 +21,14 @@ use std::time::Duration;
 
 use fault::Miss;
 use fork::UndoLog;
+use grip::Grip;
 use profile::Profile;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
 use tessellate_policy::ReadAhead;
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
-use tessellate_types::{JobTime, NodeId, Tid};
+use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
 use tessellate_wire::{Consistency, ToLauncher, Traveller};
 
 use crate::mailbox::{Mail, Mailbox};
@@ -45,6 +48,11 @@ struct Guest {
     cpu_time_elsewhere: Duration,
     moves: u64,
     read_ahead: ReadAhead,
+    /// The page and instruction of the last fault, if it was served as a load.
+    last_load: Option<(Page, Addr)>,
+    grip: Option<Grip>,
+    /// Whether the fault being served is part of a loop that only waits for another node's store.
+    is_spinning: bool,
     stall: Stall,
     /// Present while this thread stands in for a forked child.
     undo: Option<UndoLog>,
@@ -105,6 +113,9 @@ impl Guest {
             cpu_time_elsewhere: Duration::ZERO,
             moves: 0,
             read_ahead: ReadAhead::default(),
+            last_load: None,
+            grip: None,
+            is_spinning: false,
             stall: Stall::default(),
             undo: None,
         }
@@ -165,7 +176,7 @@ impl Guest {
                 Flow::Resume
             }
             Trap::Stepped => Flow::Resume,
-            Trap::Fault(fault) => match self.on_fault(fault) {
+            Trap::Fault(fault) => match self.on_fault(&thread.registers, fault) {
                 Ok(()) => {
                     self.stall.on_fault(&thread.registers, fault);
                     Flow::Resume

@@ -21,22 +21,27 @@ use crate::node::Node;
 /// for room, or for a page in the same or a lower extent.
 pub struct Pins {
     node: &'static Node,
-    tickets: SmallVec<[(Extent, Ticket); 2]>,
+    tickets: SmallVec<[(Need, Ticket); 2]>,
+    /// Whether any of them had to be filled.
+    pub were_blank: bool,
 }
 
 impl Pins {
     /// Lets go a little later, and without the caller's help.
     pub fn hold(mut self, time: Duration) {
-        let until = self.node.now() + time;
-        for (extent, ticket) in self.tickets.drain(..) {
-            self.node.shard(extent).hold(extent, ticket, until);
+        for (Need { extent, pages, .. }, ticket) in self.tickets.drain(..) {
+            self.node.shard(extent).hold(extent, pages, ticket, time);
         }
+    }
+
+    pub fn first_ticket(&self) -> Ticket {
+        self.tickets[0].1
     }
 }
 
 impl Drop for Pins {
     fn drop(&mut self) {
-        for &(extent, ticket) in &self.tickets {
+        for &(Need { extent, .. }, ticket) in &self.tickets {
             self.node.shard(extent).step(extent, |shard, host| shard.release(host, extent, ticket));
         }
     }
@@ -58,21 +63,22 @@ impl Guest {
 
     /// The same, but pages that were never touched stay blank.
     pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
-        self.pin(&[need], Patience::UntilDone, |_, _| Ok(()))
+        self.pin(&[need], Patience::UntilDone, |_, _| Ok(false))
     }
 
     fn pin(
         &mut self,
         needs: &[Need],
         patience: Patience,
-        prepare: fn(&mut Guest, Need) -> Result<(), Setback>,
+        prepare: fn(&mut Guest, Need) -> Result<bool, Setback>,
     ) -> Result<Pins, Miss> {
         assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
         loop {
-            let mut pins = Pins { node: self.node, tickets: SmallVec::new() };
+            let mut pins = Pins { node: self.node, tickets: SmallVec::new(), were_blank: false };
             let attempt = needs.iter().try_for_each(|&need| {
                 self.acquire(need, &mut pins, patience)?;
-                prepare(self, need)
+                pins.were_blank |= prepare(self, need)?;
+                Ok(())
             });
             let Err(setback) = attempt else { return Ok(pins) };
             drop(pins);
@@ -90,10 +96,10 @@ impl Guest {
 
     fn acquire(&self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
         let (node, ticket, began) = (self.node, self.mailbox.ticket(), self.node.now());
-        pins.tickets.push((need.extent, ticket));
+        pins.tickets.push((need, ticket));
 
         let mut shard = node.shard(need.extent);
-        shard.note_fault(need.extent, need.pages);
+        shard.note_fault(need.extent, need.pages, self.is_spinning);
         shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
         let at_once = self.mailbox.take();
         drop(shard);
@@ -116,14 +122,17 @@ impl Guest {
         }
     }
 
-    fn fill_all(&mut self, need: Need) -> Result<(), Setback> {
+    /// Returns whether any page was blank.
+    fn fill_all(&mut self, need: Need) -> Result<bool, Setback> {
+        let mut any = false;
         for page in pages(need.extent, need.pages) {
             let blank = self.node.shard(need.extent).holdings(need.extent).blank();
             if blank.contains(page.slot()) {
                 self.fill(page, need.want, blank)?;
+                any = true;
             }
         }
-        Ok(())
+        Ok(any)
     }
 
     /// Gives a pinned, blank page what its mapping says, and some of its neighbours too.

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_policy::HOLD;
+use tessellate_policy::SHORTEST_HOLD;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, Trap};
-use tessellate_types::{Access, Page, PageSet, Registers};
+use tessellate_types::{Access, Addr, Page, PageSet, Registers};
 
 use super::{Guest, Patience};
 
@@ -67,6 +67,14 @@ pub fn needs(pages: &[(Page, Access)]) -> Vec<Need> {
 }
 
 impl Guest {
+    /// Nothing has changed since the thread's last fault, or it is next to a `pause`.
+    pub fn looks_like_spinning(&self, registers: &Registers) -> bool {
+        const PAUSE: [u8; 2] = [0xf3, 0x90];
+        let mut code = [0; 48];
+        let _ = self.node.window.try_read(Addr(registers.rip) - 24, &mut code);
+        self.stall.registers == *registers || code.windows(2).any(|bytes| bytes == PAUSE)
+    }
+
     pub fn force_one_instruction(&mut self, registers: &mut Registers) -> Trap {
         // If a page has been unmapped, the instruction finds that out for itself.
         let Ok(pins) = self.pin_filled(&needs(&self.stall.pages), Patience::UntilWanted) else {
@@ -76,7 +84,7 @@ impl Guest {
         let trap = self.vcpu.step(self.node.window, registers);
         if !matches!(trap, Trap::Fault(_)) {
             self.stall.reset();
-            pins.hold(HOLD);
+            pins.hold(SHORTEST_HOLD);
         }
         trap
     }

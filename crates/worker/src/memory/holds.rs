@@ -1,23 +1,28 @@
-//! Keeping a page for a moment after its fault has been served.
+//! Keeping a page for a while after its fault has been served.
 //!
 //! A hold is a pin with a deadline. Most are never contended, so they cost no timer: they are
-//! released by whoever next locks their shard.
+//! released by whoever next locks their shard. A hold can be stretched, but only up to a limit set
+//! when it began, so no wait that involves one can last.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use tessellate_policy::LONGEST_VISIT;
 use tessellate_protocol::Ticket;
-use tessellate_types::{Extent, JobTime};
+use tessellate_types::{Extent, JobTime, Page, PageSet};
 
 use super::Locked;
 use crate::node::Node;
 
 pub(super) struct Hold {
     extent: Extent,
+    pages: PageSet,
     ticket: Ticket,
     until: JobTime,
-    has_alarm: bool,
+    limit: JobTime,
+    alarm: Option<JobTime>,
 }
 
 /// When to look at the holds that another node is waiting for.
@@ -28,10 +33,37 @@ pub(super) struct Alarms {
 }
 
 impl Locked {
-    /// Releases the ticket's pin at `until`.
-    pub fn hold(&mut self, extent: Extent, ticket: Ticket, until: JobTime) {
-        self.state.holds.push(Hold { extent, ticket, until, has_alarm: false });
+    /// Releases the ticket's pin after `time`.
+    pub fn hold(&mut self, extent: Extent, pages: PageSet, ticket: Ticket, time: Duration) {
+        let now = self.node.now();
+        let (until, limit) = (now + time, now + LONGEST_VISIT);
+        self.state.holds.push(Hold { extent, pages, ticket, until, limit, alarm: None });
         self.watch_holds(extent);
+    }
+
+    /// Makes a hold end after `time`, or at its limit. Returns false if it has ended already.
+    pub fn reset_hold(&mut self, ticket: Ticket, time: Duration) -> bool {
+        let now = self.node.now();
+        let mut holds = self.state.holds.iter_mut();
+        let Some(hold) = holds.find(|hold| hold.ticket == ticket && hold.until > now) else {
+            return false;
+        };
+        hold.until = hold.limit.min(now + time);
+        let extent = hold.extent;
+        self.watch_holds(extent);
+        true
+    }
+
+    /// If the page is being held, makes that last at least `time` longer, within its limit.
+    pub fn stretch_hold(&mut self, page: Page, time: Duration) {
+        let until = self.node.now() + time;
+        let is_on_page =
+            |hold: &&mut Hold| (hold.extent, hold.pages) == (page.extent(), page.as_set());
+        if let Some(hold) = self.state.holds.iter_mut().filter(is_on_page).min_by_key(|it| it.until)
+        {
+            hold.until = hold.until.max(until.min(hold.limit));
+            self.watch_holds(page.extent());
+        }
     }
 
     pub(super) fn release_expired_holds(&mut self) {
@@ -49,9 +81,11 @@ impl Locked {
         if self.state.holds.is_empty() || !self.state.protocol.is_contended(extent) {
             return;
         }
-        for hold in &mut self.state.holds {
-            if hold.extent == extent && !hold.has_alarm {
-                hold.has_alarm = true;
+        let now = self.node.now();
+        for hold in self.state.holds.iter_mut().filter(|hold| hold.extent == extent) {
+            // An alarm that rings early sets the next.
+            if hold.alarm.is_none_or(|alarm| alarm <= now || alarm > hold.until) {
+                hold.alarm = Some(hold.until);
                 self.node.memory.alarms.set(hold.until, extent);
             }
         }
@@ -88,6 +122,6 @@ pub fn end_holds(node: &'static Node) {
     tessellate_sys::thread::mark_latency_critical();
     loop {
         let extent = node.memory.alarms.next(node);
-        node.shard(extent).release_expired_holds();
+        node.shard(extent).step(extent, |_, _| ());
     }
 }

@@ -16,13 +16,23 @@ use crate::peer::Peer;
 /// Carries out what the protocol asks for during one step.
 pub struct Driver<'a> {
     pub(super) node: &'static Node,
-    pub(super) heat: &'a FxHashMap<Extent, Heat>,
+    pub(super) heat: &'a mut FxHashMap<Extent, Heat>,
+    pub(super) last_taken: Option<(Extent, PageSet)>,
     /// Delivered when the step is over.
     pub(super) to_self: VecDeque<Message<Content>>,
 }
 
 fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
     pages.runs().map(move |run| extent.span_of(run))
+}
+
+impl Driver<'_> {
+    /// A page that is protected and then dropped was taken once.
+    fn note_taken(&mut self, extent: Extent, pages: PageSet) {
+        if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
+            self.heat.entry(extent).or_default().on_taken(pages, self.node.now());
+        }
+    }
 }
 
 impl Host for Driver<'_> {
@@ -61,6 +71,7 @@ impl Host for Driver<'_> {
     }
 
     fn protect(&mut self, extent: Extent, pages: PageSet) {
+        self.note_taken(extent, pages);
         spans(extent, pages).for_each(|span| self.node.window.write_protect(span));
     }
 
@@ -73,6 +84,7 @@ impl Host for Driver<'_> {
     }
 
     fn remove(&mut self, extent: Extent, pages: PageSet) {
+        self.note_taken(extent, pages);
         self.node.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
         self.node.memory.frames.vacate(pages.count());
     }
@@ -92,7 +104,7 @@ impl Host for Driver<'_> {
         saving.add(extent, pages, &self.copy(extent, pages));
     }
 
-    fn withhold(&mut self, extent: Extent, _wanted: PageSet) -> PageSet {
-        self.heat.get(&extent).map_or(PageSet::EMPTY, |heat| heat.in_use(self.node.now()))
+    fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
+        self.heat.entry(extent).or_default().withhold(wanted, self.node.now())
     }
 }

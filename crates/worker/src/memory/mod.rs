@@ -22,7 +22,7 @@ use host::Driver;
 use parking_lot::{Mutex, MutexGuard};
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
-use tessellate_policy::Heat;
+use tessellate_policy::{Heat, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
 use tessellate_types::{Extent, FanOut, NodeId, PageSet, Span, WINDOW};
 pub use view::View;
@@ -40,6 +40,7 @@ pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 pub struct Memory {
     shards: Vec<Mutex<ShardState>>,
     pub frames: Frames,
+    pub updates: Mutex<Updates>,
     alarms: Alarms,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
@@ -62,6 +63,7 @@ impl Memory {
         Memory {
             shards: (0..SHARDS).map(shard).collect(),
             frames: Frames::new(budget_frames),
+            updates: Mutex::default(),
             alarms: Alarms::default(),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
@@ -141,7 +143,8 @@ impl Locked {
 
     fn drive<T>(&mut self, step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T) -> T {
         let ShardState { protocol, heat, .. } = &mut *self.state;
-        let mut driver = Driver { node: self.node, heat, to_self: VecDeque::new() };
+        let mut driver =
+            Driver { node: self.node, heat, last_taken: None, to_self: VecDeque::new() };
         let result = step(protocol, &mut driver);
         while let Some(message) = driver.to_self.pop_front() {
             protocol.receive(&mut driver, self.node.id, message);
@@ -153,7 +156,11 @@ impl Locked {
         self.state.protocol.holdings(extent)
     }
 
-    pub fn note_fault(&mut self, extent: Extent, pages: PageSet) {
-        self.state.heat.entry(extent).or_default().on_fault(pages, self.node.now());
+    pub fn heat(&self, extent: Extent) -> Heat {
+        self.state.heat.get(&extent).copied().unwrap_or_default()
+    }
+
+    pub fn note_fault(&mut self, extent: Extent, pages: PageSet, is_spinning: bool) {
+        self.state.heat.entry(extent).or_default().on_fault(pages, is_spinning, self.node.now());
     }
 }

@@ -1,0 +1,88 @@
+//! Finding the stubs through which a mapped program calls its libraries.
+
+use elf::abi;
+use tessellate_types::{Addr, Span};
+
+use super::WORD;
+use crate::loader::elf::Elf;
+use crate::{Errno, Machine};
+
+pub const JUMP_LEN: u64 = 6;
+/// Of a relocation, and of a symbol.
+const ENTRY_LEN: u64 = 24;
+/// Bounds on what a malformed file can make us read.
+const MOST_DYNAMIC_ENTRIES: u64 = 4096;
+const MOST_RELOCATIONS: u64 = 1 << 16;
+
+pub struct Import {
+    /// The first eight bytes of the function's name.
+    pub name: [u8; 8],
+    pub relocation: Addr,
+    pub stub: Addr,
+    pub slot: Addr,
+    /// What the slot holds until it is bound.
+    pub unbound: u64,
+    /// It is bound at the start, so the linker has put it with the read-only data.
+    pub is_read_only: bool,
+}
+
+/// `jmp *slot(%rip)`, for an instruction at `from`.
+pub fn jump_via(from: Addr, slot: Addr) -> [u8; JUMP_LEN as usize] {
+    let [a, b, c, d] = displacement(from + JUMP_LEN, slot);
+    [0xff, 0x25, a, b, c, d]
+}
+
+/// `jmp target`, padded to the same length.
+pub fn jump_to(from: Addr, target: Addr) -> [u8; JUMP_LEN as usize] {
+    let [a, b, c, d] = displacement(from + (JUMP_LEN - 1), target);
+    [0xe9, a, b, c, d, 0x90]
+}
+
+fn displacement(from: Addr, to: Addr) -> [u8; 4] {
+    (to.0.wrapping_sub(from.0) as u32).to_le_bytes()
+}
+
+/// Leaves out any whose stub is not the usual one.
+pub fn find(machine: &mut dyn Machine, elf: &Elf, bias: u64) -> Result<Vec<Import>, Errno> {
+    let Some(dynamic) = elf.dynamic.filter(|_| elf.interpreter.is_some()) else {
+        return Ok(Vec::new());
+    };
+    let mut entries = Vec::new();
+    for entry in (0..MOST_DYNAMIC_ENTRIES).map(|index| dynamic + bias + index * 2 * WORD) {
+        match word(machine, entry)? as i64 {
+            abi::DT_NULL => break,
+            tag => entries.push((tag, word(machine, entry + WORD)?)),
+        }
+    }
+    let value = |tag| entries.iter().find(|entry| entry.0 == tag).map_or(0, |entry| entry.1);
+    let table = |tag| Addr(value(tag)) + bias;
+    let is_read_only = value(abi::DT_FLAGS) & abi::DF_BIND_NOW as u64 != 0;
+
+    let program = Span::at(elf.extent.start + bias, elf.extent.len());
+    let mut imports = Vec::new();
+    for index in 0..(value(abi::DT_PLTRELSZ) / ENTRY_LEN).min(MOST_RELOCATIONS) {
+        let relocation = table(abi::DT_JMPREL) + index * ENTRY_LEN;
+        let info = word(machine, relocation + WORD)?;
+        if info as u32 != abi::R_X86_64_JUMP_SLOT {
+            continue;
+        }
+        let slot = Addr(word(machine, relocation)?) + bias;
+        // An unbound slot points just past the jump that reads it.
+        let unbound = word(machine, slot)?;
+        let stub = Addr(unbound) + bias - JUMP_LEN;
+        let is_inside =
+            [relocation, stub, slot].iter().all(|at| program.covers(Span::at(*at, WORD)));
+        if is_inside && word(machine, stub)?.to_le_bytes().starts_with(&jump_via(stub, slot)) {
+            let name = word(machine, table(abi::DT_SYMTAB) + (info >> 32) * ENTRY_LEN)? as u32;
+            let name = word(machine, table(abi::DT_STRTAB) + name.into())?.to_le_bytes();
+            imports.push(Import { name, relocation, stub, slot, unbound, is_read_only });
+        }
+    }
+    Ok(imports)
+}
+
+fn word(machine: &mut dyn Machine, at: Addr) -> Result<u64, Errno> {
+    let mut bytes = [0; WORD as usize];
+    machine.read(at, &mut bytes)?;
+    Ok(u64::from_le_bytes(bytes))
+}

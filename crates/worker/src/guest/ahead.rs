@@ -1,0 +1,96 @@
+//! Acting on policy's guesses about which pages a fault will be followed by.
+
+use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_sys::PageFault;
+use tessellate_types::{Access, Addr, Backing, Extent, PAGE_SIZE, PageSet, Region, Span, WINDOW};
+
+use super::Guest;
+
+/// Read-ahead never has more than this share of the node's budget on its way for one thread.
+const BUDGET_SHARE: u64 = 64;
+
+/// What to ask for, and what to start fetching once that request has gone.
+pub struct Plan {
+    pub need: Need,
+    further: Span,
+    claims: Vec<Extent>,
+}
+
+impl Guest {
+    /// For a fault of the guest's own instruction.
+    pub fn plan_fault(&mut self, instruction: Addr, fault: PageFault, region: Region) -> Plan {
+        let page = fault.addr.page();
+        if !self.node.plan.read_ahead {
+            return self.plan_access(fault, region, page.span());
+        }
+        if !region.mapping.prot.allows(Access::Write) {
+            // Nobody can be writing it, so more of it can do no harm.
+            let mut plan = self.plan_access(fault, region, page.extent().span());
+            plan.need.want = page.extent().pages_in(region.span);
+            return plan;
+        }
+
+        let access = self.foresee_store(instruction, fault);
+        let pages = self.read_ahead.on_fault(instruction, page);
+        let ahead = Span::at(page.addr(), u64::from(pages) * PAGE_SIZE);
+        let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
+
+        let shard = self.node.shard(page.extent());
+        let (has, near) =
+            (shard.holdings(page.extent()), shard.heat(page.extent()).neighbours(page.slot()));
+        // A store takes back what this node has shared out, but not what others are writing.
+        let near = if access == Access::Write { near & has.held } else { near };
+        plan.need.want |= near & page.extent().pages_in(region.span);
+        plan
+    }
+
+    /// A load may be served as the store that is about to follow it.
+    fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
+        let (page, is_store) = (fault.addr.page(), fault.access == Access::Write);
+        let updates = &self.node.memory.updates;
+        if let Some((loaded, load)) = self.last_load.take() {
+            updates.lock().learn(load, is_store && loaded == page);
+        }
+        if is_store || updates.lock().expects_store(instruction) {
+            return Access::Write;
+        }
+        self.last_load = Some((page, instruction));
+        Access::Read
+    }
+
+    /// For an access that is known, or guessed, to go on to the end of `span`.
+    pub fn plan_access(&mut self, fault: PageFault, region: Region, span: Span) -> Plan {
+        let (node, page, extent) = (self.node, fault.addr.page(), fault.addr.page().extent());
+        let most = (node.plan.memory_budget_bytes / BUDGET_SHARE).max(Extent::SIZE);
+        let span = Span::at(page.addr(), most).intersect(span).intersect(region.span);
+        let (goal, want) = (fault.access.into(), extent.pages_in(span));
+
+        let is_new = || node.shard(extent).holdings(extent).held.is_empty();
+        let may_claim = node.plan.read_ahead && region.mapping.backing == Backing::Zeroes;
+        let claims = match may_claim && node.plan.nodes > 1 && goal == Goal::Write && is_new() {
+            true => self.read_ahead.on_first_touch(extent).collect(),
+            false => Vec::new(),
+        };
+        let further = Span { start: extent.span().end, ..span };
+        Plan { need: Need { extent, goal, pages: page.as_set(), want }, further, claims }
+    }
+
+    /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
+    /// to be a first touch.
+    pub fn fetch_further(&self, plan: &Plan, was_blank: bool) {
+        let fetch = |extent: Extent, goal, pages| {
+            let mut shard = self.node.shard(extent);
+            shard.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
+        };
+        for extent in Extent::covering(plan.further) {
+            fetch(extent, plan.need.goal, extent.pages_in(plan.further));
+        }
+        // Reading one untouched page wins all the others. If it is in use, only a copy is made.
+        for &extent in plan.claims.iter().filter(|_| was_blank) {
+            let is_new = self.node.shard(extent).holdings(extent).held.is_empty();
+            if is_new && WINDOW.covers(extent.span()) {
+                fetch(extent, Goal::Read, PageSet::single(0));
+            }
+        }
+    }
+}

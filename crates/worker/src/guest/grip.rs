@@ -1,0 +1,76 @@
+//! Keeping a hot page until its thread has finished with it.
+//!
+//! A thread that takes a lock and then faults on the data under it would lose the lock's page
+//! meanwhile. Other nodes would fetch that page only to find the lock taken, and the thread would
+//! queue behind them all to release it. So the hold on a hot page stands still while its thread
+//! waits for another page, and is stretched while the lock is handed from thread to thread.
+
+use std::time::Duration;
+
+use tessellate_policy::{LONGEST_VISIT, SHORTEST_HOLD};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_types::{Addr, Extent, Page};
+
+use super::Guest;
+use super::pins::Pins;
+
+/// Time for a thread that has been woken to get a core.
+const HAND_OVER: Duration = Duration::from_micros(300);
+/// Time for a short critical section.
+const SECTION: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy)]
+pub struct Grip {
+    extent: Extent,
+    ticket: Ticket,
+    hold: Duration,
+}
+
+impl Guest {
+    /// The thread is about to wait for another page.
+    pub fn tighten_grip(&mut self) {
+        self.reset_grip(|_| LONGEST_VISIT);
+    }
+
+    /// The thread is about to run again.
+    pub fn loosen_grip(&mut self) {
+        self.reset_grip(|grip| grip.hold);
+    }
+
+    fn reset_grip(&mut self, time: impl FnOnce(Grip) -> Duration) {
+        let is_held =
+            |grip: &Grip| self.node.shard(grip.extent).reset_hold(grip.ticket, time(*grip));
+        self.grip = self.grip.filter(is_held);
+    }
+
+    /// Lets the thread run with the page that it faulted for.
+    pub fn hold(&mut self, pins: Pins, need: Need) {
+        if !self.node.plan.long_holds {
+            return pins.hold(SHORTEST_HOLD);
+        }
+        let bouncing = self.node.shard(need.extent).heat(need.extent).bouncing();
+        let mut hold = bouncing.hold(need.pages);
+        if self.grip.is_none() && need.goal == Goal::Write && bouncing.hot_page() == need.pages {
+            hold = hold.max(SECTION);
+            self.grip = Some(Grip { extent: need.extent, ticket: pins.first_ticket(), hold });
+        }
+        pins.hold(hold);
+    }
+
+    /// This thread has woken others, who may well be on this node and want the word next.
+    pub fn hand_over(&self, word: Addr) {
+        self.stretch(word.page(), HAND_OVER);
+    }
+
+    /// This thread has been woken.
+    pub fn take_over(&self, word: Addr) {
+        self.stretch(word.page(), SECTION);
+    }
+
+    fn stretch(&self, page: Page, time: Duration) {
+        if self.node.plan.long_holds && self.node.plan.nodes > 1 {
+            self.node.shard(page.extent()).stretch_hold(page, time);
+        }
+    }
+}
