@@ -2,15 +2,11 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/crowd $(OUT)/digest.py standin
+all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/digest.py standin
 
-$(OUT)/simreads: simreads.c
+$(OUT)/%: %.c
 	mkdir -p $(OUT)
-	$(CC) $(CFLAGS) -Wall -Wextra -o $@ $< $(LDFLAGS)
-
-$(OUT)/crowd: crowd.c
-	mkdir -p $(OUT)
-	$(CC) $(CFLAGS) -Wall -Wextra -pthread -o $@ $< $(LDFLAGS)
+	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS)
 
 $(OUT)/digest.py: digest.py
 	install -D $< $@

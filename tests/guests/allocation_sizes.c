@@ -1,5 +1,5 @@
 // Allocations of every size keep their content and their errors, and library calls are bound.
-// linkages: pie fixed
+// linkages: all
 #include "guest.h"
 #include <malloc.h>
 

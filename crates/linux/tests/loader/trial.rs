@@ -105,6 +105,22 @@ impl Machine for Strict<'_> {
         &self.cluster
     }
 
+    fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
+        for (index, byte) in into.iter_mut().enumerate() {
+            let at = from + index as u64;
+            let region = self.regions.at(at).ok_or(Errno::EFAULT)?.clip(Span::at(at, 1));
+            *byte = match region.mapping.backing {
+                Backing::File { offset, .. } => *self.file.get(offset as usize).unwrap_or(&0),
+                Backing::Zeroes => 0,
+            };
+        }
+        Ok(())
+    }
+
+    fn regions(&mut self, span: Span) -> Vec<Region> {
+        self.regions.within(whole_pages(span)).collect()
+    }
+
     fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
         assert!(self.can_write(Span::at(to, bytes.len() as u64)), "a wild store at {to:?}");
         Ok(())
@@ -157,10 +173,8 @@ impl Machine for Strict<'_> {
         fn current_cpu(&Self) -> u32;
         fn warn(&mut Self, &str) -> ();
         fn halt(&mut Self, &str) -> !;
-        fn read(&mut Self, Addr, &mut [u8]) -> Result<(), Errno>;
         fn compare_exchange(&mut Self, Addr, u32, u32) -> Result<u32, Errno>;
         fn discard(&mut Self, Span) -> ();
-        fn regions(&mut Self, Span) -> Vec<Region>;
         fn move_touched(&mut Self, Span, Addr) -> Result<(), Errno>;
         fn heap(&mut Self) -> Span;
         fn futex_wait(&mut Self, Addr, u32, u32, Option<JobTime>) -> Result<WaitEnd, Errno>;
