@@ -13,6 +13,8 @@ pub enum Fault {
     KillNode,
     /// It dies in silence, and loses what it had not synced.
     PowerLoss,
+    /// Every node loses power at once, so that only what was synced is left.
+    Blackout,
     OldDisk,
     EmptyDisk,
     ShortPause,
@@ -54,7 +56,7 @@ use Fault::*;
 impl Fault {
     /// Whether it takes network namespaces or a file system of its own, and so root.
     pub fn needs_sandbox(self) -> bool {
-        matches!(self, PowerLoss | FullDisk | SlowDisk | ClockJump | DropConnections)
+        matches!(self, PowerLoss | Blackout | FullDisk | SlowDisk | ClockJump | DropConnections)
             || self.is_partition()
     }
 
@@ -82,7 +84,7 @@ impl Fault {
     pub fn longest_stall(self) -> Option<f64> {
         match self {
             // The promise is only that the job ends well.
-            KillLauncher | LoseRecord | PauseLauncher | CorruptEveryCopy => None,
+            KillLauncher | LoseRecord | PauseLauncher | Blackout | CorruptEveryCopy => None,
             KillWorker | KillNode | OldDisk | EmptyDisk | CorruptOneCopy | Drain => Some(10.0),
             _ => Some(20.0),
         }

@@ -18,7 +18,7 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
         match event {
             Event::Struck { fault, is_second, .. } => {
                 may_never_finish |= *fault == Fault::CorruptEveryCopy;
-                may_halt = *is_second || may_never_finish;
+                may_halt = *is_second || *fault == Fault::Blackout || may_never_finish;
             }
             Event::Exited { status: Some(0), .. } => has_finished = true,
             &Event::Exited { launcher, status } => {

@@ -75,6 +75,7 @@ pub fn run_trial(bed: &Bed, plan: &Plan, directory: &Path) -> Result<()> {
 fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     let mut options = vec![format!("--checkpoint-every={}ms", plan.checkpoint_every_ms)];
     options.extend(plan.migrates.then(|| "--migrate-every=20ms".into()));
+    options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));
     options
 }
@@ -144,6 +145,9 @@ impl Trial {
             self.job.resume(&[])?;
         }
         if wounds.len() > 1 {
+            within(LONGEST_OUTAGE_S, || !self.job.has_launcher() || self.runs_after(epoch));
+        }
+        if wounds.len() > 1 || blow.fault == Fault::Blackout {
             return self.outlast(wounds, epoch);
         }
         let runs = self.hold(blow.fault) || self.await_new_epoch(epoch);
@@ -151,11 +155,10 @@ impl Trial {
         Ok(runs)
     }
 
-    /// Two failures may take both copies, or a majority, and so stall or halt the job. Once both
+    /// Several failures may take both copies, or a majority, and so stall or halt the job. Once the
     /// machines are back with their disks, it must be possible to go on.
     fn outlast(&mut self, wounds: Vec<Wound>, epoch: u64) -> Result<bool> {
-        within(LONGEST_OUTAGE_S, || !self.job.has_launcher() || self.runs_after(epoch));
-        // That epoch may be the one that the second fault is about to end.
+        // A new epoch may be the one that the second fault is about to end.
         sleep(self.rng.random_range(1.0..20.0));
         wounds.into_iter().try_for_each(|wound| self.heal(wound))?;
         if self.settle() || self.job.has_launcher() || self.job.has_finished() {

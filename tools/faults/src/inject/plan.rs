@@ -96,6 +96,11 @@ impl Dealer {
 }
 
 impl Plan {
+    /// No node can hold the ledger, and two just can. Then pages are evicted during checkpoints.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.workload == Workload::Ledger && self.nodes >= 4 && self.seed.is_multiple_of(2)
+    }
+
     pub fn has_clock_jumps(&self) -> bool {
         self.blows.iter().any(|blow| blow.fault == ClockJump)
     }

@@ -7,6 +7,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use super::Trial;
+use super::cluster::Machine;
 use super::network::{Direction, Party};
 use crate::fault::Fault::{self, *};
 use crate::history::Event;
@@ -40,6 +41,10 @@ impl Trial {
             KillWorker => victim.signal_workers(Signal::KILL),
             KillNode | OldDisk | EmptyDisk => victim.kill(),
             PowerLoss => self.cut_power(machine)?,
+            Blackout => {
+                self.cluster.machines.iter().for_each(Machine::pause);
+                (0..self.plan.nodes).try_for_each(|machine| self.cut_power(machine))?;
+            }
             ShortPause | LongPause => victim.pause(),
             DropConnections => self.cluster.network()?.reset_connections(machine)?,
             FullDisk => victim.disk.fill()?,
@@ -97,6 +102,12 @@ impl Trial {
         self.cluster.network()?.reset_connections(machine)
     }
 
+    fn restore_power(&mut self, machine: usize) -> Result<()> {
+        self.cluster.machines[machine].disk.regain_power()?;
+        self.cluster.network()?.mend(machine)?;
+        self.cluster.boot(machine)
+    }
+
     /// Kills a worker too, so that the checkpoint is needed.
     fn corrupt(&mut self, damaged: &[usize], loses_worker: usize) -> Result<()> {
         let machines = &self.cluster.machines;
@@ -125,7 +136,8 @@ impl Trial {
     pub(super) fn heal(&mut self, Wound { fault, machine, launcher_pid }: Wound) -> Result<()> {
         let victim = &self.cluster.machines[machine];
         match fault {
-            PowerLoss => victim.disk.regain_power()?,
+            PowerLoss => self.restore_power(machine)?,
+            Blackout => (0..self.plan.nodes).try_for_each(|it| self.restore_power(it))?,
             OldDisk => victim.disk.restore_backup()?,
             EmptyDisk => victim.disk.erase()?,
             ShortPause | LongPause => victim.wake(),
@@ -134,10 +146,10 @@ impl Trial {
             PauseLauncher | ShortPauseLauncher => self.signal_launcher(launcher_pid, Signal::CONT),
             _ => {}
         }
-        if fault.is_partition() || fault == PowerLoss {
+        if fault.is_partition() {
             self.cluster.network()?.mend(machine)?;
         }
-        if matches!(fault, KillNode | OldDisk | EmptyDisk | PowerLoss | Drain) {
+        if matches!(fault, KillNode | OldDisk | EmptyDisk | Drain) {
             self.cluster.boot(machine)?;
         }
         self.job.history.note(Event::Healed { fault });
