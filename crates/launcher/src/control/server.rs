@@ -1,6 +1,6 @@
 use std::fs::{self, DirBuilder, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub struct JobDir(Directory);
 
 pub struct Control {
     directory: Directory,
+    /// While the name leads to this, no successor has come.
+    socket_inode: u64,
     board: Arc<Board>,
     credentials: Credentials,
 }
@@ -73,7 +75,8 @@ impl JobDir {
     pub fn serve(self, board: Arc<Board>, credentials: Credentials) -> Result<Arc<Control>> {
         let _ = fs::remove_file(self.0.join(SOCKET));
         let listener = UnixListener::bind(self.0.join(SOCKET)).context("cannot make the socket")?;
-        let control = Arc::new(Control { directory: self.0, board, credentials });
+        let socket_inode = fs::metadata(self.0.join(SOCKET))?.ino();
+        let control = Arc::new(Control { directory: self.0, socket_inode, board, credentials });
         control.leave(&control.board.status()).context("cannot write in the job's directory")?;
         let served = control.clone();
         thread::Builder::new().name("control".into()).spawn(move || {
@@ -90,11 +93,16 @@ impl JobDir {
 impl Control {
     /// Leaves the present status behind, in case we are killed. Nothing depends on it.
     pub fn note(&self) {
-        let _ = self.leave(&self.board.status());
+        if self.is_ours() {
+            let _ = self.leave(&self.board.status());
+        }
     }
 
     /// Leaves the job's last status behind.
     pub fn close(&self, exit_status: u8, error: Option<&Error>) {
+        if !self.is_ours() {
+            return;
+        }
         let last = Status {
             state: if error.is_some() { State::Halted } else { State::Finished },
             exit_status: Some(exit_status),
@@ -105,6 +113,11 @@ impl Control {
         if let Err(error) = closed {
             tell_user(format_args!("warning: cannot update the job directory: {error}"));
         }
+    }
+
+    /// A launcher that wakes after a takeover may fail in any way before it learns of that.
+    fn is_ours(&self) -> bool {
+        fs::metadata(self.directory.join(SOCKET)).is_ok_and(|it| it.ino() == self.socket_inode)
     }
 
     fn leave(&self, status: &Status) -> io::Result<()> {

@@ -31,6 +31,17 @@ fn a_job_is_resumed_on_more_nodes_and_on_fewer() {
 }
 
 #[test]
+fn a_launcher_that_ends_leaves_a_successors_socket_alone() {
+    let bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
+    let socket = format!("{}/control.sock", bank.job_dir);
+    fs::remove_file(&socket).and_then(|()| fs::write(&socket, "another's")).unwrap();
+    let mut launcher = bank.launcher;
+    signal(launcher.0.id(), Signal::USR2);
+    launcher.0.wait().unwrap();
+    assert!(fs::exists(&socket).unwrap());
+}
+
+#[test]
 fn a_finished_job_is_not_run_again() {
     let scratch = TempDir::new().unwrap();
     let job_dir = scratch.path().to_str().unwrap();
