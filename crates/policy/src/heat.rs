@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_types::{EXTENT_PAGES, JobTime, PageSet};
+use tessellate_types::{Access, EXTENT_PAGES, JobTime, PageSet};
 
 use crate::Bouncing;
 
@@ -11,6 +11,7 @@ const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
 const GRUDGE: Duration = Duration::from_millis(250);
+const FAVOURS_IN_A_ROW: u8 = 128;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Heat {
@@ -18,6 +19,9 @@ pub struct Heat {
     warm: PageSet,
     /// Faulted on since another node last disturbed the extent.
     demanded: PageSet,
+    /// Those of them that were to be written.
+    written: PageSet,
+    favours: u8,
     bouncing: Bouncing,
     /// Given up to another node's guess, at `lent_at`.
     lent: PageSet,
@@ -26,11 +30,14 @@ pub struct Heat {
 }
 
 impl Heat {
-    pub fn on_fault(&mut self, pages: PageSet, is_spinning: bool, now: JobTime) {
+    pub fn on_fault(&mut self, pages: PageSet, access: Access, is_spinning: bool, now: JobTime) {
         self.bouncing.on_fault(pages, is_spinning, now);
         self.warm = self.warm(now) | pages;
         self.last_fault = now;
         self.demanded |= pages;
+        if access == Access::Write {
+            self.written |= pages;
+        }
         if self.lent.overlaps(pages) && now.since(self.lent_at) < TOO_SOON {
             self.regretted |= std::mem::take(&mut self.lent);
         }
@@ -41,7 +48,15 @@ impl Heat {
         // One page that keeps bouncing says nothing about its neighbours.
         self.demanded =
             if pages == self.bouncing.page() { self.demanded - pages } else { PageSet::EMPTY };
+        self.written &= self.demanded;
         self.bouncing.on_taken(pages, now);
+    }
+
+    /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
+    /// they cannot starve.
+    pub fn may_favour_neighbours(&mut self) -> bool {
+        self.favours = (self.favours + 1) % FAVOURS_IN_A_ROW;
+        self.favours != 0
     }
 
     pub fn bouncing(&self) -> Bouncing {
@@ -51,8 +66,9 @@ impl Heat {
     /// The neighbours to fetch with a page. Each undisturbed fault after the second doubles them,
     /// so a table that is only read is copied whole in eight faults, and one that is fought over
     /// goes a page at a time.
-    pub fn neighbours(&self, slot: u32) -> PageSet {
-        let doublings = (self.demanded | PageSet::single(slot)).count().saturating_sub(2);
+    pub fn neighbours(&self, slot: u32, access: Access) -> PageSet {
+        let earlier = if access == Access::Write { self.written } else { self.demanded };
+        let doublings = (earlier | PageSet::single(slot)).count().saturating_sub(2);
         let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
         let start = slot / size * size;
         PageSet::run(start..start + size) - self.bouncing.page()
@@ -89,8 +105,8 @@ mod tests {
         let (mut heat, mut held, mut faults) = (Heat::default(), PageSet::EMPTY, 0);
         for slot in (0..EXTENT_PAGES).map(|n| n * 37 % EXTENT_PAGES) {
             if !held.contains(slot) {
-                held |= heat.neighbours(slot);
-                heat.on_fault(PageSet::single(slot), false, JobTime(0));
+                held |= heat.neighbours(slot, Access::Read);
+                heat.on_fault(PageSet::single(slot), Access::Read, false, JobTime(0));
                 disturb(&mut heat, slot);
                 faults += 1;
             }
@@ -113,7 +129,7 @@ mod tests {
         let (mut heat, run) = (Heat::default(), PageSet::run(8..16));
         let at = |ms| JobTime(0) + Duration::from_millis(ms);
         assert_eq!(heat.withhold(run, at(1000)), PageSet::EMPTY);
-        heat.on_fault(PageSet::single(9), false, at(1001));
+        heat.on_fault(PageSet::single(9), Access::Read, false, at(1001));
         assert_eq!(heat.withhold(run, at(1100)), run);
         assert_eq!(heat.withhold(run, at(2000)), PageSet::EMPTY);
     }

@@ -53,7 +53,7 @@ impl<C> Line<C> {
             self.invalidate(site, pages);
             let queue = self.queue.take_pages(pages);
             match grant.goal {
-                Goal::Discard => site.wake(queue.into_waiters()),
+                Goal::Discard => _ = site.wake(queue.into_waiters()),
                 _ => part.queue = queue,
             }
         }

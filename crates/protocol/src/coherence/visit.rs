@@ -32,8 +32,9 @@ impl<C> Line<C> {
             Op::Wait { bitset, .. } => {
                 self.enqueue(site, Waiter { node, ticket, word, bitset, hops: 0 });
             }
-            Op::Wake { count, bitset } => {
-                let woken = self.wake(site, word, bitset, count);
+            Op::Wake { count, bitset, neighbours_first } => {
+                let first = neighbours_first.then_some(node);
+                let woken = site.wake(self.queue.take(word, bitset, count, first));
                 site.answer(node, ticket, Answer::Woke(woken));
             }
             // If it is not here, news of a wake or a requeue is already on its way.
@@ -55,8 +56,8 @@ impl<C> Line<C> {
         if expected.is_some_and(|expected| site.host.load(from) != expected) {
             return None;
         }
-        let woken = self.wake(site, from, ANY_BITSET, wake);
-        Some((woken, self.queue.take(from, ANY_BITSET, limit)))
+        let woken = site.wake(self.queue.take(from, ANY_BITSET, wake, None));
+        Some((woken, self.queue.take(from, ANY_BITSET, limit, None)))
     }
 
     pub fn finish_requeue<H: Host>(&mut self, site: &mut Site<H>, to: Addr, waiters: Vec<Waiter>) {
@@ -70,13 +71,6 @@ impl<C> Line<C> {
         self.queue.push(waiter);
         let Waiter { node, ticket, word, hops, .. } = waiter;
         site.answer(node, ticket, Answer::Queued { word, hops });
-    }
-
-    fn wake<H: Host>(&mut self, site: &mut Site<H>, word: Addr, bitset: u32, count: u32) -> u32 {
-        let waiters = self.queue.take(word, bitset, count);
-        let woken = waiters.len() as u32;
-        site.wake(waiters);
-        woken
     }
 }
 
@@ -96,8 +90,9 @@ impl<H: Host> Site<'_, H> {
         self.send(node, Body::Answer(smallvec![ticket], answer));
     }
 
-    /// Sends one message to each node, however many of its threads wake.
-    pub(super) fn wake(&mut self, waiters: Vec<Waiter>) {
+    /// Sends one message to each node, however many of its threads wake. Returns the count.
+    pub(super) fn wake(&mut self, waiters: Vec<Waiter>) -> u32 {
+        let woken = waiters.len() as u32;
         let mut by_node = BTreeMap::<NodeId, SmallVec<_>>::new();
         for waiter in waiters {
             by_node.entry(waiter.node).or_default().push(waiter.ticket);
@@ -105,5 +100,6 @@ impl<H: Host> Site<'_, H> {
         for (node, tickets) in by_node {
             self.send(node, Body::Answer(tickets, Answer::Woken));
         }
+        woken
     }
 }

@@ -21,8 +21,9 @@ pub const ANY_BITSET: u32 = u32::MAX;
 pub enum Op {
     /// A [`Sleeper`] makes sense of the answers.
     Wait { expected: u32, bitset: u32 },
-    /// Answered by `Woke`.
-    Wake { count: u32, bitset: u32 },
+    /// Answered by `Woke`. Waiters go oldest first, except that with `neighbours_first` those on the
+    /// waker's node go before the others. Linux promises no order.
+    Wake { count: u32, bitset: u32, neighbours_first: bool },
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
 }

@@ -26,10 +26,21 @@ impl Queue {
         self.0.append(&mut other.0);
     }
 
-    /// Takes out the oldest `count` waiters on `word` that share a bit with `bitset`.
-    pub fn take(&mut self, word: Addr, bitset: u32, count: u32) -> Vec<Waiter> {
+    /// Takes out `count` waiters on `word` that share a bit with `bitset`: those on the node
+    /// `first`, and then the oldest.
+    pub fn take(
+        &mut self,
+        word: Addr,
+        bitset: u32,
+        count: u32,
+        first: Option<NodeId>,
+    ) -> Vec<Waiter> {
         let matches = |waiter: &mut Waiter| waiter.word == word && waiter.bitset & bitset != 0;
-        self.0.extract_if(.., matches).take(count as usize).collect()
+        let is_first = |waiter: &mut Waiter| Some(waiter.node) == first && matches(waiter);
+        let mut taken: Vec<_> = self.0.extract_if(.., is_first).take(count as usize).collect();
+        let more = count as usize - taken.len();
+        taken.extend(self.0.extract_if(.., matches).take(more));
+        taken
     }
 
     pub fn take_pages(&mut self, pages: PageSet) -> Queue {

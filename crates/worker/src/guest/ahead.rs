@@ -36,8 +36,10 @@ impl Guest {
         let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
 
         let shard = self.node.shard(page.extent());
-        let (has, near) =
-            (shard.holdings(page.extent()), shard.heat(page.extent()).neighbours(page.slot()));
+        let (has, near) = (
+            shard.holdings(page.extent()),
+            shard.heat(page.extent()).neighbours(page.slot(), access),
+        );
         // A store takes back what this node has shared out, but not what others are writing.
         let near = if access == Access::Write { near & has.held } else { near };
         plan.need.want |= near & page.extent().pages_in(region.span);

@@ -72,7 +72,8 @@ impl Guest {
 
     pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
         let _stalled = self.attention.activity.stall();
-        self.send_futex(self.mailbox.ticket(), word, Op::Wake { count, bitset });
+        let wake = Op::Wake { count, bitset, neighbours_first: self.may_favour_neighbours(word) };
+        self.send_futex(self.mailbox.ticket(), word, wake);
         let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
         if woken > 0 {
             self.hand_over(word);

@@ -46,7 +46,7 @@ impl Guest {
 
     /// Lets the thread run with the page that it faulted for.
     pub fn hold(&mut self, pins: Pins, need: Need) {
-        if !self.node.plan.long_holds {
+        if !self.has_long_holds() {
             return pins.hold(SHORTEST_HOLD);
         }
         let bouncing = self.node.shard(need.extent).heat(need.extent).bouncing();
@@ -56,6 +56,12 @@ impl Guest {
             self.grip = Some(Grip { extent: need.extent, ticket: pins.first_ticket(), hold });
         }
         pins.hold(hold);
+    }
+
+    /// A lock that is handed round one node before it leaves costs one visit, not one for each thread.
+    pub fn may_favour_neighbours(&self, word: Addr) -> bool {
+        let extent = word.page().extent();
+        self.has_long_holds() && self.node.shard(extent).heat_mut(extent).may_favour_neighbours()
     }
 
     /// This thread has woken others, who may well be on this node and want the word next.
@@ -68,8 +74,12 @@ impl Guest {
         self.stretch(word.page(), SECTION);
     }
 
+    fn has_long_holds(&self) -> bool {
+        self.node.plan.long_holds && self.node.plan.nodes > 1
+    }
+
     fn stretch(&self, page: Page, time: Duration) {
-        if self.node.plan.long_holds && self.node.plan.nodes > 1 {
+        if self.has_long_holds() {
             self.node.shard(page.extent()).stretch_hold(page, time);
         }
     }

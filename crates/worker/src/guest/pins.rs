@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_linux::{Interrupted, Machine};
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Need, NoRoom, Outcome};
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_types::{Access, Backing, Extent, Page, PageSet};
 
 use super::fault::{Miss, Refusal};
@@ -99,7 +99,8 @@ impl Guest {
         pins.tickets.push((need, ticket));
 
         let mut shard = node.shard(need.extent);
-        shard.note_fault(need.extent, need.pages, self.is_spinning);
+        let access = if need.goal == Goal::Read { Access::Read } else { Access::Write };
+        shard.heat_mut(need.extent).on_fault(need.pages, access, self.is_spinning, began);
         shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
         let at_once = self.mailbox.take();
         drop(shard);

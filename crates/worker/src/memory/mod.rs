@@ -24,7 +24,7 @@ pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::{Heat, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Extent, FanOut, NodeId, PageSet, Span, WINDOW};
+use tessellate_types::{Extent, FanOut, NodeId, Span, WINDOW};
 pub use view::View;
 
 use crate::checkpoint::Saving;
@@ -160,7 +160,7 @@ impl Locked {
         self.state.heat.get(&extent).copied().unwrap_or_default()
     }
 
-    pub fn note_fault(&mut self, extent: Extent, pages: PageSet, is_spinning: bool) {
-        self.state.heat.entry(extent).or_default().on_fault(pages, is_spinning, self.node.now());
+    pub fn heat_mut(&mut self, extent: Extent) -> &mut Heat {
+        self.state.heat.entry(extent).or_default()
     }
 }

@@ -40,7 +40,8 @@ impl Step<'_> {
 
     pub(super) fn wake(&mut self, id: ThreadId, word: Addr, count: u32, bitset: u32) {
         self.threads[id].state = State::Waking;
-        self.futex(ticket(id, WAKE_SERIAL), word, Op::Wake { count, bitset });
+        let neighbours_first = id.is_multiple_of(2);
+        self.futex(ticket(id, WAKE_SERIAL), word, Op::Wake { count, bitset, neighbours_first });
     }
 
     pub(super) fn requeue(&mut self, id: ThreadId, requeue: Requeue, to: Addr) {

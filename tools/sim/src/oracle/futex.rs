@@ -73,7 +73,7 @@ impl Oracle {
                 self.end(ticket, End::Mismatch);
             }
             (Some((_, Op::Wait { .. })), Answer::Blank) => self.end(ticket, End::Blank),
-            (Some((word, Op::Wake { count, bitset })), Answer::Woke(woken)) => {
+            (Some((word, Op::Wake { count, bitset, .. })), Answer::Woke(woken)) => {
                 self.check_wake(word, bitset, count, woken);
             }
             (None, Answer::Queued { hops: 1.., .. }) => {}
