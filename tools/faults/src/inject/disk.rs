@@ -85,9 +85,9 @@ impl Disk {
         self.run("rm -rf disk/store")
     }
 
-    /// Flips bits all through every segment. Returns how many segments there were.
-    pub fn corrupt(&self) -> Result<usize> {
-        let is_segment = |file: &DirEntry| file.file_name().to_string_lossy().contains('-');
+    /// Flips bits all through each segment that has `part` in its name, and returns their number.
+    pub fn corrupt(&self, part: &str) -> Result<usize> {
+        let is_segment = |file: &DirEntry| file.file_name().to_string_lossy().contains(part);
         let open = |file: DirEntry| File::options().read(true).write(true).open(file.path()).ok();
         let mut count = 0;
         for file in files(&self.store(), |_| true).filter(is_segment).filter_map(open) {

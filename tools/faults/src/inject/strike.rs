@@ -110,10 +110,12 @@ impl Trial {
 
     /// Kills a worker too, so that the checkpoint is needed.
     fn corrupt(&mut self, damaged: &[usize], loses_worker: usize) -> Result<()> {
+        // Damage to the manifest is met first, and would hide what becomes of damaged pages.
+        let part = if self.rng.random() { "-node" } else { "-" };
         let machines = &self.cluster.machines;
         // No new checkpoint must replace the damaged one.
         machines[loses_worker].signal_workers(Signal::STOP);
-        let segments = damaged.iter().map(|&index| machines[index].disk.corrupt());
+        let segments = damaged.iter().map(|&index| machines[index].disk.corrupt(part));
         let segments = segments.sum::<Result<usize>>()?;
         machines[loses_worker].signal_workers(Signal::KILL);
         ensure!(segments > 0 || !self.job.has_launcher(), "there was no segment to damage");
