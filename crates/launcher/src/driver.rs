@@ -14,7 +14,8 @@ use crate::clock::JobClock;
 use crate::commit::{self, Opened};
 use crate::control::{Control, State};
 use crate::epoch::{self, End, Job, Mishap};
-use crate::pool::{Member, Pool};
+use crate::pool::{Member, Name, Pool};
+use crate::record::Deposed;
 use crate::{Recipe, tell_user};
 
 /// What others send to a process in order to tell it something.
@@ -36,6 +37,8 @@ pub struct Driver {
     /// Why threads are not running, and since when that is known.
     outage: Option<(String, Instant)>,
     stopped_at: Instant,
+    /// The members of the last epoch in which threads ran.
+    proven: Vec<Name>,
     fruitless_epochs: u32,
     false_starts: u32,
     forwards_signals: bool,
@@ -57,6 +60,7 @@ impl Driver {
             control,
             outage: None,
             stopped_at: Instant::now(),
+            proven: Vec::new(),
             fruitless_epochs: 0,
             false_starts: 0,
             forwards_signals: false,
@@ -96,6 +100,7 @@ impl Driver {
             forward_signals(self.board.clone())?;
         }
         self.false_starts = 0;
+        self.proven = self.board.scene.lock().names.clone();
         if let Some((cause, since)) = self.outage.take() {
             let record = self.board.keeper.update(|record| record.recoveries += 1)?;
             self.board.tally.lock().recoveries.push(since.elapsed());
@@ -131,7 +136,7 @@ impl Driver {
         self.false_starts += 1;
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
         let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {
-            return Err(error);
+            return self.turn_newcomers_away(error, members);
         };
         if !has_hope {
             return Err(error).context("it has failed again and again");
@@ -142,6 +147,20 @@ impl Driver {
             None => self.pool.blame(name),
         }
         self.outage.get_or_insert((mishap.to_string(), self.stopped_at));
+        Ok(())
+    }
+
+    /// A spare or a joining node may have an unsuitable CPU or kernel, which must not halt the job.
+    fn turn_newcomers_away(&mut self, error: Error, members: &[Member]) -> Result<()> {
+        let (proven, new): (Vec<_>, Vec<_>) =
+            members.iter().map(|member| &member.name).partition(|name| self.proven.contains(name));
+        if proven.is_empty() || new.is_empty() || error.is::<Deposed>() {
+            return Err(error);
+        }
+        for name in new {
+            tell_user(format_args!("warning: trying without {name}: {error:#}"));
+            self.pool.turn_away(name);
+        }
         Ok(())
     }
 

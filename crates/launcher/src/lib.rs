@@ -3,7 +3,7 @@
 //! It is on the path of no fault and no futex. It hosts the guest's origin, carries calls to it
 //! and pokes from it, and knows where each thread is.
 //!
-//! - `run` comes by a job, new or another launcher's, and takes its `record`.
+//! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
 //! - `control` serves the other commands, from the `board` that outlasts the epochs.
@@ -15,14 +15,17 @@ mod control;
 mod driver;
 mod epoch;
 mod options;
+mod outlets;
 mod pool;
 mod record;
+mod resume;
 mod run;
 mod stats;
 
 pub use control::{NodeStatus, State, Status, checkpoint, drain, join, migrate, status};
 pub use options::{Nodes, Recipe, Site};
-pub use run::{Resumption, Source, resume, run};
+pub use resume::{Resumption, Source, resume};
+pub use run::run;
 pub use tessellate_linux::loader::Relink;
 
 /// The exit status for Tessellate's own failures.

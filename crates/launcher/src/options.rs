@@ -57,9 +57,3 @@ pub struct Site {
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
 }
-
-impl Site {
-    pub(crate) fn credentials_for(&self, key: Option<&OsString>) -> Result<Credentials> {
-        (self.credentials)(key.map(Path::new))
-    }
-}

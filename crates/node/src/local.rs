@@ -10,7 +10,7 @@ use std::process::Child;
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tessellate_net::Credentials;
-use tessellate_store::{Machine, Store};
+use tessellate_store::Store;
 
 use crate::{child, serve};
 
@@ -48,8 +48,7 @@ pub fn serve_local() -> Result<Infallible> {
     let mut set = CpuSet::new();
     cores.into_iter().for_each(|core| set.set(core));
     sched_setaffinity(None, &set).context("cannot pin the node to its cores")?;
-    let stand_in = Machine(format!("the stand-in at {}", path.display()));
-    let store = Store::open(path.as_ref(), stand_in, credentials.clone())
+    let store = Store::stand_in(path.as_ref(), credentials.clone())
         .with_context(|| format!("cannot use {}", path.display()))?;
     serve(listener.context("no port was handed over")?.into(), credentials, Some(store))
 }

@@ -66,6 +66,8 @@ pub enum Progress {
 /// What one store has of one job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
+    /// Goes with the directory, whatever address it is served at. An emptied one gets another.
+    pub identity: String,
     pub machine: Machine,
     pub ledger: Ledger,
     /// With the size of each.

@@ -39,6 +39,7 @@ impl fmt::Display for Machine {
 
 pub struct Store {
     directory: Directory,
+    identity: String,
     machine: Machine,
     /// For copying to other stores.
     credentials: Credentials,
@@ -59,7 +60,22 @@ impl From<Cause> for Stop {
 impl Store {
     /// Makes the directory if need be.
     pub fn open(path: &Path, machine: Machine, credentials: Credentials) -> io::Result<Store> {
-        Ok(Store { directory: Directory::prepare(path)?, machine, credentials })
+        let directory = Directory::prepare(path)?;
+        Ok(Store { identity: directory.identity()?, directory, machine, credentials })
+    }
+
+    /// For a node that stands in for a machine. Its identity is its directory's name.
+    pub fn stand_in(path: &Path, credentials: Credentials) -> io::Result<Store> {
+        let directory = Directory::prepare(path)?;
+        let identity = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        directory.show_identity(&identity);
+        let machine = Machine(format!("the stand-in at {}", path.display()));
+        Ok(Store { identity, directory, machine, credentials })
+    }
+
+    /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
+    pub fn demolish(path: &Path, job: JobId) {
+        Directory(path.into()).demolish(job);
     }
 
     pub fn path(&self) -> &Path {
@@ -121,7 +137,12 @@ impl Store {
 
     fn list(&self, job: JobId) -> Answer<Inventory> {
         let (ledger, segments) = self.directory.job(job).list()?;
-        Ok(Inventory { machine: self.machine.clone(), ledger, segments })
+        Ok(Inventory {
+            identity: self.identity.clone(),
+            machine: self.machine.clone(),
+            ledger,
+            segments,
+        })
     }
 
     /// The draft is ours, so it goes when its writer does, however that dies.

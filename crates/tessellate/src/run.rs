@@ -55,7 +55,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
             _ => Source::Record,
         },
     };
-    tessellate_launcher::resume(resumption, &site)
+    tessellate_launcher::resume(&resumption, &site)
 }
 
 /// An abort would read as the program's own SIGABRT.

@@ -10,7 +10,7 @@ use tessellate_types::Checkpoint;
 
 use super::opening::{client, try_reopen};
 use super::{Ending, Opened, Stage, Stored};
-use crate::pool::Pool;
+use crate::pool::{self, Pool};
 use crate::record::{Deposed, Keeper};
 use crate::tell_user;
 
@@ -64,10 +64,10 @@ fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
     if record.recipe.checkpoint_every.is_some() {
         let mut client = client(pool, &record);
         client.patience = PATIENCE;
-        let hosts = record.stores.iter().filter(|name| pool.locate(name).address == **name);
+        let hosts = record.stores.iter().filter(|name| !pool::is_local(name));
         at_each(&Vec::from_iter(hosts), |store| client.forget(store));
     }
-    pool.clean();
+    pool.clean(record.job);
     Ok(())
 }
 

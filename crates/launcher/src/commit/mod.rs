@@ -4,12 +4,14 @@ mod bulk;
 mod ending;
 mod manifest;
 mod opening;
+mod roll_call;
 mod salvage;
 mod scribe;
 
 pub use bulk::Stored;
 pub use ending::{conclude, conclude_for_another};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
-pub use opening::{Opened, begin, obstacle, reopen};
+pub use opening::{Opened, begin, reopen};
+pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Scribe, is_refusal};

@@ -1,49 +1,85 @@
 //! Rebuilds a lost record from the nodes' stores.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
-use tessellate_store::{Catalog, Client, Reader, at_each};
+use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use crate::pool::{Name, Pool};
 use crate::record::{self, JobRecord};
 
+/// The stores that have been looked for.
+struct Search<'a> {
+    pool: &'a Pool,
+    client: Client,
+    /// Each that answered, by its identity.
+    addresses: BTreeMap<String, String>,
+    catalog: Catalog,
+    tried: BTreeSet<Name>,
+    /// Those that did not answer, or hold no mark.
+    missing: Vec<Name>,
+}
+
 /// `job` may be left out if the stores have only one.
 pub fn salvage(pool: &Pool, job: Option<JobId>) -> Result<JobRecord> {
     let job = job.map_or_else(|| only_job(pool), Ok)?;
-    let client = |epoch| Client::new(pool.credentials.clone(), job, epoch);
-    let address = |name: &str| pool.locate(&name.into()).address;
-    let (mut salvage, mut catalog, mut newest) =
-        (Salvage::new(pool.names()), Catalog::default(), None);
+    let client = Client::new(pool.credentials.clone(), job, Epoch(0));
+    let (addresses, catalog, tried, missing) = Default::default();
+    let mut search = Search { pool, client, addresses, catalog, tried, missing };
+    search.look_for(&pool.names());
+    let (mut salvage, mut newest) =
+        (Salvage::new(search.addresses.keys().cloned().collect()), None);
     loop {
-        match salvage.step().map_err(explain)? {
-            SalvageStep::Ask(names, fence) => {
-                let (names, client) = (Vec::from_iter(names), client(fence.unwrap_or(Epoch(0))));
-                let answers = at_each(&names, |name| {
-                    let before = fence.map(|_| client.fence(&address(name))).transpose().ok()?;
-                    let inventory = client.list(&address(name)).ok()?;
-                    Some((before.unwrap_or(inventory.ledger), inventory))
-                });
-                for (name, answer) in names.into_iter().zip(answers) {
-                    answer
-                        .iter()
-                        .for_each(|(_, inventory)| catalog.add(&address(&name), inventory));
-                    salvage.on_ledger(name, answer.map(|(ledger, _)| ledger));
-                }
+        match salvage.step().map_err(|refusal| explain(refusal, &search.missing))? {
+            SalvageStep::Ask(stores, fence) => {
+                let stores = Vec::from_iter(stores);
+                let ledgers = search.ask(&stores, fence);
+                stores
+                    .into_iter()
+                    .zip(ledgers)
+                    .for_each(|(store, it)| salvage.on_ledger(store, it));
             }
             SalvageStep::Read(mark) => {
-                let bytes =
-                    Reader::new(client(mark.epoch), catalog.clone()).read(&mark.manifest)?;
-                let copy: JobRecord =
-                    record::decode(&bytes).context("cannot read the record's copy")?;
+                let reader = Reader::new(search.client.clone(), search.catalog.clone());
+                let copy: JobRecord = record::decode(&reader.read(&mark.manifest)?)
+                    .context("cannot read the record's copy")?;
+                search.look_for(&copy.stores);
                 salvage.on_record(mark, newest.insert(copy).standing.clone());
             }
             SalvageStep::Done(standing) => {
                 return Ok(JobRecord { standing, ..newest.expect("it was read") });
             }
         }
+    }
+}
+
+impl Search<'_> {
+    fn look_for(&mut self, names: &BTreeSet<Name>) {
+        let names = Vec::from_iter(names - &self.tried);
+        let addresses: Vec<_> = names.iter().map(|name| self.pool.locate(name).address).collect();
+        let answers = at_each(&addresses, |address| self.client.list(address).ok());
+        for ((name, address), answer) in names.into_iter().zip(addresses).zip(answers) {
+            if answer.as_ref().is_none_or(|inventory| inventory.ledger.mark.is_none()) {
+                self.missing.push(name.clone());
+            }
+            self.addresses.extend(answer.map(|inventory| (inventory.identity, address)));
+            self.tried.insert(name);
+        }
+    }
+
+    /// Each one's ledger, as it was before `fence`.
+    fn ask(&mut self, stores: &[String], fence: Option<Epoch>) -> Vec<Option<Ledger>> {
+        self.client.epoch = fence.unwrap_or(Epoch(0));
+        let answers = at_each(stores, |store| {
+            let address = self.addresses.get(store)?;
+            let before = fence.map(|_| self.client.fence(address)).transpose().ok()?;
+            let inventory = self.client.list(address).ok().filter(|it| it.identity == store)?;
+            Some((before.unwrap_or(inventory.ledger), address, inventory))
+        });
+        answers.iter().flatten().for_each(|(_, address, it)| self.catalog.add(address, it));
+        answers.into_iter().map(|answer| Some(answer?.0)).collect()
     }
 }
 
@@ -63,14 +99,14 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     }
 }
 
-fn explain(refusal: Unsalvageable<Name>) -> Error {
+fn explain(refusal: Unsalvageable, missing: &[Name]) -> Error {
+    let doubt = "cannot rule out a newer checkpoint without a majority of the job's nodes";
     match refusal {
         Unsalvageable::Finished => anyhow!("the job has finished"),
         Unsalvageable::NoMark => anyhow!("the nodes hold no checkpoint of the job"),
-        Unsalvageable::NoMajority(missing) => anyhow!(
-            "cannot rule out a newer checkpoint without a majority of the job's nodes: \
-             nothing was heard of the job from {}",
-            Vec::from_iter(missing).join(", ")
-        ),
+        Unsalvageable::NoMajority if missing.is_empty() => anyhow!("{doubt}: try again"),
+        Unsalvageable::NoMajority => {
+            anyhow!("{doubt}: nothing was heard of the job from {}", missing.join(", "))
+        }
     }
 }

@@ -9,8 +9,11 @@ use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, 
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
 use super::{Manifest, Stage};
-use crate::pool::{Member, Name};
+use crate::pool::Member;
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
+
+/// See [`Member::store`].
+type Identity = String;
 
 pub struct Scribe {
     pub client: Client,
@@ -18,8 +21,8 @@ pub struct Scribe {
     /// Other stores that can be reached, and may hold something.
     formers: Vec<Member>,
     keeper: Arc<Keeper>,
-    leader: Leader<Name, Block>,
-    machines: BTreeMap<Name, Machine>,
+    leader: Leader<Identity, Block>,
+    machines: BTreeMap<Identity, Machine>,
     /// Moves on after each failure, so that a full or distant store is not chosen again and again.
     pub turn: usize,
     /// The last thing that went wrong in the current task.
@@ -31,10 +34,10 @@ impl Scribe {
         client: Client,
         keeper: Arc<Keeper>,
         (members, formers): (Vec<Member>, Vec<Member>),
-        machines: BTreeMap<Name, Machine>,
+        machines: BTreeMap<Identity, Machine>,
         needs: BTreeSet<Segment>,
     ) -> Scribe {
-        let names = members.iter().map(|member| member.name.clone()).collect();
+        let names = members.iter().map(|member| member.store.clone()).collect();
         let leader = Leader::new(keeper.record().standing, names, needs);
         Scribe { client, members, formers, keeper, leader, machines, turn: 0, complaint: None }
     }
@@ -49,14 +52,14 @@ impl Scribe {
         for (member, answer) in
             self.members.iter().zip(at_each(&addresses, |it| self.client.list(it)))
         {
-            self.machines.insert(member.name.clone(), answer?.machine);
+            self.machines.insert(member.store.clone(), answer?.machine);
         }
         Ok(self.replica_for(0).is_some())
     }
 
     /// A member on another machine than this one, for its second copy.
     pub fn replica_for(&self, index: usize) -> Option<&Member> {
-        let machine = |member: &Member| self.machines.get(&member.name);
+        let machine = |member: &Member| self.machines.get(&member.store);
         let (before, after) = self.members.split_at(index);
         let others: Vec<_> =
             after.iter().chain(before).filter(|it| machine(it) != machine(&after[0])).collect();
@@ -107,7 +110,7 @@ impl Scribe {
         }
     }
 
-    fn follow(&mut self, mut step: Step<Name, Block>, checkpoints_added: u64) -> Result<()> {
+    fn follow(&mut self, mut step: Step<Identity, Block>, checkpoints_added: u64) -> Result<()> {
         self.complaint = None;
         loop {
             let outcome = match step {
@@ -116,7 +119,7 @@ impl Scribe {
                 Step::Survey => Ok(self.survey()),
                 Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
                 Step::Mark(names, mark) => {
-                    let stores = self.reachable().filter(|it| names.contains(&it.name)).cloned();
+                    let stores = self.reachable().filter(|it| names.contains(&it.store)).cloned();
                     let put =
                         |client: &Client, it: &str| client.mark(it, mark.checkpoint, mark.manifest);
                     Ok(Outcome::Marked(self.ask(stores.collect(), put).into_keys().collect()))
@@ -145,7 +148,11 @@ impl Scribe {
         }
     }
 
-    fn publish(&self, standing: Standing, checkpoints_added: u64) -> Result<Outcome<Name, Block>> {
+    fn publish(
+        &self,
+        standing: Standing,
+        checkpoints_added: u64,
+    ) -> Result<Outcome<Identity, Block>> {
         let checkpoint = standing.checkpoint();
         let mut copy = JobRecord { standing, ..self.keeper.record() };
         copy.checkpoints_committed += checkpoints_added;
@@ -160,11 +167,11 @@ impl Scribe {
         Ok(block)
     }
 
-    fn survey(&mut self) -> Outcome<Name, Block> {
+    fn survey(&mut self) -> Outcome<Identity, Block> {
         let inventories = self.ask(self.reachable().cloned().collect(), Client::list);
-        self.formers.retain(|former| inventories.contains_key(&former.name));
+        self.formers.retain(|former| inventories.contains_key(&former.store));
         let mut numbers = BTreeMap::new();
-        let shelf = |(name, inventory): (Name, Inventory)| {
+        let shelf = |(name, inventory): (Identity, Inventory)| {
             let next = numbers.len();
             let machine = *numbers.entry(inventory.machine).or_insert(next);
             (name, Shelf { machine, segments: inventory.segments.into_keys().collect() })
@@ -173,9 +180,9 @@ impl Scribe {
     }
 
     /// Each store takes in one segment at a time.
-    fn copy(&self, errands: &[Errand<Name>]) -> Result<()> {
+    fn copy(&self, errands: &[Errand<Identity>]) -> Result<()> {
         let address = |name: &str| {
-            &self.reachable().find(|store| store.name == name).expect("it was surveyed").address
+            &self.reachable().find(|it| it.store == name).expect("it was surveyed").address
         };
         let targets = Vec::from_iter(errands.iter().map(|it| &it.to).collect::<BTreeSet<_>>());
         let fill = |to: &str| {
@@ -194,13 +201,13 @@ impl Scribe {
         &mut self,
         stores: Vec<Member>,
         call: impl Fn(&Client, &str) -> Result<T, store::Error> + Sync,
-    ) -> BTreeMap<Name, T> {
+    ) -> BTreeMap<Identity, T> {
         let addresses: Vec<_> = stores.iter().map(|store| &store.address).collect();
         let answers = at_each(&addresses, |address| call(&self.client, address));
         let mut answered = BTreeMap::new();
-        for (store, answer) in stores.into_iter().zip(answers) {
+        for (asked, answer) in stores.into_iter().zip(answers) {
             match answer {
-                Ok(answer) => drop(answered.insert(store.name, answer)),
+                Ok(answer) => drop(answered.insert(asked.store, answer)),
                 Err(error) if error.is_fenced() || self.complaint.is_none() => {
                     self.complaint = Some(error.into());
                 }

@@ -17,11 +17,9 @@ use tessellate_wire::ToWorker;
 
 use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
 use crate::board::{Board, Wish};
-use crate::pool::STORE_PREFIX;
 use crate::{Nodes, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
-const UNDO_PREFIX: &str = "undo-";
 
 pub struct JobDir(Directory);
 
@@ -51,24 +49,8 @@ impl JobDir {
         opened.map(JobDir).with_context(|| format!("cannot use {}", path.display()))
     }
 
-    /// Removes what an earlier job left. The user's own files may be there too.
-    pub fn clear(&self) {
-        let is_ours = |name: &str| {
-            let is_numbered = |prefix, radix| {
-                name.strip_prefix(prefix).is_some_and(|it| u64::from_str_radix(it, radix).is_ok())
-            };
-            (is_numbered(STORE_PREFIX, 10) && self.0.join(name).join("drafts").is_dir())
-                || (is_numbered(UNDO_PREFIX, 16) && name.len() == UNDO_PREFIX.len() + 16)
-        };
-        for entry in fs::read_dir(self.0.join(".")).into_iter().flatten().flatten() {
-            if entry.file_name().to_str().is_some_and(is_ours) {
-                let _ = fs::remove_dir_all(entry.path());
-            }
-        }
-    }
-
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
-        job_dir.join(format!("{UNDO_PREFIX}{:016x}", job.0))
+        job_dir.join(format!("undo-{:016x}", job.0))
     }
 
     /// For whoever holds the record. It takes the socket from any earlier launcher.

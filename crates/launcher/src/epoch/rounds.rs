@@ -99,7 +99,11 @@ impl Rounds {
         }
         let order = self.board.next_order().filter(|order| order.carried_out_on.get().is_some());
         match self.scribe.mend().and(self.scribe.repair(damaged)) {
-            Err(error) => self.complain("the lost copies were not made again", error, order),
+            Err(error) => {
+                // A commit makes whatever copies it lacks.
+                self.job.wants_checkpoint.store(true, Ordering::Relaxed);
+                self.complain("the lost copies were not made again", error, order)
+            }
             Ok(()) => {
                 self.scribe.sweep(self.attempt);
                 order.inspect(|order| self.board.answer(order, self.verdict_on(order)));
@@ -112,6 +116,9 @@ impl Rounds {
         let name = order.carried_out_on.get().expect("it was carried out");
         let place = self.scribe.members.iter().position(|member| member.name == *name);
         match (&order.wish, place) {
+            (Wish::Drain(_), _) if self.scribe.replica_for(0).is_none() => {
+                Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
+            }
             (Wish::Drain(_), _) => Ok(format!("{name} is drained")),
             (_, Some(place)) => Ok(format!("{name} has joined as node {place}")),
             (_, None) => Err(format!("{name} could not be used")),
@@ -219,8 +226,11 @@ impl Rounds {
         }
         ensure!(has_two_machines, "all of the job's nodes are on one machine");
         self.attempt.0 += 1;
+        let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
+        let replicas: Vec<_> =
+            replicas.map(|it| it.expect("it was checked").address.clone()).collect();
         let started = Instant::now();
-        let snapshot = self.cut();
+        let snapshot = self.cut(&replicas);
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
         if !is_held {
             self.tell_all(|_| Step::Resume);
@@ -233,7 +243,7 @@ impl Rounds {
         saved
     }
 
-    fn cut(&mut self) -> Result<Snapshot> {
+    fn cut(&self, replicas: &[String]) -> Result<Snapshot> {
         let sent = self.ask(
             |_| Step::Stop(self.attempt),
             |progress| match progress {
@@ -247,10 +257,8 @@ impl Rounds {
 
         let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
         let origin = origin.map_err(Delayed)?;
-        let cut = |node: NodeId| {
-            let replica = self.scribe.replica_for(node.index()).expect("there are two machines");
-            Step::Cut { replica: replica.address.clone(), base: self.base }
-        };
+        let cut =
+            |node: NodeId| Step::Cut { replica: replicas[node.index()].clone(), base: self.base };
         let images = self.ask(cut, |progress| match progress {
             Progress::Cut(image) => Some(image),
             _ => None,

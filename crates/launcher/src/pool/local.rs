@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tessellate_net::Credentials;
 use tessellate_node::LocalDaemon;
+use tessellate_store::Store;
+use tessellate_types::JobId;
 
 use super::scratch::Scratch;
 use super::{Name, cores};
 
-pub const STORE_PREFIX: &str = "node-";
+const STORE_PREFIX: &str = "node-";
 
 pub struct Locals {
     credentials: Credentials,
@@ -24,6 +26,10 @@ pub struct Locals {
 
 pub fn name_of(number: usize) -> Name {
     format!("{STORE_PREFIX}{number}")
+}
+
+pub fn is_local(name: &str) -> bool {
+    name.strip_prefix(STORE_PREFIX).is_some_and(|number| number.parse::<usize>().is_ok())
 }
 
 impl Locals {
@@ -55,12 +61,12 @@ impl Locals {
         self.start(name.expect("there is no last number"), &shares[members])
     }
 
-    pub fn serve_the_rest(&mut self) -> Result<()> {
+    pub fn serve_the_rest(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Result<()> {
         let Some(parent) = &self.parent else { return Ok(()) };
         let cores = cores::share_out(1, None)?.concat();
         let names =
             fs::read_dir(parent)?.flatten().filter_map(|it| it.file_name().into_string().ok());
-        for name in names.filter(|name| name.starts_with(STORE_PREFIX)) {
+        for name in names.filter(|name| is_local(name) && is_wanted(name)) {
             if !self.daemons.contains_key(&name) {
                 self.start(name, &cores)?;
             }
@@ -76,11 +82,10 @@ impl Locals {
         Some(self.daemons.get(name)?.address.to_string())
     }
 
-    pub fn clean(&mut self) {
+    pub fn clean(&mut self, job: JobId) {
         for (name, daemon) in std::mem::take(&mut self.daemons) {
             drop(daemon);
-            // What cannot be removed does no harm.
-            let _ = fs::remove_dir_all(self.parent.as_ref().expect("it has a store").join(name));
+            Store::demolish(&self.parent.as_ref().expect("it has a store").join(name), job);
         }
     }
 

@@ -5,26 +5,30 @@ mod local;
 mod scratch;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::Path;
 
 use anyhow::Result;
 use tessellate_net::{Credentials, SlowLink};
+use tessellate_types::JobId;
 
-use crate::Nodes;
+use crate::{Nodes, Site};
 use local::Locals;
-pub use local::STORE_PREFIX;
+pub use local::is_local;
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
 
-/// What the record calls a node and its store: `HOST:PORT`, or a local node's directory.
+/// How a node is found: `HOST:PORT`, or a local node's directory.
 pub type Name = String;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub name: Name,
     pub address: String,
+    /// The identity of its store, which is what quorums count. A host's is known once it has answered.
+    pub store: String,
 }
 
 pub struct Pool {
@@ -43,8 +47,9 @@ pub struct Pool {
 
 impl Pool {
     /// Local daemons last no longer than the calling thread.
-    pub fn start(nodes: &Nodes, credentials: Credentials, job_dir: Option<&Path>) -> Result<Pool> {
-        let mut locals = Locals::new(credentials.clone(), job_dir);
+    pub fn start(nodes: &Nodes, key: Option<&OsString>, site: &Site) -> Result<Pool> {
+        let credentials = (site.credentials)(key.map(Path::new))?;
+        let mut locals = Locals::new(credentials.clone(), site.job_dir.as_deref());
         let (candidates, wanted) = match nodes {
             Nodes::Local { count, cores_each, .. } => {
                 (locals.start_first(count.get(), *cores_each)?, count.get().into())
@@ -59,16 +64,21 @@ impl Pool {
     }
 
     /// Serves the stores that former local nodes left in the job's directory.
-    pub fn serve_former_stores(&mut self) -> Result<()> {
-        self.locals.serve_the_rest()
+    pub fn serve_former_stores(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Result<()> {
+        self.locals.serve_the_rest(is_wanted)
     }
 
     pub fn locate(&self, name: &Name) -> Member {
-        Member { name: name.clone(), address: self.locals.address(name).unwrap_or(name.clone()) }
+        let address = self.locals.address(name).unwrap_or(name.clone());
+        Member { name: name.clone(), address, store: name.clone() }
     }
 
     pub fn names(&self) -> BTreeSet<Name> {
         self.candidates.iter().chain(self.locals.names()).cloned().collect()
+    }
+
+    pub fn is_candidate(&self, name: &Name) -> bool {
+        self.candidates.contains(name)
     }
 
     pub fn is_local(&self) -> bool {
@@ -133,6 +143,12 @@ impl Pool {
         self.wanted = members - 1;
     }
 
+    /// For a newcomer that turns out to be of no use.
+    pub fn turn_away(&mut self, name: &Name) {
+        self.candidates.retain(|candidate| candidate != name);
+        self.wanted = self.wanted.min(self.candidates.len());
+    }
+
     /// Adds a host, or else a new local node. It follows the present `members`.
     pub fn join(&mut self, host: Option<&str>, members: usize) -> Result<Name> {
         let name = match (host, &self.nodes) {
@@ -151,8 +167,8 @@ impl Pool {
     }
 
     /// Ends the local daemons, and removes their stores.
-    pub fn clean(&mut self) {
-        self.locals.clean();
+    pub fn clean(&mut self, job: JobId) {
+        self.locals.clean(job);
     }
 }
 

@@ -29,7 +29,8 @@ const SUBDIRECTORY: &str = "record";
 const POINTER: &str = "record-location";
 
 pub type Register = Box<dyn tessellate_record::Record>;
-pub type Standing = commit::Record<Name, Block>;
+/// Its rolls are of stores' identities.
+pub type Standing = commit::Record<String, Block>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JobRecord {

@@ -32,11 +32,11 @@ pub enum SalvageStep<Store: Ord, Block> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Unsalvageable<Store> {
+pub enum Unsalvageable {
     Finished,
     NoMark,
-    /// These did not answer, have forgotten the job, or were fenced by a rival first.
-    NoMajority(Roll<Store>),
+    /// Too many did not answer, have forgotten the job, or were fenced by a rival first.
+    NoMajority,
 }
 
 impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
@@ -53,7 +53,7 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
         self.newest = Some((mark, record));
     }
 
-    pub fn step(&mut self) -> Result<SalvageStep<Store, Block>, Unsalvageable<Store>> {
+    pub fn step(&mut self) -> Result<SalvageStep<Store, Block>, Unsalvageable> {
         let unasked = self.known.iter().filter(|store| !self.ledgers.contains_key(store));
         let unasked: Roll<Store> = unasked.cloned().collect();
         if !unasked.is_empty() {
@@ -67,9 +67,8 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
         let Some((_, record)) = self.newest.as_ref().filter(|(mark, _)| *mark >= seen) else {
             return Ok(SalvageStep::Read(seen));
         };
-        let witnesses = self.witnesses();
-        if !record.has_majority_in(&witnesses) {
-            return Err(Unsalvageable::NoMajority(&record.stores() - &witnesses));
+        if !record.has_majority_in(&self.witnesses()) {
+            return Err(Unsalvageable::NoMajority);
         }
         if let Some(epoch) = self.fence {
             return Ok(SalvageStep::Done(Record { epoch, ..record.clone() }));

@@ -19,7 +19,7 @@ const LOCK: &str = "lock";
 pub struct JobShelf<'a> {
     store: &'a Directory,
     job: JobId,
-    path: PathBuf,
+    pub(super) path: PathBuf,
 }
 
 impl JobShelf<'_> {

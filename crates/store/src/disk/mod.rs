@@ -1,6 +1,7 @@
 //! A store's directory. Only its owner can read any of it.
 //!
 //! ```text
+//! identity                      tells this store from all others
 //! drafts/XXXXXX                 a segment or ledger being written, locked by its maker
 //! JOB/lock                      held for each step of the ledger, and what follows from it
 //! JOB/ledger                    the fence and the commit mark
@@ -16,7 +17,7 @@ mod names;
 mod spool;
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Seek};
+use std::io::{self, Seek, Write};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{self, Path, PathBuf};
@@ -29,6 +30,7 @@ pub use job::JobShelf;
 pub use spool::Spool;
 
 const DRAFTS: &str = "drafts";
+const IDENTITY: &str = "identity";
 
 #[derive(Clone)]
 pub struct Directory(pub PathBuf);
@@ -48,6 +50,28 @@ impl Directory {
         Ok(directory)
     }
 
+    /// Makes one up if there is none.
+    pub fn identity(&self) -> io::Result<String> {
+        let path = self.0.join(IDENTITY);
+        if !path.try_exists()? {
+            let mut draft = self.draft()?;
+            draft.write_all(fs::read_to_string("/proc/sys/kernel/random/uuid")?.as_bytes())?;
+            draft.as_file().sync_all()?;
+            // Another daemon may have got there first.
+            let _ = draft.persist_noclobber(&path);
+            File::open(&self.0)?.sync_all()?;
+        }
+        Ok(fs::read_to_string(path)?.trim().into())
+    }
+
+    /// Only for the sake of another daemon that may be started here.
+    pub fn show_identity(&self, identity: &str) {
+        let _ = self.draft().and_then(|mut draft| {
+            draft.write_all(identity.as_bytes())?;
+            Ok(draft.persist(self.0.join(IDENTITY))?)
+        });
+    }
+
     /// It is removed when dropped.
     pub fn draft(&self) -> io::Result<NamedTempFile> {
         // The disk may have been emptied under us.
@@ -59,6 +83,12 @@ impl Directory {
 
     pub fn job(&self, job: JobId) -> JobShelf<'_> {
         JobShelf::new(self, job)
+    }
+
+    /// Removes what is ours, for when no job will use the store again.
+    pub fn demolish(&self, job: JobId) {
+        let _ = [self.job(job).path, self.0.join(DRAFTS)].map(fs::remove_dir_all);
+        let _ = fs::remove_file(self.0.join(IDENTITY)).and_then(|()| fs::remove_dir(&self.0));
     }
 
     pub fn marked_jobs(&self) -> io::Result<Vec<JobId>> {

@@ -3,14 +3,16 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use tempfile::TempDir;
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{DAEMON, WORKER, signal};
-use crate::support::{assert_refused, eventually, is_alive, tessellate};
+use crate::support::{Daemon, TESSELLATE, assert_refused, eventually, guest, is_alive, tessellate};
 
 fn on_nodes(count: usize) -> Bank {
     Bank::open(&format!("--nodes {count} {BY_HAND}"))
@@ -203,6 +205,20 @@ fn nodes_can_be_drained_and_can_join() {
     assert_refused(&tessellate(["join", &bank.job_dir, newcomer]), 125, &["already"]);
     assert_refused(&tessellate(["join", &bank.job_dir, "127.0.0.1:1"]), 125, &["refused"]);
     assert_refused(&tessellate(["drain", &bank.job_dir, "2"]), 125, &["no node 2"]);
+    bank.close();
+}
+
+#[test]
+fn an_unsuitable_node_cannot_halt_the_job_by_joining() {
+    let machines = Machines::start(2);
+    let mut command = Command::new(guest("without_userfaultfd"));
+    command.arg(TESSELLATE);
+    let unfit = Daemon::start_by(command, &machines.key, TempDir::new().unwrap());
+    let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..2)));
+    let outcome = tessellate(["join", &bank.job_dir, &unfit.address]);
+    assert_refused(&outcome, 125, &["could not be used"]);
+    assert!(bank.read("stderr").contains("userfaultfd"));
+    bank.await_progress();
     bank.close();
 }
 

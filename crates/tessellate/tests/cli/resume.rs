@@ -4,14 +4,16 @@ use std::fs;
 use std::io::Read;
 use std::mem::replace;
 use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tessellate_harness::EtcdCluster;
 
 use crate::bank::{BY_HAND, Bank, Machines};
-use crate::live::signal;
-use crate::support::{Owned, TESSELLATE, assert_refused, eventually, tessellate};
+use crate::live::{WORKER, signal};
+use crate::support::{Daemon, Owned, TESSELLATE, assert_refused, eventually, tessellate};
 
 #[test]
 fn a_job_is_resumed_on_more_nodes_and_on_fewer() {
@@ -39,6 +41,28 @@ fn a_launcher_that_ends_leaves_a_successors_socket_alone() {
     signal(launcher.0.id(), Signal::USR2);
     launcher.0.wait().unwrap();
     assert!(fs::exists(&socket).unwrap());
+}
+
+#[test]
+fn a_store_is_known_by_its_disk_and_not_by_its_address() {
+    let mut machines = Machines::start(2);
+    let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..2)));
+    bank.order("checkpoint");
+    bank.kill_launcher();
+    let restart = |Daemon { store, process, .. }| {
+        drop(process);
+        Daemon::start_by(Command::new(TESSELLATE), &machines.key, store)
+    };
+    machines.daemons = machines.daemons.into_iter().map(restart).collect();
+    bank.resume(&machines.hosts(0..2));
+    bank.kill_launcher();
+
+    // Under their old names they must not be taken for former members, and be emptied.
+    bank.resume(&machines.hosts(0..2).replace("127.0.0.1", "localhost"));
+    sleep(Duration::from_secs(1));
+    signal(bank.pid(0, WORKER), Signal::KILL);
+    bank.await_recoveries(1);
+    bank.close();
 }
 
 #[test]

@@ -84,9 +84,12 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn start(key: &KeyFile) -> Daemon {
-        let mut command = Command::new(TESSELLATE);
+        Daemon::start_by(Command::new(TESSELLATE), key, TempDir::new().unwrap())
+    }
+
+    /// `command` runs Tessellate.
+    pub fn start_by(mut command: Command, key: &KeyFile, store: TempDir) -> Daemon {
         command.args(["node", "--listen", "127.0.0.1:0", "--key", &key.path]);
-        let store = TempDir::new().unwrap();
         command.arg("--store").arg(store.path()).arg("--machine").arg(store.path());
         let mut process = Owned(command.stderr(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();

@@ -1,0 +1,98 @@
+//! Finds out which stores answer, and who they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tessellate_store::{Cause, Client, Error, Inventory, at_each};
+use tessellate_types::{Epoch, JobId};
+
+use crate::pool::{Member, Name, Pool};
+use crate::record::Deposed;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// For a node that has been silent for a whole lease already, or has left the job.
+const HASTE: Duration = Duration::from_secs(1);
+
+/// Names the stores of a new job's `members`, or says why they could commit no checkpoint.
+pub fn identify(job: JobId, pool: &Pool, members: &mut [Member]) -> Result<Option<String>> {
+    let mut machines = members.len();
+    if !pool.is_local() {
+        let client = Client::new(pool.credentials.clone(), job, Epoch(0));
+        let addresses: Vec<_> = members.iter().map(|member| &member.address).collect();
+        let answers = at_each(&addresses, |address| client.list(address));
+        let mut seen = BTreeSet::new();
+        for (node, answer) in answers.into_iter().enumerate() {
+            let inventory = match answer {
+                Err(error @ Error::At { cause: Cause::NoStore, .. }) => {
+                    return Ok(Some(error.to_string()));
+                }
+                Err(Error::At { store, cause }) => {
+                    bail!("cannot use node {node} ({store}): {cause}")
+                }
+                answer => answer?,
+            };
+            seen.insert(inventory.machine);
+            members[node].store = inventory.identity;
+        }
+        machines = seen.len();
+    }
+    let stores: BTreeSet<_> = members.iter().map(|member| &member.store).collect();
+    Ok(match (machines < 2, stores.len() < members.len()) {
+        (true, _) => Some("they need nodes on two machines".into()),
+        (_, true) => Some("two of its nodes share a store".into()),
+        _ => None,
+    })
+}
+
+/// What each store that answers has. One that answers under two names is listed under one.
+pub fn roll_call(
+    client: &Client,
+    pool: &mut Pool,
+    names: &BTreeSet<Name>,
+    is_first_attempt: bool,
+) -> Result<BTreeMap<Name, (Member, Inventory)>> {
+    let mut names = Vec::from_iter(names);
+    names.sort_by_key(|name| !pool.is_candidate(name));
+    let answers = at_each(&names, |name| {
+        let (mut client, name) = (client.clone(), name.into());
+        let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
+        client.patience = if is_doubtful && is_first_attempt { HASTE } else { PATIENCE };
+        list(&client, &pool.locate(&name).address)
+    });
+    pool.silent.clear();
+    let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());
+    for (name, answer) in names.into_iter().cloned().zip(answers) {
+        match answer {
+            Ok(inventory) if inventory.ledger.admit(client.epoch).is_err() => bail!(Deposed),
+            Ok(inventory) if identities.insert(inventory.identity.clone()) => {
+                let member = Member { store: inventory.identity.clone(), ..pool.locate(&name) };
+                present.insert(name, (member, inventory));
+            }
+            Err(error) if is_silence(&error) => drop(pool.silent.insert(name)),
+            _ => {}
+        }
+    }
+    Ok(present)
+}
+
+fn list(client: &Client, store: &str) -> Result<Inventory, Error> {
+    match client.list(store) {
+        // Fencing starts a fresh ledger.
+        Err(Error::At { cause: Cause::DamagedLedger, .. }) => {
+            client.fence(store).and_then(|_| client.list(store))
+        }
+        answer => answer,
+    }
+}
+
+/// As opposed to a machine that answers, and has no daemon or no store.
+fn is_silence(error: &Error) -> bool {
+    match error {
+        Error::At { cause: Cause::Silent, .. } => true,
+        Error::At { cause: Cause::Unreachable(why), .. } => {
+            why.contains("unreachable") || why.contains("No route")
+        }
+        _ => false,
+    }
+}

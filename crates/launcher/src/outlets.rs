@@ -1,0 +1,75 @@
+//! What a launcher does once it holds a job's record, however it came by that.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use tessellate_origin::{Host, Settings};
+
+use crate::board::Board;
+use crate::commit::Opened;
+use crate::control::JobDir;
+use crate::driver::Driver;
+use crate::pool::Pool;
+use crate::record::{self, JobRecord, Keeper};
+use crate::stats::StatsFile;
+use crate::{OWN_FAILURE, Site, tell_user};
+
+/// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
+pub struct Outlets {
+    started: Instant,
+    stats: Option<StatsFile>,
+    job_dir: Option<JobDir>,
+}
+
+impl Outlets {
+    pub fn open(site: &Site, enter: fn(&Path) -> Result<JobDir>) -> Result<Outlets> {
+        Ok(Outlets {
+            started: Instant::now(),
+            stats: site.stats.as_deref().map(StatsFile::create).transpose()?,
+            job_dir: site.job_dir.as_deref().map(enter).transpose()?,
+        })
+    }
+
+    /// Drives the job from the epoch that `open` begins.
+    pub fn lead(
+        self,
+        site: &Site,
+        keeper: &Arc<Keeper>,
+        mut pool: Pool,
+        open: impl FnOnce(&mut Pool) -> Result<Opened>,
+    ) -> Result<u8> {
+        record::leave_pointer(site)?;
+        let board = Arc::new(Board::new(keeper.clone()));
+        let credentials = pool.credentials.clone();
+        let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
+        let outcome = open(&mut pool).and_then(|opened| {
+            Driver::new(pool, board.clone(), host(site, keeper)?, control.clone()).drive(opened)
+        });
+
+        let written = self
+            .stats
+            .filter(|_| outcome.is_ok())
+            .map(|it| it.write(self.started.elapsed(), &board));
+        // The program's work is done, so its status stands.
+        if let Some(Err(error)) = written {
+            tell_user(format_args!("warning: after the program ended: {error:#}"));
+        }
+        if let Some(control) = control {
+            control.close(*outcome.as_ref().unwrap_or(&OWN_FAILURE), outcome.as_ref().err());
+        }
+        outcome
+    }
+}
+
+fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
+    let JobRecord { job, recipe, .. } = keeper.record();
+    let settings = Settings {
+        directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
+        rerun_children: recipe.rerun_children || site.rerun_children,
+        output_received: site.output_received,
+        keep_new_files: site.keep_new_files,
+    };
+    recipe.checkpoint_every.map(|_| Host::new(settings)).transpose()
+}

@@ -1,0 +1,129 @@
+//! Takes over a job that another launcher began.
+
+use std::env;
+use std::ffi::OsString;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tessellate_record::Version;
+use tessellate_types::JobId;
+
+use crate::control::JobDir;
+use crate::outlets::Outlets;
+use crate::pool::Pool;
+use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
+use crate::{Nodes, Site, commit, tell_user};
+
+const STANDBY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How to go on with a job. What is `None` stays as it was.
+pub struct Resumption {
+    pub nodes: Option<Nodes>,
+    pub key: Option<OsString>,
+    pub memory_per_node: Option<u64>,
+    pub source: Source,
+}
+
+pub enum Source {
+    Record,
+    /// The record, once its launcher has fallen silent.
+    Standby,
+    /// The nodes' stores, since the record is gone.
+    Copies(Option<JobId>),
+}
+
+enum Takeover {
+    Won(Arc<Keeper>, Box<Pool>, Predecessor),
+    /// The job had ended, with this status.
+    TooLate(u8),
+}
+
+/// Like [`run`](crate::run), it returns the program's exit status.
+pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
+    let outlets = Outlets::open(site, JobDir::enter)?;
+    loop {
+        match take_over(resumption, site) {
+            Ok(Takeover::Won(keeper, pool, predecessor)) => {
+                return outlets.lead(site, &keeper, *pool, |pool| {
+                    let opened = commit::reopen(&keeper, pool).context("cannot resume")?;
+                    predecessor.wait_out(opened.are_all_within_reach);
+                    Ok(opened)
+                });
+            }
+            Ok(Takeover::TooLate(status)) => {
+                tell_user(format_args!("the job has already finished, with status {status}"));
+                return Ok(status);
+            }
+            // Another standby was quicker.
+            Err(error) if error.is::<Deposed>() && matches!(resumption.source, Source::Standby) => {
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
+    let register = record::locate(site)?.expect("there is a directory");
+    let (version, mut record) = match resumption.source {
+        Source::Record => find_vacant(&register)?,
+        Source::Standby => stand_by(&register),
+        Source::Copies(job) => {
+            ensure!(register.read()?.is_none(), "there is a record here: use a new directory");
+            (Version::NONE, salvage(resumption, site, job)?)
+        }
+    };
+    if let Some(status) = record.exit_status {
+        return Ok(Takeover::TooLate(status));
+    }
+    // A record's copy may name a launcher that has had successors.
+    let is_known_dead = version != Version::NONE && record.is_abandoned();
+    let recipe = &mut record.recipe;
+    ensure!(recipe.checkpoint_every.is_some(), "the job was run without checkpoints");
+    recipe.nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
+    recipe.key = resumption.key.clone().or(recipe.key.take());
+    recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
+    let directory = Path::new(&recipe.working_directory);
+    env::set_current_dir(directory)
+        .with_context(|| format!("cannot enter {}", directory.display()))?;
+    let mut pool = Pool::start(&recipe.nodes, recipe.key.as_ref(), site)?;
+    pool.serve_former_stores(|name| record.stores.contains(name))?;
+
+    // In one swap with the claim, so that no late swap of the old epoch can follow it.
+    record.standing = record.standing.successor();
+    let keeper = Keeper::claim(Some(register), version, record)?;
+    Ok(Takeover::Won(keeper, pool.into(), Predecessor::new(is_known_dead)))
+}
+
+fn salvage(resumption: &Resumption, site: &Site, job: Option<JobId>) -> Result<JobRecord> {
+    let nodes = resumption.nodes.as_ref().context("say where the nodes are")?;
+    let mut pool = Pool::start(nodes, resumption.key.as_ref(), site)?;
+    pool.serve_former_stores(|_| matches!(nodes, Nodes::Local { .. }))?;
+    commit::salvage(&pool, job)
+}
+
+fn find_vacant(register: &Register) -> Result<(Version, JobRecord)> {
+    let found = record::read(register)?
+        .context("there is no job's record here. If it is lost, try --from-copies with --hosts")?;
+    record::await_vacancy(register, found)?.context("another launcher is still driving the job")
+}
+
+/// The record may not be there yet, and its keepers may be out of reach for a time.
+fn stand_by(register: &Register) -> (Version, JobRecord) {
+    let mut last_complaint = String::new();
+    loop {
+        let found = record::read(register);
+        match found.and_then(|it| it.map_or(Ok(None), |it| record::await_vacancy(register, it))) {
+            Ok(Some(vacant)) => return vacant,
+            Ok(None) => {}
+            Err(error) if error.to_string() == last_complaint => {}
+            Err(error) => {
+                tell_user(format_args!("warning: {error:#}"));
+                last_complaint = error.to_string();
+            }
+        }
+        sleep(STANDBY_PAUSE);
+    }
+}
