@@ -127,8 +127,8 @@ impl Step<'_> {
     }
 
     fn futex(&mut self, ticket: Ticket, word: Addr, op: Op) {
-        self.oracle.on_futex(ticket, word, op);
         let node = self.threads[owner_of(ticket)].node;
+        self.oracle.on_futex(node, ticket, word, op);
         self.call(node, &[word.page().extent()], |shard, host| shard.futex(host, ticket, word, op));
     }
 

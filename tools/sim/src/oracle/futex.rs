@@ -5,16 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{ANY_BITSET, Answer, End, Op, Requeue};
-use tessellate_types::{Addr, Page};
+use tessellate_types::{Addr, NodeId, Page};
 
 use super::{Oracle, require};
+
+/// Its ticket, its bitset and its node.
+type Waiter = (Ticket, u32, NodeId);
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(super) struct Futexes {
     /// Operations that have not taken effect.
-    calls: BTreeMap<Ticket, (Addr, Op)>,
+    calls: BTreeMap<Ticket, (NodeId, Addr, Op)>,
     /// Each word's waiters with their bitsets, oldest first. None is empty.
-    queues: BTreeMap<Addr, Vec<(Ticket, u32)>>,
+    queues: BTreeMap<Addr, Vec<Waiter>>,
     /// Woken in this step of the protocol, and not yet counted by a wake.
     uncounted: BTreeSet<Ticket>,
     /// How waits ended, until their threads hear of it.
@@ -26,17 +29,18 @@ impl Futexes {
         self.queues.keys().copied()
     }
 
-    fn take(&mut self, word: Addr, bitset: u32, count: u32) -> Vec<(Ticket, u32)> {
-        let (mut taken, mut left) = (Vec::new(), Vec::new());
-        for waiter in self.queues.remove(&word).unwrap_or_default() {
-            let chosen = waiter.1 & bitset != 0 && taken.len() < count as usize;
-            if chosen { taken.push(waiter) } else { left.push(waiter) }
-        }
+    /// The oldest that match, except that those on the node `first` go before the others.
+    fn take(&mut self, word: Addr, bitset: u32, count: u32, first: Option<NodeId>) -> Vec<Waiter> {
+        let mut left = self.queues.remove(&word).unwrap_or_default();
+        let mut taken: Vec<_> = left.iter().copied().filter(|it| it.1 & bitset != 0).collect();
+        taken.sort_by_key(|(.., node)| Some(*node) != first);
+        taken.truncate(count as usize);
+        left.retain(|waiter| !taken.contains(waiter));
         self.add(word, left);
         taken
     }
 
-    fn add(&mut self, word: Addr, waiters: Vec<(Ticket, u32)>) {
+    fn add(&mut self, word: Addr, waiters: Vec<Waiter>) {
         if !waiters.is_empty() {
             self.queues.entry(word).or_default().extend(waiters);
         }
@@ -45,36 +49,39 @@ impl Futexes {
     /// Returns the word that it was waiting on.
     fn remove(&mut self, ticket: Ticket) -> Option<Addr> {
         let mut queues = self.queues.iter();
-        let (&word, _) = queues.find(|(_, queue)| queue.iter().any(|(it, _)| *it == ticket))?;
+        let (&word, _) = queues.find(|(_, queue)| queue.iter().any(|(it, ..)| *it == ticket))?;
         let mut queue = self.queues.remove(&word)?;
-        queue.retain(|(it, _)| *it != ticket);
+        queue.retain(|(it, ..)| *it != ticket);
         self.add(word, queue);
         Some(word)
     }
 }
 
 impl Oracle {
-    pub fn on_futex(&mut self, ticket: Ticket, word: Addr, op: Op) {
+    pub fn on_futex(&mut self, node: NodeId, ticket: Ticket, word: Addr, op: Op) {
         if op != Op::Cancel {
-            self.futexes.calls.insert(ticket, (word, op));
+            self.futexes.calls.insert(ticket, (node, word, op));
         }
     }
 
     pub fn on_answer(&mut self, ticket: Ticket, answer: Answer) {
         match (self.futexes.calls.remove(&ticket), answer) {
-            (Some((word, Op::Wait { expected, bitset })), Answer::Queued { .. }) => {
+            (Some((node, word, Op::Wait { expected, bitset })), Answer::Queued { .. }) => {
                 let equal = self.latest(word) == Some(expected);
                 require!(self, equal, "a thread sleeps on {word:?}, which has changed");
-                self.futexes.add(word, vec![(ticket, bitset)]);
+                self.futexes.add(word, vec![(ticket, bitset, node)]);
             }
-            (Some((word, Op::Wait { expected, .. })), Answer::Mismatch) => {
+            (Some((_, word, Op::Wait { expected, .. })), Answer::Mismatch) => {
                 let differs = self.latest(word).is_some_and(|value| value != expected);
                 require!(self, differs, "a wait on {word:?} was turned away for nothing");
                 self.end(ticket, End::Mismatch);
             }
-            (Some((_, Op::Wait { .. })), Answer::Blank) => self.end(ticket, End::Blank),
-            (Some((word, Op::Wake { count, bitset, .. })), Answer::Woke(woken)) => {
-                self.check_wake(word, bitset, count, woken);
+            (Some((.., Op::Wait { .. })), Answer::Blank) => self.end(ticket, End::Blank),
+            (
+                Some((node, word, Op::Wake { count, bitset, neighbours_first })),
+                Answer::Woke(woken),
+            ) => {
+                self.check_wake(word, bitset, count, neighbours_first.then_some(node), woken);
             }
             (None, Answer::Queued { hops: 1.., .. }) => {}
             (None, Answer::Woken) => {
@@ -96,8 +103,8 @@ impl Oracle {
         let equal = expected.is_none() || expected == self.latest(from);
         require!(self, equal == counts.is_some(), "a requeue from {from:?} compared wrongly");
         if let Some((woken, moved)) = counts {
-            self.check_wake(from, ANY_BITSET, wake, woken);
-            let due = self.futexes.take(from, ANY_BITSET, limit);
+            self.check_wake(from, ANY_BITSET, wake, None, woken);
+            let due = self.futexes.take(from, ANY_BITSET, limit, None);
             require!(self, due.len() == moved, "a requeue moved {moved}, not {}", due.len());
             self.futexes.add(to, due);
         }
@@ -116,9 +123,16 @@ impl Oracle {
         words.into_iter().flatten().map(Addr::page).collect()
     }
 
-    fn check_wake(&mut self, word: Addr, bitset: u32, count: u32, reported: u32) {
-        let due = self.futexes.take(word, bitset, count);
-        let due: BTreeSet<Ticket> = due.into_iter().map(|(ticket, _)| ticket).collect();
+    fn check_wake(
+        &mut self,
+        word: Addr,
+        bitset: u32,
+        count: u32,
+        first: Option<NodeId>,
+        reported: u32,
+    ) {
+        let due = self.futexes.take(word, bitset, count, first);
+        let due: BTreeSet<Ticket> = due.into_iter().map(|(ticket, ..)| ticket).collect();
         let woken = std::mem::take(&mut self.futexes.uncounted);
         require!(self, woken == due, "a wake of {word:?} woke {woken:?}, not {due:?}");
         let count = woken.len();
