@@ -24,6 +24,8 @@ pub struct Recipe {
     pub shortcuts: Shortcuts,
     pub consistency: Consistency,
     pub read_ahead: bool,
+    /// Whether a node may read ahead in a file, and write behind.
+    pub file_loans: bool,
     pub fan_out: FanOut,
     pub long_holds: bool,
     pub relink: Relink,

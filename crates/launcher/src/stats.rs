@@ -110,6 +110,8 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         },
         "directory_requests": total(|node| node.directory_requests),
         "page_transfers": total(|node| node.page_transfers),
+        "origin_calls": total(|node| node.origin_calls),
+        "calls_on_loan": total(|node| node.calls_on_loan),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),
     })

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tessellate_linux::Cluster;
+use tessellate_protocol::loan::Scope;
 use tessellate_types::Epoch;
 
 use crate::files::Files;
@@ -109,12 +110,16 @@ impl Origin {
         Ok(origin)
     }
 
-    /// Every guest thread must be stopped, with no call in flight. It copies no file's content.
+    /// Every guest thread must be stopped, with no call in flight, and the loans must have been
+    /// [recalled](Origin::recall_loans). It copies no file's content.
     pub fn cut(&self) -> Result<Cut, NotNow> {
         let job = &self.0;
         let Some(Rollback { host, tracker }) = &job.files.rollback else {
             return Err(NotNow("checkpoints are off".into()));
         };
+        if !job.files.loans.is_clear(&Scope::Everything) {
+            return Err(NotNow("a file is on loan".into()));
+        }
         let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
         let (outputs, inputs) = host.cut_streams()?;
         let (descriptors, open) = job.files.capture(job.pid)?;
@@ -146,6 +151,7 @@ impl Origin {
     pub fn retire(&self) {
         let job = &self.0;
         *job.is_retired.write() = true;
+        job.files.loans.abandon();
         job.update(|table| table.is_finished = true);
         job.in_flight.lock().values().for_each(|cancel| cancel.request());
         job.update(|_| ());

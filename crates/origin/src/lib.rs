@@ -1,6 +1,7 @@
 //! The state that a guest process's threads share, kept on the launching machine.
 //!
-//! The launcher feeds it [`Call`]s and passes on its [`Events`]. It knows nothing of nodes.
+//! The launcher feeds it [`Call`]s and passes on its [`Events`]. To it, a node is only
+//! where a call came from.
 
 mod cancel;
 mod epoch;
@@ -25,8 +26,9 @@ pub use host::{Host, Settings};
 pub use image::{OriginImage, Sink, Source};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use program::{CannotRun, resolve_program};
-use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
+use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_types::{JobTime, NodeId, Tid, Usage};
 
 use crate::cancel::Cancel;
@@ -123,7 +125,7 @@ impl Origin {
         &self,
         key: CallKey,
         caller: Caller,
-        call: Call,
+        mut call: Call,
         reply: impl FnOnce(Result<Reply, Interrupted>) + Send + 'static,
     ) {
         let job = self.0.clone();
@@ -137,18 +139,47 @@ impl Origin {
             Call::Process(call) => !process::may_block(call),
         };
         if is_quick {
-            let result = job.serve(caller, call, &Cancel::default());
-            drop(is_retired);
-            return reply(result);
+            match job.serve(key.0, caller, call, None) {
+                Served::Done(result) => {
+                    drop(is_retired);
+                    return reply(result);
+                }
+                Served::WouldWait(same) => call = same,
+            }
         }
         let cancel = Arc::<Cancel>::default();
         job.in_flight.lock().insert(key, cancel.clone());
         self.0.pool.run(move || {
-            let result = job.serve(caller, call, &cancel);
+            let Served::Done(result) = job.serve(key.0, caller, call, Some(&cancel)) else {
+                unreachable!("it may wait")
+            };
             job.in_flight.lock().remove(&key);
             job.call_ended.notify_all();
             reply(result);
         });
+    }
+
+    /// From now on, files may be lent to the nodes that use them. `post` must not block, and must
+    /// keep the order of each node's `Lend` and `Recall`.
+    pub fn lend_files(
+        &self,
+        post: impl Fn(NodeId, Descriptor, ToBorrower) + Send + Sync + 'static,
+    ) {
+        assert!(self.0.files.loans.post.set(Box::new(post)).is_ok(), "lending starts once");
+    }
+
+    /// Never blocks.
+    pub fn on_borrower(&self, node: NodeId, file: Descriptor, message: ToLender) {
+        let is_retired = self.0.is_retired.read();
+        if !*is_retired {
+            self.0.on_borrower(node, file, message);
+        }
+    }
+
+    /// Returns once every loan has come back, or fails when the origin retires. Only a call on a
+    /// file leads to a new one.
+    pub fn recall_loans(&self) -> Result<(), Interrupted> {
+        self.0.files.loans.embargo(Scope::Everything).map(drop)
     }
 
     /// Asks a blocked call to reply now. Does nothing if it has replied already.
@@ -173,17 +204,36 @@ impl Origin {
     }
 }
 
+enum Served {
+    Done(Result<Reply, Interrupted>),
+    /// Nothing was done, because a loan must come back first.
+    WouldWait(Call),
+}
+
 impl Job {
+    /// Only a call that can be cancelled may wait.
     fn serve(
         self: &Arc<Job>,
+        node: NodeId,
         caller: Caller,
         call: Call,
-        cancel: &Cancel,
-    ) -> Result<Reply, Interrupted> {
-        match call {
-            Call::File(call) => self.files.serve(self, caller, call, cancel).map(Reply::File),
-            Call::Process(call) => process::serve(self, caller, call, cancel).map(Reply::Process),
+        cancel: Option<&Cancel>,
+    ) -> Served {
+        let call = match call {
+            Call::File(call) => return self.files.serve(self, node, caller, call, cancel),
+            Call::Process(call) => call,
+        };
+        // A signal may tell another process that a file is ready.
+        if matches!(call, ProcessCall::Send(..)) && !self.files.loans.is_clear(&Scope::Writes) {
+            if cancel.is_none() {
+                return Served::WouldWait(Call::Process(call));
+            }
+            if let Err(interrupted) = self.files.loans.embargo(Scope::Writes) {
+                return Served::Done(Err(interrupted));
+            }
         }
+        let result = process::serve(self, caller, call, cancel.unwrap_or(&Cancel::default()));
+        Served::Done(result.map(Reply::Process))
     }
 
     /// As of the nodes' last reports.

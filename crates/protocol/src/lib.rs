@@ -8,6 +8,7 @@
 pub mod coherence;
 pub mod commit;
 pub mod futex;
+pub mod loan;
 pub mod mapping;
 
 use serde::{Deserialize, Serialize};

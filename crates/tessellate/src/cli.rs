@@ -127,6 +127,9 @@ pub struct RunArguments {
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,
+    /// Make every read, write and seek wait for the launching machine
+    #[arg(long)]
+    pub no_file_loans: bool,
     /// Invalidate more sharers than this over a tree; 0 never uses one
     #[arg(long, value_name = "N", default_value_t = FanOut::default().recalls)]
     pub fan_out: u16,

@@ -98,6 +98,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             cli::Placement::Auto => Placement::Auto,
             cli::Placement::Spread => Placement::Spread,
         },
+        file_loans: !arguments.no_file_loans,
         read_ahead: !arguments.no_read_ahead,
         fan_out,
         long_holds: !arguments.no_long_holds,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::Loss;
+use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{Capacity, CpuModel, FanOut, NodeId, Tid, Usage};
 
 /// Chosen by a worker, to match a reply with its call.
@@ -24,6 +25,7 @@ pub enum ToWorker {
     Plan(Plan),
     Launch(Program),
     Reply(CallId, Result<Reply, Interrupted>),
+    Loan(Descriptor, ToBorrower),
     /// A signal may be pending for this thread. Ignored if it has left: it is poked again when it
     /// arrives.
     Poke(Tid),
@@ -47,6 +49,7 @@ pub enum ToLauncher {
     Call(CallId, Caller, Call),
     /// Asks for an early reply to a call that is blocked. Follows its call on the same lane.
     Cancel(CallId),
+    Loan(Descriptor, ToLender),
     /// The thread now runs on the sender. Reports from different nodes can cross, so the one with
     /// the most `moves` counts.
     Arrived {
@@ -133,6 +136,9 @@ pub struct NodeStats {
     /// Pages whose content arrived from another node.
     pub page_transfers: u64,
     pub evicted_pages: u64,
+    /// Calls that waited for the origin, and those that a file on loan served instead.
+    pub origin_calls: u64,
+    pub calls_on_loan: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
     /// Only from the node that makes them.

@@ -36,6 +36,7 @@ impl Handler for Inbox {
             ToWorker::Reply(call, reply) => {
                 self.node().post.deliver(Ticket(call.0), Mail::Origin(reply));
             }
+            ToWorker::Loan(file, message) => self.node().on_lender(file, message),
             ToWorker::Poke(tid) => self.node().roster.poke(tid),
             ToWorker::Migrate(tid, to) => {
                 if to != self.node().id {

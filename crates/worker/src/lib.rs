@@ -17,6 +17,7 @@ pub mod fuzz;
 mod guest;
 mod inbox;
 mod lease;
+mod loans;
 mod mailbox;
 mod memory;
 mod node;

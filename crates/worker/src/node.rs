@@ -16,6 +16,7 @@ use tessellate_wire::{Plan, Step, ToLauncher};
 
 use crate::checkpoint;
 use crate::lease::Lease;
+use crate::loans::Loans;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
 use crate::peer::{Peer, Response};
@@ -49,6 +50,7 @@ pub struct Node {
     pub roster: Roster,
     pub placer: Placer,
     pub post: PostOffice,
+    pub loans: Loans,
     pub stats: Stats,
     pub lease: Arc<Lease>,
     pub checkpoint_steps: Sender<Step>,
@@ -70,6 +72,7 @@ impl Node {
             roster: Roster::new(plan.nodes),
             placer: Placer::new(&plan),
             post: PostOffice::default(),
+            loans: Loans::default(),
             stats: Stats::default(),
             lease,
             checkpoint_steps,

@@ -12,6 +12,8 @@ pub struct Stats {
     pub directory_requests: Counter,
     pub page_transfers: Counter,
     pub evicted_pages: Counter,
+    pub origin_calls: Counter,
+    pub calls_on_loan: Counter,
     pub migrations: Counter,
     fault_us: Mutex<Option<Histogram<u64>>>,
 }
@@ -48,6 +50,8 @@ impl Stats {
             directory_requests: self.directory_requests.get(),
             page_transfers: self.page_transfers.get(),
             evicted_pages: self.evicted_pages.get(),
+            origin_calls: self.origin_calls.get(),
+            calls_on_loan: self.calls_on_loan.get(),
             migrations: self.migrations.get(),
         }
     }

@@ -15,6 +15,7 @@ use rand::seq::IteratorRandom;
 use tessellate_linux::calls::{Call, Caller};
 use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Events, Origin};
+use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{JobTime, NodeId, Segment, Tid, Usage};
 use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, ToLauncher, ToWorker};
 
@@ -190,6 +191,23 @@ impl Job {
         });
     }
 
+    pub fn lend_files(&self) {
+        let mesh = self.mesh.clone();
+        self.origin().lend_files(move |node, file, message| {
+            let lane = match message {
+                ToBorrower::Lend(_) | ToBorrower::Recall => Lane::Urgent,
+                // The thread that receives `Stored` sends the next piece.
+                ToBorrower::Fetched(_) | ToBorrower::Stored => Lane::Bulk,
+            };
+            mesh.send(node, lane, &ToWorker::Loan(file, message));
+        });
+    }
+
+    fn on_borrower(&self, from: NodeId, file: Descriptor, message: ToLender) {
+        self.keeper.await_lease();
+        self.origin().on_borrower(from, file, message);
+    }
+
     /// A poke may have missed the thread on its way. The roster is updated before the origin is
     /// asked, so a signal that comes meanwhile is caught by one or the other.
     fn on_arrival(&self, node: NodeId, thread: Tid, moves: u64) {
@@ -205,6 +223,7 @@ impl Handler for Job {
         match decode(bytes) {
             Ok(ToLauncher::Call(id, caller, call)) => self.on_call(from, id, caller, call),
             Ok(ToLauncher::Cancel(id)) => self.origin().cancel(CallKey(from, id.0)),
+            Ok(ToLauncher::Loan(file, message)) => self.on_borrower(from, file, message),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
             Ok(ToLauncher::Checkpoint(progress)) => self.on_progress(from, progress),

@@ -255,6 +255,7 @@ impl Rounds {
         let settled = |progress| matches!(progress, Progress::Settled).then_some(());
         self.ask(|node| Step::Settle { arrivals: arrivals(node) }, settled)?;
 
+        self.job.origin().recall_loans().map_err(|_| Over)?;
         let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
         let origin = origin.map_err(Delayed)?;
         let cut =

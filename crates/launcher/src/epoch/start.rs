@@ -47,6 +47,9 @@ pub fn start(
         }
     };
     let pid = job.origin.get_or_init(|| origin).pid();
+    if driver.recipe.file_loans {
+        job.lend_files();
+    }
     let mut damaged = source.0.damaged();
     damaged.extend(opened.damaged);
     if hands.is_some() {

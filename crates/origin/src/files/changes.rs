@@ -175,6 +175,7 @@ impl Request<'_> {
                     } else {
                         offset..u64::MAX
                     };
+                self.will_change(file.kind)?;
                 if !bytes.is_empty() {
                     self.settle(file.kind, true, || Ok(bytes.clone()))?;
                 }

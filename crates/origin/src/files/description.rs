@@ -8,6 +8,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat};
 
+use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use crate::undo::Tracked;
 
@@ -26,6 +27,7 @@ pub struct Description {
     pub tracked: OnceLock<Option<Arc<Tracked>>>,
     /// Keeps a file that has no name known to the tracker.
     pub orphan: OnceLock<Arc<Tracked>>,
+    pub habit: Mutex<Habit>,
 }
 
 /// What a checkpoint must know of an object, and the kernel will not say.
@@ -108,6 +110,7 @@ impl Description {
             given: None,
             tracked: OnceLock::new(),
             orphan: OnceLock::new(),
+            habit: Mutex::default(),
         })
     }
 

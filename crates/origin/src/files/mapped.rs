@@ -100,6 +100,10 @@ impl MappedFiles {
         self.known.read().files[id.0 as usize].reader.clone()
     }
 
+    pub fn includes(&self, inode: Inode) -> bool {
+        self.known.read().ids.contains_key(&inode)
+    }
+
     /// The file's id, if it has ever been mapped with `MAP_SHARED`.
     pub fn shared(&self, kind: Kind) -> Option<FileId> {
         let Kind::Regular(inode) = kind else { return None };
@@ -143,13 +147,17 @@ fn is_dev_zero(file: &Description) -> Outcome<bool> {
 }
 
 impl Request<'_> {
-    /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does.
+    /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does,
+    /// and no loan is left with older ones.
     pub fn settle(
         &self,
         kind: Kind,
         changes: bool,
         bytes: impl FnOnce() -> Outcome<Range<u64>>,
     ) -> Outcome<()> {
+        if changes {
+            self.will_change(kind)?;
+        }
         let Some(file) = self.files.mapped.shared(kind) else { return Ok(()) };
         let overlap = Overlap { file, bytes: bytes()?, changes };
         if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }

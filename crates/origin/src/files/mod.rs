@@ -8,6 +8,7 @@ mod changes;
 mod control;
 mod description;
 mod guard;
+mod loans;
 mod look;
 mod made_up;
 mod mapped;
@@ -26,26 +27,29 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen, reopen_as_owner};
+pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit, umask};
 pub(crate) use saved::SavedDescriptors;
-use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Image};
+use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
-use tessellate_types::Tid;
+use tessellate_types::{NodeId, Tid};
 
+use self::loans::Loans;
 use self::mapped::MappedFiles;
 use self::request::{Request, Stop};
 use self::table::Table;
-use crate::Job;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
+use crate::{Job, Served};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
 pub(crate) struct Files {
     tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
     mapped: MappedFiles,
+    pub loans: Arc<Loans>,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
     writes: Mutex<HashMap<Tid, write::LongWrite>>,
@@ -81,6 +85,7 @@ impl Files {
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
+            loans: Arc::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
             image: Mutex::default(),
@@ -107,10 +112,11 @@ impl Files {
     pub fn serve(
         &self,
         job: &Job,
+        node: NodeId,
         caller: Caller,
         call: FileCall,
-        cancel: &Cancel,
-    ) -> Result<FileReply, Interrupted> {
+        cancel: Option<&Cancel>,
+    ) -> Served {
         let (call, settled, survey) = match call {
             FileCall::Settled(overlap, call) => (*call, Some(overlap), None),
             FileCall::Surveyed(survey, call) => (*call, None, Some(survey)),
@@ -118,15 +124,32 @@ impl Files {
         };
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
-        let request = Request { files: self, job, caller, cancel, settled, survey };
-        match request.serve(&call) {
-            Ok(reply) => Ok(reply),
-            Err(Stop::Failed(errno)) => Ok(FileReply::Failed(errno)),
-            Err(Stop::Refused(what, errno)) => Ok(FileReply::Refused { what, errno }),
-            Err(Stop::Overlaps(overlap)) => Ok(FileReply::Overlaps(overlap, Box::new(call))),
-            Err(Stop::NeedsSurvey) => Ok(FileReply::NeedsSurvey(Box::new(call))),
-            Err(Stop::Interrupted) => Err(Interrupted),
-        }
+        let never = Cancel::default();
+        let request = Request {
+            files: self,
+            job,
+            caller,
+            cancel: cancel.unwrap_or(&never),
+            may_wait: cancel.is_some(),
+            embargoes: Mutex::default(),
+            settled,
+            survey,
+        };
+        let outcome = request.serve(&call);
+        request.embargoes.lock().clear();
+        let reply = match outcome {
+            Ok(reply) => {
+                request.consider_loan(node, &call, &reply);
+                reply
+            }
+            Err(Stop::Failed(errno)) => FileReply::Failed(errno),
+            Err(Stop::Refused(what, errno)) => FileReply::Refused { what, errno },
+            Err(Stop::Overlaps(overlap)) => FileReply::Overlaps(overlap, Box::new(call)),
+            Err(Stop::NeedsSurvey) => FileReply::NeedsSurvey(Box::new(call)),
+            Err(Stop::WouldWait) => return Served::WouldWait(Call::File(call)),
+            Err(Stop::Interrupted) => return Served::Done(Err(Interrupted)),
+        };
+        Served::Done(Ok(Reply::File(reply)))
     }
 
     /// Gives `child` a copy of what `parent` has.

@@ -1,6 +1,7 @@
 //! Making, duplicating and closing descriptors.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{FlockOperation, MemfdFlags, OFlags, fcntl_lock, fstat, memfd_create};
@@ -8,9 +9,10 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Path};
+use tessellate_protocol::loan::Scope;
 
 use super::Description;
-use super::description::Made;
+use super::description::{Kind, Made};
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;
@@ -132,6 +134,10 @@ impl Request<'_> {
     }
 
     fn release(&self, slot: Slot) -> Outcome {
+        // Another process may be waiting for this, to read a file that is still being written.
+        if slot.file.kind == Kind::Stream || self.files.has_locks.load(Relaxed) {
+            self.embargo(Scope::Writes)?;
+        }
         // Closing even a duplicate releases these, but the real descriptor then stays open.
         if self.with_table(|table| Ok(table.has_posix_locks))? {
             let _ = fcntl_lock(&slot.file, FlockOperation::NonBlockingUnlock);

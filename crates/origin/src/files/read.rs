@@ -71,7 +71,9 @@ impl Request<'_> {
 
     pub fn read_more(&self) -> Outcome {
         let claim = self.files.reads.lock().remove(&self.caller.thread);
-        self.read_claimed(claim.expect("a long read is under way"))
+        let claim = claim.expect("a long read is under way");
+        self.will_use(&claim.file)?;
+        self.read_claimed(claim)
     }
 
     fn read_claimed(&self, mut claim: Claim) -> Outcome {
@@ -86,7 +88,10 @@ impl Request<'_> {
     }
 
     pub fn unread(&self, fd: Fd, at: Position, bytes: &[u8]) -> Outcome {
-        self.files.reads.lock().remove(&self.caller.thread);
+        let claim = self.files.reads.lock().remove(&self.caller.thread);
+        if let Some(claim) = claim {
+            self.will_use(&claim.file)?;
+        }
         let file = self.file(fd)?;
         match file.kind {
             _ if !consumes(at) => {}

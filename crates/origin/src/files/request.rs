@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
 
 use super::description::Kind;
-use super::{Description, Files, Table};
+use super::{Description, Embargo, Files, Table};
 use crate::Job;
 use crate::cancel::Cancel;
 
@@ -21,6 +22,8 @@ pub enum Stop {
     Refused(String, Errno),
     Overlaps(Overlap),
     NeedsSurvey,
+    /// For a loan to come back.
+    WouldWait,
     Interrupted,
 }
 
@@ -58,6 +61,8 @@ pub struct Request<'a> {
     pub job: &'a Job,
     pub caller: Caller,
     pub cancel: &'a Cancel,
+    pub may_wait: bool,
+    pub embargoes: Mutex<Vec<Embargo>>,
     /// On a second attempt, what the first one asked for.
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,
@@ -67,6 +72,7 @@ impl Request<'_> {
     pub fn serve(&self, call: &FileCall) -> Outcome {
         use FileCall::*;
         let mapped = &self.files.mapped;
+        self.will_serve(call)?;
         match *call {
             Open { ref path, flags, mode } => self.open(path, flags, mode),
             Pipe { flags } => self.pipe(flags),
@@ -123,6 +129,7 @@ impl Request<'_> {
 
             Map { fd, shared, write } => {
                 let file = self.file(fd)?;
+                self.will_change(file.kind)?;
                 // A private mapping starts as a copy of the file, stores so far included.
                 if !shared {
                     self.settle(file.kind, false, || Ok(0..u64::MAX))?;
@@ -144,8 +151,11 @@ impl Request<'_> {
         Ok(act(&mut self.files.table(self.caller.process)?.lock())?)
     }
 
+    /// Its offset and its file's bytes are up to date, and stay here until the call ends.
     pub fn file(&self, fd: Fd) -> Outcome<Arc<Description>> {
-        self.with_table(|table| table.get(fd))
+        let file = self.with_table(|table| table.get(fd))?;
+        self.will_use(&file)?;
+        Ok(file)
     }
 
     /// Makes a real call that might wait for ever, but only until this one is cancelled.

@@ -48,7 +48,11 @@ impl Request<'_> {
 
     pub fn write_more(&self, bytes: &[u8]) -> Outcome {
         let write = self.files.writes.lock().remove(&self.caller.thread);
-        self.go_on(write.expect("a long write is under way"), bytes)
+        let write = write.expect("a long write is under way");
+        let (LongWrite::Placed { claim: Claim { file, .. }, .. }
+        | LongWrite::Appended { file, .. }) = &write;
+        self.will_change(file.kind)?;
+        self.go_on(write, bytes)
     }
 
     fn go_on(&self, mut write: LongWrite, chunk: &[u8]) -> Outcome {
@@ -71,6 +75,7 @@ impl Request<'_> {
             let what = "copying in the kernel to or from a file that is mapped shared";
             return Err(Stop::Refused(what.into(), Errno::EINVAL));
         }
+        self.will_change(to.kind)?;
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from);
         let stream = if from.kind == Kind::Stream { &from } else { &to };

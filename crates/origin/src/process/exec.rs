@@ -8,19 +8,22 @@ use std::sync::{Arc, mpsc};
 
 use tessellate_linux::calls::{Caller, Command, CpuTimes, Detachment, Ending, SigSet};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{self, Recipe};
 use tessellate_types::Tid;
 
 use crate::cancel::Cancel;
-use crate::files::Description;
+use crate::files::{Description, Embargo};
 use crate::{Job, start_thread};
 
+/// A child may use any file, so `embargo` lasts as long as it does.
 pub fn spawn(
     job: &Arc<Job>,
     played: Tid,
     command: Command,
     blocked: SigSet,
     keep_id: bool,
+    embargo: Embargo,
 ) -> Result<Tid, Errno> {
     let recipe = recipe(job, played, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
@@ -37,6 +40,7 @@ pub fn spawn(
         if let Ok((real_pid, id)) = started {
             watch(&job, real_pid, id);
         }
+        drop(embargo);
     });
     outcome.recv().expect("the child's thread reports")
 }
@@ -99,6 +103,7 @@ pub fn replace(
         Ok(program) => program,
         Err(errno) => return Ok(Err(errno)),
     };
+    let _embargo = job.files.loans.embargo(Scope::Everything)?;
     job.update(|table| table.begin_exec(caller.thread));
     job.wait_until(cancel, |table| table.complete_exec(caller.thread))?;
     job.table.lock().process(job.pid).name_after(OsStr::from_bytes(path).as_ref());

@@ -1,7 +1,8 @@
 //! Threads, signals, timers and children.
 //!
 //! All of their state is one [`Table`] behind one lock. Nothing that takes another lock, the
-//! descriptor tables' included, is called while it is held, bar the launcher's [`crate::Events`].
+//! descriptor tables' included, is called while it is held, bar the launcher's [`crate::Events`]
+//! and the winding up of loans.
 
 mod children;
 mod exec;
@@ -23,6 +24,7 @@ use table::Notice;
 pub(crate) use table::Table;
 use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SigInfo, TimerId};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_protocol::loan::Scope;
 use tessellate_types::Tid;
 
 use crate::Job;
@@ -80,7 +82,8 @@ pub(crate) fn serve(
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(cancel)?;
             }
-            reply(exec::spawn(job, own, command, blocked, keep_id))
+            let embargo = job.files.loans.embargo(Scope::Everything)?;
+            reply(exec::spawn(job, own, command, blocked, keep_id, embargo))
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {
@@ -184,7 +187,10 @@ impl Job {
                 Notice::Poke(thread) => self.events.poke(thread),
                 Notice::ThreadExited(thread) => self.events.thread_exited(thread),
                 Notice::Warning(text) => self.events.warn(&text),
-                Notice::Finished(status) => self.events.finished(status),
+                Notice::Finished(status) => {
+                    let events = self.events.clone();
+                    self.files.loans.wind_up(move || events.finished(status));
+                }
                 Notice::Reap(pid) => tessellate_sys::child::reap(pid),
             }
         }

@@ -4,6 +4,7 @@ mod bad_input;
 mod bank;
 mod control;
 mod failures;
+mod file_loans;
 mod hosts;
 mod live;
 mod placement;

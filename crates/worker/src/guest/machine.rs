@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
+use tessellate_protocol::loan::Attempt;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
 use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
 use tessellate_wire::{CallId, Consistency, ToLauncher, Traveller};
@@ -181,7 +182,22 @@ impl Guest {
         patience: Patience,
     ) -> Result<Reply, Interrupted> {
         // Node 0 is where threads are gathered, so its calls take no longer than they must.
-        let _stalled = (self.node.id != NodeId(0)).then(|| self.attention.activity.stall());
+        let stall = || (self.node.id != NodeId(0)).then(|| self.attention.activity.stall());
+        while let Call::File(call) = &call {
+            match self.node.try_on_loan(caller, call) {
+                Attempt::Served(reply) => {
+                    self.node.stats.calls_on_loan.add(1);
+                    return Ok(Reply::File(reply));
+                }
+                Attempt::Wait => {
+                    let _stalled = stall();
+                    self.mailbox.doze(None);
+                }
+                Attempt::Forward => break,
+            }
+        }
+        let _stalled = stall();
+        self.node.stats.origin_calls.add(1);
         let id = CallId(self.mailbox.ticket().0);
         self.node.tell_launcher(&ToLauncher::Call(id, caller, call));
         let mail = self.wait(patience).unwrap_or_else(|Interrupted| {

@@ -1,0 +1,180 @@
+//! Drives the lender of [`tessellate_protocol::loan`] against the real files.
+//!
+//! Lock order: the process table, then the lender, then a descriptor table or a habit.
+
+mod habit;
+mod offer;
+mod serve;
+
+use std::sync::{Arc, OnceLock};
+
+pub use habit::Habit;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tessellate_linux::Interrupted;
+use tessellate_linux::calls::{FileCall, Subject};
+use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
+use tessellate_types::NodeId;
+
+use super::request::{Outcome, Request, Stop};
+use super::{Description, Inode, Kind};
+
+type Post = Box<dyn Fn(NodeId, Descriptor, ToBorrower) + Send + Sync>;
+
+#[derive(Default)]
+pub struct Loans {
+    /// Nothing is lent unless this is set.
+    pub post: OnceLock<Post>,
+    state: Mutex<State>,
+    /// A loan has been recalled or returned.
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    lender: Lender<Lent>,
+    /// Whether a thread is looking out for changes by other processes.
+    is_watched: bool,
+    is_abandoned: bool,
+}
+
+struct Lent {
+    file: Arc<Description>,
+    terms: Terms,
+    stamp: offer::Stamp,
+}
+
+/// While it lasts, no loan in its scope is out.
+pub struct Embargo(Arc<Loans>, EmbargoId);
+
+impl Drop for Embargo {
+    fn drop(&mut self) {
+        self.0.state.lock().lender.lift(self.1);
+    }
+}
+
+impl Loans {
+    /// Waits for the loans to come home. Fails only if the epoch ends first.
+    pub fn embargo(self: &Arc<Loans>, scope: Scope) -> Result<Embargo, Interrupted> {
+        let embargo = self.impose(scope.clone());
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| !state.lender.is_clear(&scope));
+        let is_abandoned = state.is_abandoned;
+        drop(state);
+        if is_abandoned { Err(Interrupted) } else { Ok(embargo) }
+    }
+
+    /// For the threads that receive messages, which must not wait for one.
+    pub fn try_embargo(self: &Arc<Loans>, scope: Scope) -> Option<Embargo> {
+        let embargo = self.impose(scope.clone());
+        self.is_clear(&scope).then_some(embargo)
+    }
+
+    pub fn is_clear(&self, scope: &Scope) -> bool {
+        let state = self.state.lock();
+        state.lender.is_clear(scope) && !state.is_abandoned
+    }
+
+    /// Ends lending for good, and calls `then` once all that was written is in the files.
+    pub fn wind_up(self: &Arc<Loans>, then: impl FnOnce() + Send + 'static) {
+        self.update(|lender| lender.impose(Scope::Everything));
+        if self.is_clear(&Scope::Everything) {
+            return then();
+        }
+        let loans = self.clone();
+        crate::start_thread("origin-recall", move || {
+            if loans.embargo(Scope::Everything).is_ok() {
+                then();
+            }
+        });
+    }
+
+    /// The epoch is over, and what the nodes hold is lost with them.
+    pub fn abandon(&self) {
+        let mut state = self.state.lock();
+        state.is_abandoned |= !state.lender.loans().is_empty();
+        state.lender.write_off();
+        state.lender.impose(Scope::Everything);
+        self.changed.notify_all();
+    }
+
+    fn impose(self: &Arc<Loans>, scope: Scope) -> Embargo {
+        Embargo(self.clone(), self.update(|lender| lender.impose(scope)))
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut Lender<Lent>) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state.lender);
+        self.flush(&mut state);
+        result
+    }
+
+    /// Under the lock, so that a recall cannot overtake its loan.
+    fn flush(&self, state: &mut MutexGuard<State>) {
+        for (node, descriptor, message) in state.lender.outbox.drain(..) {
+            self.send(node, descriptor, message);
+            self.changed.notify_all();
+        }
+    }
+
+    fn send(&self, node: NodeId, descriptor: Descriptor, message: ToBorrower) {
+        self.post.get().expect("something was lent")(node, descriptor, message);
+    }
+}
+
+impl Inode {
+    pub fn key(self) -> u128 {
+        u128::from(self.device) << 64 | u128::from(self.number)
+    }
+}
+
+impl Description {
+    /// Unique while a loan or a call keeps it alive.
+    fn key(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+}
+
+impl Request<'_> {
+    /// It lasts until the call ends.
+    pub fn embargo(&self, scope: Scope) -> Outcome<()> {
+        let loans = &self.files.loans;
+        let embargo = match self.may_wait {
+            true => loans.embargo(scope)?,
+            false => loans.try_embargo(scope).ok_or(Stop::WouldWait)?,
+        };
+        self.embargoes.lock().push(embargo);
+        Ok(())
+    }
+
+    pub fn will_use(&self, file: &Description) -> Outcome<()> {
+        let Kind::Regular(inode) = file.kind else { return Ok(()) };
+        self.embargo(Scope::Use { description: file.key(), inode: inode.key() })
+    }
+
+    /// Writing to a stream or closing it may tell another process that a file is ready.
+    pub fn will_change(&self, kind: Kind) -> Outcome<()> {
+        match kind {
+            Kind::Regular(inode) => self.embargo(Scope::Change(inode.key())),
+            Kind::Stream => self.embargo(Scope::Writes),
+            Kind::Directory | Kind::Device => Ok(()),
+        }
+    }
+
+    /// What a call needs, beyond what it finds out as it goes.
+    pub fn will_serve(&self, call: &FileCall) -> Outcome<()> {
+        use FileCall::*;
+        const CHANGING: u32 = (libc::O_CREAT | libc::O_TRUNC) as u32;
+        let number = |number: u32| number.try_into().unwrap_or(i32::MAX);
+        self.embargo(match *call {
+            Close(fd) | DuplicateOnto { onto: fd, .. } => Scope::Numbers(fd.0..=fd.0),
+            CloseRange { first, last, .. } => Scope::Numbers(number(first)..=number(last)),
+            // A lock may guard any file against any process.
+            LockRange { .. } | LockFile { .. } => Scope::Everything,
+            // A name may lead to any file, and a new name may tell others that one is ready.
+            Status(Subject::Named { .. }) | Change(_) => Scope::Writes,
+            Open { flags, .. } if flags & CHANGING != 0 => Scope::Writes,
+            Shutdown { .. } => Scope::Writes,
+            _ => return Ok(()),
+        })
+    }
+}

@@ -1,0 +1,150 @@
+//! Which files are lent, and when.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
+use rustix::process::{Resource, getrlimit};
+use tessellate_linux::calls::{Fd, FileCall, FileReply, Position};
+use tessellate_protocol::loan::{Descriptor, Pledge, Terms};
+use tessellate_types::NodeId;
+
+use super::habit::Use;
+use super::{Lent, Loans};
+use crate::files::request::Request;
+use crate::files::{Description, Kind};
+
+/// Bounds a node's buffers, at two chunks each.
+const MOST_LOANS_PER_NODE: usize = 32;
+/// Closer to the end of a file, a loan would be over before it paid.
+const LEAST_TO_READ: u64 = 16 << 10;
+/// On a fuller disk every write waits for its result, so that `ENOSPC` reaches the program.
+const LEAST_ROOM: u64 = 1 << 30;
+/// How long another process's change to bytes that were read ahead can go unnoticed.
+const WATCH_PERIOD: Duration = Duration::from_millis(20);
+
+/// Differs after a change to the file.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Stamp(i64, i64, u64);
+
+impl Stamp {
+    fn of(status: &Stat) -> Stamp {
+        Stamp(status.st_size, status.st_ctime, status.st_ctime_nsec)
+    }
+}
+
+/// A descriptor, and what a call found and left, if a loan could have served it.
+fn use_of(call: &FileCall, reply: &FileReply) -> Option<(Fd, Option<(Use, Use)>)> {
+    Some(match (call, reply) {
+        (&FileCall::Read { fd, at, len }, FileReply::Data { bytes, .. }) => match at {
+            _ if len == 0 || bytes.len() as u64 != len => (fd, None),
+            Position::At(start) => (fd, Some((Use::ReadTo(start), Use::ReadTo(start + len)))),
+            _ => (fd, Some((Use::Read, Use::Read))),
+        },
+        (&FileCall::Seek { fd, offset, whence }, _) => {
+            (fd, ((offset, whence) == (0, libc::SEEK_CUR)).then_some((Use::Read, Use::Read)))
+        }
+        (&FileCall::Write { fd, at, total, .. }, &FileReply::Written { count, .. }) => {
+            let is_plain = at == Position::Current && count == total && count > 0;
+            (fd, is_plain.then_some((Use::Write, Use::Write)))
+        }
+        _ => return None,
+    })
+}
+
+impl Request<'_> {
+    /// Called after a call has succeeded, and has lifted its embargoes.
+    pub fn consider_loan(&self, node: NodeId, call: &FileCall, reply: &FileReply) {
+        if self.files.loans.post.get().is_some()
+            && self.caller.process == self.job.pid
+            && let Some((fd, change)) = use_of(call, reply)
+            && let Ok(file) = self.with_table(|table| table.get(fd))
+            && matches!(file.kind, Kind::Regular(_))
+        {
+            let Some((before, after)) = change else { return file.habit.lock().interrupt() };
+            let has_earned = file.habit.lock().note(node, before, after);
+            if has_earned {
+                self.offer(node, fd, file, after);
+            }
+        }
+    }
+
+    /// The file is examined under the lender's lock, so no call can start on it meanwhile.
+    fn offer(&self, node: NodeId, fd: Fd, file: Arc<Description>, purpose: Use) -> Option<()> {
+        let loans = &self.files.loans;
+        let pledge = Pledge {
+            descriptor: Descriptor { process: self.caller.process, number: fd.0 },
+            description: file.key(),
+            inode: file.inode.key(),
+            writes: purpose == Use::Write,
+        };
+        let mut state = loans.state.lock();
+        let is_open =
+            self.with_table(|table| table.get(fd)).is_ok_and(|it| Arc::ptr_eq(&it, &file));
+        if !is_open || !state.lender.may_lend(&pledge) {
+            return None;
+        }
+        let status = fstat(&file).ok()?;
+        let terms = self.terms(&file, &status, purpose)?;
+
+        let held = || state.lender.loans().iter().filter(|loan| loan.node == node);
+        if held().count() < MOST_LOANS_PER_NODE {
+            state.lender.lend(node, pledge, terms, Lent { file, terms, stamp: Stamp::of(&status) });
+        } else {
+            let oldest = held().next()?.pledge.descriptor;
+            state.lender.recall(|loan| loan.pledge.descriptor == oldest);
+        }
+        loans.flush(&mut state);
+        if !std::mem::replace(&mut state.is_watched, true) {
+            let loans = loans.clone();
+            crate::start_thread("origin-loans", move || loans.watch());
+        }
+        Some(())
+    }
+
+    fn terms(&self, file: &Description, status: &Stat, purpose: Use) -> Option<Terms> {
+        let mapped = &self.files.mapped;
+        // What the kernel makes up as it is read, as in `/proc`, has no blocks.
+        if file.made_up.is_some() || status.st_blocks == 0 || mapped.shared(file.kind).is_some() {
+            return None;
+        }
+        let (offset, flags) = (tell(file).ok()?, fcntl_getfl(file).ok()?);
+        let next = match purpose {
+            Use::Read => offset,
+            Use::ReadTo(end) => end,
+            Use::Write => {
+                let is_urgent = flags.intersects(OFlags::SYNC) || file.given == Some(2);
+                let may_lag = !is_urgent && !mapped.includes(file.inode) && has_room(file);
+                return may_lag.then_some(Terms::Writing);
+            }
+        };
+        let is_worthwhile = next.saturating_add(LEAST_TO_READ) <= status.st_size as u64;
+        (is_worthwhile && !flags.contains(OFlags::WRONLY))
+            .then_some(Terms::Reading { offset, next })
+    }
+}
+
+/// Whether nothing short of a surprise can make the next few writes fail.
+pub fn has_room(file: &Description) -> bool {
+    getrlimit(Resource::Fsize).current.is_none()
+        && fstatvfs(file)
+            .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= LEAST_ROOM)
+}
+
+impl Loans {
+    /// Recalls what was read ahead from files that other processes have changed since.
+    fn watch(&self) {
+        let mut state = self.state.lock();
+        while !state.lender.loans().is_empty() {
+            state.lender.recall(|loan| {
+                let Lent { file, stamp, .. } = &loan.file;
+                !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
+            });
+            self.flush(&mut state);
+            MutexGuard::unlocked(&mut state, || thread::sleep(WATCH_PERIOD));
+        }
+        state.is_watched = false;
+    }
+}

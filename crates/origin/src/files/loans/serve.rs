@@ -1,0 +1,102 @@
+//! What borrowers ask for.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::fs::{SeekFrom, seek, tell};
+use tessellate_linux::calls::Position;
+use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
+use tessellate_types::NodeId;
+
+use super::offer::has_room;
+use super::{Lent, State};
+use crate::Job;
+use crate::files::Description;
+use crate::files::read::read_once;
+use crate::files::request::Stop;
+
+/// The answer to a smaller store is delayed, so that the node gathers more for the next.
+const WORTHWHILE_STORE: usize = 256 << 10;
+const GATHERING_TIME: Duration = Duration::from_millis(5);
+
+impl Job {
+    /// Never waits for a disk. The origin must not be retired, or retire meanwhile.
+    pub(crate) fn on_borrower(self: &Arc<Job>, node: NodeId, loan: Descriptor, message: ToLender) {
+        let job = self.clone();
+        match message {
+            ToLender::Fetch { from, len } => {
+                self.pool.run(move || job.fetch(node, loan, from, len))
+            }
+            ToLender::Store(bytes) => self.pool.run(move || job.store(node, loan, &bytes)),
+            ToLender::Return { offset, calls } => self.take_back(node, loan, offset, calls),
+        }
+    }
+
+    /// `None` if the epoch is over. Drop it before answering, or a `close` might not be the last.
+    fn lent_file(&self, loan: Descriptor) -> Option<Arc<Description>> {
+        self.files.loans.state.lock().lender.find(loan).map(|loan| loan.file.file.clone())
+    }
+
+    /// The program meets any error itself, when it gets that far.
+    fn fetch(&self, node: NodeId, loan: Descriptor, from: u64, len: usize) {
+        let read = |file: Arc<Description>| read_once(&file, Position::At(from), len).ok();
+        let piece = self.lent_file(loan).and_then(read).unwrap_or_default();
+        self.files.loans.send(node, loan, ToBorrower::Fetched(piece.into()));
+    }
+
+    /// A store that fails is never answered, so no checkpoint or exit can get past it.
+    fn store(&self, node: NodeId, loan: Descriptor, bytes: &[u8]) {
+        let loans = &self.files.loans;
+        let is_retired = self.is_retired.read();
+        let Some(file) = self.lent_file(loan).filter(|_| !*is_retired) else { return };
+        if let Err(error) = self.write_all(&file, bytes) {
+            let what = "a write that the program was told had succeeded has failed";
+            return self.events.halt(&format!("{}: {what}: {error}", name_of(&file)));
+        }
+        if !has_room(&file) {
+            loans.update(|lender| lender.recall(|it| it.pledge.descriptor == loan));
+        }
+        drop((file, is_retired));
+
+        if bytes.len() < WORTHWHILE_STORE {
+            let goes_on =
+                |state: &mut State| state.lender.find(loan).is_some_and(|it| !it.is_recalled);
+            loans.changed.wait_while_for(&mut loans.state.lock(), goes_on, GATHERING_TIME);
+        }
+        loans.send(node, loan, ToBorrower::Stored);
+    }
+
+    fn write_all(&self, file: &Description, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match self.files.write(file, Position::Current, bytes) {
+                Ok(count @ 1..) => bytes = &bytes[count as usize..],
+                Err(Stop::Failed(errno)) => return Err(io::Error::from_raw_os_error(errno.0)),
+                _ => return Err(io::ErrorKind::WriteZero.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// As with a store, a loan that cannot be taken back stays out.
+    fn take_back(&self, node: NodeId, loan: Descriptor, offset: Option<u64>, calls: u64) {
+        let loans = &self.files.loans;
+        let mut state = loans.state.lock();
+        let Lent { file, terms, .. } = &state.lender.find(loan).expect("it was lent").file;
+        if let (&Terms::Reading { offset: lent, .. }, Some(offset)) = (terms, offset)
+            && (tell(file) != Ok(lent) || seek(file, SeekFrom::Start(offset)).is_err())
+        {
+            let why = "another process read from the same descriptor at the same time";
+            let text = format!("{}: {why}; use --no-file-loans", name_of(file));
+            drop(state);
+            return self.events.halt(&text);
+        }
+        file.habit.lock().loan_ended(calls);
+        state.lender.take_back(node, loan);
+        loans.changed.notify_all();
+    }
+}
+
+fn name_of(file: &Description) -> String {
+    String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned()
+}

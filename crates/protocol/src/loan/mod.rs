@@ -1,0 +1,68 @@
+//! Lending an open regular file to the node that is using it.
+//!
+//! The [`Lender`] is beside the real files. Each node has a [`Borrower`], which answers small
+//! calls on the descriptors that it has been lent, without waiting for the network:
+//!
+//! - A loan for **reading** makes the node the authority for the offset, and lets it read ahead.
+//!   Each byte is served once, and the end of the file never: that is asked of the real file.
+//! - A loan for **writing** lets the node answer a `write` first and store its bytes later.
+//!
+//! Whatever else could see or change what a loan covers first imposes an *embargo*. That recalls
+//! the loans in its [`Scope`], and bars new ones until it is lifted. An embargo waits only for
+//! borrowers, and a borrower only for its one request, so nothing waits in a circle.
+//!
+//! A loan has at most one request in flight, and is returned only when it has none. So only `Lend`
+//! and `Recall` need to keep their order, and a descriptor's number is name enough for its loan.
+
+mod borrower;
+mod lender;
+mod read_ahead;
+#[cfg(test)]
+mod tests;
+
+pub use borrower::{Attempt, Borrower};
+pub use lender::{EmbargoId, Lender, Loan, Pledge, Scope};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_types::Tid;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub process: Tid,
+    pub number: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Terms {
+    /// The next read is expected at `next`, which is in the file. `pread` makes the two differ.
+    Reading {
+        offset: u64,
+        next: u64,
+    },
+    Writing,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToBorrower {
+    Lend(Terms),
+    /// Ignored if it has crossed the loan's return.
+    Recall,
+    /// Answers `Fetch`. It is short at the end of the file, or if reading failed.
+    Fetched(ByteBuf),
+    Stored,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToLender {
+    Fetch {
+        from: u64,
+        len: usize,
+    },
+    /// Whole writes, to be made at the real offset.
+    Store(ByteBuf),
+    /// With the offset if that was lent, and the number of calls that the loan served.
+    Return {
+        offset: Option<u64>,
+        calls: u64,
+    },
+}

@@ -1,0 +1,282 @@
+//! Random calls from three nodes, on three descriptors for two descriptions of one file.
+//!
+//! Wherever a call is served, it is made at that instant on a model that knows nothing of loans,
+//! and the two must agree. Answers may overtake each other, and everything is delayed at random.
+
+use std::collections::VecDeque;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tessellate_types::{NodeId, Tid};
+
+use super::*;
+
+const NODES: usize = 3;
+const THREADS: usize = 5;
+const LARGEST_PIECE: usize = 32;
+const INODE: u128 = 7;
+
+#[derive(Clone, Debug)]
+enum Call {
+    Read(Option<u64>, usize),
+    Seek(i64),
+    Write(Vec<u8>),
+    Size,
+    /// `dup2` of this description onto the descriptor.
+    Replace(usize),
+}
+
+#[derive(Debug, PartialEq)]
+enum Answer {
+    Bytes(Vec<u8>),
+    Number(Option<u64>),
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Kernel {
+    bytes: Vec<u8>,
+    offsets: [u64; 2],
+    descriptions: [usize; 3],
+}
+
+impl Kernel {
+    fn serve(&mut self, number: usize, call: &Call) -> Answer {
+        let offset = &mut self.offsets[self.descriptions[number]];
+        match *call {
+            Call::Read(at, len) => {
+                let rest = self.bytes.iter().skip(at.unwrap_or(*offset) as usize);
+                let bytes: Vec<u8> = rest.take(len).copied().collect();
+                *offset += if at.is_none() { bytes.len() as u64 } else { 0 };
+                return Answer::Bytes(bytes);
+            }
+            Call::Seek(by) => {
+                return Answer::Number(offset.checked_add_signed(by).inspect(|&to| *offset = to));
+            }
+            Call::Size => return Answer::Number(Some(self.bytes.len() as u64)),
+            Call::Write(ref bytes) => {
+                let span = *offset as usize..*offset as usize + bytes.len();
+                *offset = span.end as u64;
+                self.bytes.resize(self.bytes.len().max(span.end), 0);
+                self.bytes[span].copy_from_slice(bytes);
+            }
+            Call::Replace(description) => self.descriptions[number] = description,
+        }
+        Answer::Done
+    }
+}
+
+struct Pending {
+    node: usize,
+    number: usize,
+    call: Call,
+    stage: Stage,
+}
+
+enum Stage {
+    AtNode,
+    Sent,
+    Embargoed(EmbargoId, Scope),
+}
+
+struct World {
+    rng: StdRng,
+    real: Kernel,
+    model: Kernel,
+    lender: Lender<()>,
+    borrowers: Vec<Borrower>,
+    threads: [Option<Pending>; THREADS],
+    orders: [VecDeque<(Descriptor, ToBorrower)>; NODES],
+    answers: Vec<(usize, Descriptor, ToBorrower)>,
+    requests: Vec<(usize, Descriptor, ToLender)>,
+    /// What most calls are, for a while: from which node, on which descriptor, and whether writes.
+    fashion: (usize, usize, bool),
+    served_on_loan: u64,
+}
+
+fn descriptor(number: usize) -> Descriptor {
+    Descriptor { process: Tid(1), number: number as i32 }
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let bytes = (0..rng.random_range(0..2000)).map(|_| rng.random()).collect();
+        let real = Kernel { bytes, offsets: [0; 2], descriptions: [0, 0, 1] };
+        World {
+            rng,
+            model: real.clone(),
+            real,
+            lender: Lender::default(),
+            borrowers: (0..NODES).map(|_| Borrower::new(LARGEST_PIECE)).collect(),
+            threads: Default::default(),
+            orders: Default::default(),
+            answers: Vec::new(),
+            requests: Vec::new(),
+            fashion: (0, 0, false),
+            served_on_loan: 0,
+        }
+    }
+
+    fn invent(&mut self) -> Pending {
+        let rng = &mut self.rng;
+        let whim = (rng.random_range(0..NODES), rng.random_range(0..3), rng.random());
+        if rng.random_ratio(1, 40) {
+            self.fashion = whim;
+        }
+        let (node, number, writes) = if rng.random_ratio(1, 20) { whim } else { self.fashion };
+        let longest = if rng.random_ratio(1, 10) { LARGEST_PIECE + 2 } else { 6 };
+        let len = rng.random_range(1..=longest);
+        let near = self.model.offsets[self.model.descriptions[number]] + rng.random_range(0..4);
+        let call = match rng.random_range(0..60) {
+            0 => Call::Size,
+            1 => Call::Replace(rng.random_range(0..2)),
+            2 => Call::Seek(rng.random_range(-60..30)),
+            _ if writes => Call::Write((0..len).map(|_| rng.random()).collect()),
+            3..6 => Call::Read(Some(near), len),
+            6..15 => Call::Seek(0),
+            _ => Call::Read(None, len),
+        };
+        Pending { node, number, call, stage: Stage::AtNode }
+    }
+
+    fn step(&mut self, makes_calls: bool) {
+        let (thread, node) = (self.rng.random_range(0..THREADS), self.rng.random_range(0..NODES));
+        match self.rng.random_range(0..4) {
+            0 => {
+                self.threads[thread] = match self.threads[thread].take() {
+                    None => makes_calls.then(|| self.invent()),
+                    Some(pending) => self.advance(pending),
+                };
+            }
+            1 if !self.answers.is_empty() => {
+                let chosen = self.rng.random_range(0..self.answers.len());
+                let (node, file, answer) = self.answers.swap_remove(chosen);
+                self.deliver(node, file, answer);
+            }
+            2 if !self.requests.is_empty() => {
+                let chosen = self.rng.random_range(0..self.requests.len());
+                let (node, file, request) = self.requests.swap_remove(chosen);
+                self.on_request(node, file, request);
+            }
+            _ => {
+                if let Some((file, order)) = self.orders[node].pop_front() {
+                    self.deliver(node, file, order);
+                }
+            }
+        }
+        for (node, file, order) in self.lender.outbox.drain(..) {
+            self.orders[node.index()].push_back((file, order));
+        }
+    }
+
+    fn advance(&mut self, mut pending: Pending) -> Option<Pending> {
+        let Pending { node, number, ref call, ref stage } = pending;
+        let description = self.real.descriptions[number];
+        pending.stage = match stage {
+            Stage::AtNode => match self.try_on_loan(node, descriptor(number), call) {
+                Attempt::Served(answer) => {
+                    assert_eq!(answer, self.model.serve(number, call), "{call:?} on loan");
+                    self.served_on_loan += 1;
+                    return None;
+                }
+                Attempt::Wait => Stage::AtNode,
+                Attempt::Forward => Stage::Sent,
+            },
+            Stage::Sent => {
+                let scope = match call {
+                    Call::Write(_) => Scope::Change(INODE),
+                    Call::Replace(_) => Scope::Numbers(number as i32..=number as i32),
+                    _ => Scope::Use { description, inode: INODE },
+                };
+                Stage::Embargoed(self.lender.impose(scope.clone()), scope)
+            }
+            Stage::Embargoed(_, scope) if !self.lender.is_clear(scope) => return Some(pending),
+            Stage::Embargoed(embargo, scope) => {
+                self.lender.lift(*embargo);
+                // The origin would go on with the description that it found. Here it starts again.
+                if matches!(*scope, Scope::Use { description: old, .. } if old != description) {
+                    return Some(Pending { stage: Stage::Sent, ..pending });
+                }
+                assert_eq!(self.real.serve(number, call), self.model.serve(number, call));
+                self.maybe_lend(node, number, matches!(call, Call::Write(_)));
+                return None;
+            }
+        };
+        Some(pending)
+    }
+
+    fn try_on_loan(&mut self, node: usize, file: Descriptor, call: &Call) -> Attempt<Answer> {
+        let borrower = &mut self.borrowers[node];
+        let attempt = match *call {
+            Call::Read(at, len) => borrower.read(file, at, len).map(Answer::Bytes),
+            Call::Seek(by) => {
+                borrower.seek(file, |old| old.checked_add_signed(by)).map(Some).map(Answer::Number)
+            }
+            Call::Write(ref bytes) => borrower.write(file, bytes).map(|()| Answer::Done),
+            Call::Size | Call::Replace(_) => Attempt::Forward,
+        };
+        self.poll(node, file);
+        attempt
+    }
+
+    fn maybe_lend(&mut self, node: usize, number: usize, writes: bool) {
+        let description = self.real.descriptions[number];
+        let pledge = Pledge { descriptor: descriptor(number), description, inode: INODE, writes };
+        let offset = self.real.offsets[description];
+        if self.lender.may_lend(&pledge) && self.rng.random() {
+            let terms =
+                if writes { Terms::Writing } else { Terms::Reading { offset, next: offset } };
+            self.lender.lend(NodeId(node as u16), pledge, terms, ());
+        }
+    }
+
+    fn deliver(&mut self, node: usize, file: Descriptor, message: ToBorrower) {
+        self.borrowers[node].receive(file, message);
+        self.poll(node, file);
+    }
+
+    fn poll(&mut self, node: usize, file: Descriptor) {
+        self.requests.extend(self.borrowers[node].poll(file).map(|request| (node, file, request)));
+    }
+
+    fn on_request(&mut self, node: usize, file: Descriptor, request: ToLender) {
+        let number = file.number as usize;
+        let answer = match request {
+            ToLender::Fetch { from, len } => {
+                assert!(len <= LARGEST_PIECE);
+                let piece = self.real.bytes.iter().skip(from as usize).take(len).copied();
+                ToBorrower::Fetched(Vec::from_iter(piece).into())
+            }
+            ToLender::Store(bytes) => {
+                assert!(bytes.len() <= LARGEST_PIECE);
+                self.real.serve(number, &Call::Write(bytes.into_vec()));
+                ToBorrower::Stored
+            }
+            ToLender::Return { offset, .. } => {
+                let loan = self.lender.take_back(NodeId(node as u16), file);
+                let real = &mut self.real.offsets[loan.pledge.description];
+                return *real = offset.unwrap_or(*real);
+            }
+        };
+        self.answers.push((node, file, answer));
+    }
+}
+
+#[test]
+fn loans_cannot_be_told_from_one_kernel() {
+    let mut served_on_loan = 0;
+    for seed in 0..2000 {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        (0..5000).for_each(|_| world.step(true));
+        (0..1000).for_each(|_| world.step(false));
+        assert!(world.threads.iter().all(Option::is_none), "a call is stuck");
+        world.lender.impose(Scope::Everything);
+        (0..300).for_each(|_| world.step(false));
+        assert!(world.lender.is_clear(&Scope::Everything), "a loan is stuck");
+        assert_eq!(world.real, world.model);
+        served_on_loan += world.served_on_loan;
+    }
+    assert!(served_on_loan > 100_000, "only {served_on_loan} calls were served on loan");
+}

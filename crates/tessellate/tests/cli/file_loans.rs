@@ -1,0 +1,97 @@
+//! Files that are read ahead and written behind, as seen from outside the job.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::live::{WORKER, signal};
+use crate::support::{Owned, TESSELLATE, eventually, guest, tessellate};
+
+const BYTES_PER_TURN: u64 = 10_000;
+const TURNS: u64 = 400;
+
+/// `guests/copier.c`.
+struct Copier {
+    launcher: Owned,
+    home: TempDir,
+}
+
+impl Copier {
+    fn start(options: &str, turns_before_stop: u64) -> Copier {
+        let home = TempDir::new().unwrap();
+        let words = (0..(TURNS * BYTES_PER_TURN / 4) as u32).flat_map(u32::to_le_bytes);
+        fs::write(home.path().join("in"), Vec::from_iter(words)).unwrap();
+        fs::write(home.path().join("hold"), "").unwrap();
+        let mut command = Command::new(TESSELLATE);
+        command.args("run --placement spread --job-dir job --stats stats".split(' '));
+        command.args(options.split(' ')).arg("--").arg(guest("copier"));
+        command.arg(turns_before_stop.to_string()).current_dir(&home).stdin(Stdio::null());
+        Copier { launcher: Owned(command.spawn().unwrap()), home }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    fn await_turns(&self, turns: u64) {
+        let len = || fs::metadata(self.path("out")).map_or(0, |file| file.len());
+        eventually("more output", || (len() >= turns * BYTES_PER_TURN).then_some(()));
+    }
+
+    fn await_status(&self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+        let status = || tessellate(["status", self.path("job").to_str().unwrap(), "--json"]);
+        eventually("a status", || serde_json::from_str(&status().stdout).ok().filter(&is_wanted))
+    }
+
+    /// Checks the copy, and returns the job's figures.
+    fn finish(mut self) -> Value {
+        fs::remove_file(self.path("hold")).unwrap();
+        assert!(eventually("the end", || self.launcher.0.try_wait().unwrap()).success());
+        let read = |name| fs::read(self.path(name)).unwrap();
+        assert!(read("in") == read("out"), "the copy differs");
+        serde_json::from_slice(&read("stats")).unwrap()
+    }
+}
+
+#[test]
+fn most_calls_stay_on_their_node_unless_that_is_switched_off() {
+    let calls = |options| {
+        let stats = Copier::start(options, 0).finish();
+        ["calls_on_loan", "origin_calls"].map(|name| stats[name].as_u64().unwrap())
+    };
+    let [on_loan, forwarded] = calls("--nodes 3");
+    assert!(on_loan > 5 * forwarded, "{on_loan} calls on loan, {forwarded} forwarded");
+    assert_eq!(calls("--nodes 3 --no-file-loans")[0], 0);
+}
+
+#[test]
+fn others_see_an_idle_jobs_writes_and_it_sees_theirs() {
+    let copier = Copier::start("--nodes 2", 3);
+    copier.await_turns(3);
+    let input = fs::File::options().write(true).open(copier.path("in")).unwrap();
+    input.write_all_at(b"changed", 3 * BYTES_PER_TURN).unwrap();
+    sleep(Duration::from_secs(2));
+    copier.finish();
+}
+
+#[test]
+fn loans_survive_checkpoints_migration_and_killed_workers() {
+    let copier = Copier::start("--nodes 3 --checkpoint-every 20ms --migrate-every 10ms", TURNS);
+    for round in 0..3 {
+        copier.await_turns(100 * (round + 1));
+        let status = copier.await_status(|it| it["epoch"] == round && it["state"] == "running");
+        let worker = &status["nodes"][round as usize]["pids"][WORKER];
+        signal(worker.as_u64().unwrap() as u32, Signal::KILL);
+    }
+    copier.await_status(|it| it["epoch"] == 3);
+    let stats = copier.finish();
+    assert!(stats["recoveries"] == 3 && stats["calls_on_loan"].as_u64() > Some(0), "{stats}");
+    assert!(stats["checkpoints_committed"].as_u64() > Some(0), "{stats}");
+}

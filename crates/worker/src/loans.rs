@@ -1,0 +1,87 @@
+//! The open files that the origin has lent to this node: see [`tessellate_protocol::loan`].
+
+use std::mem;
+use std::thread::{self, Thread};
+
+use parking_lot::Mutex;
+use tessellate_linux::calls::{CHUNK, Caller, FileCall, FileReply, Position};
+use tessellate_protocol::loan::{Attempt, Borrower, Descriptor, ToBorrower};
+use tessellate_wire::ToLauncher;
+
+use crate::node::Node;
+
+pub struct Loans(Mutex<State>);
+
+struct State {
+    borrower: Borrower,
+    waiting: Vec<Thread>,
+}
+
+impl Default for Loans {
+    fn default() -> Loans {
+        Loans(Mutex::new(State { borrower: Borrower::new(CHUNK as usize), waiting: Vec::new() }))
+    }
+}
+
+impl Node {
+    pub fn on_lender(&self, file: Descriptor, message: ToBorrower) {
+        let waiting = self.with_loan(file, |state| {
+            state.borrower.receive(file, message);
+            mem::take(&mut state.waiting)
+        });
+        waiting.iter().for_each(Thread::unpark);
+    }
+
+    /// After `Wait`, the calling thread is unparked when it should try again.
+    pub fn try_on_loan(&self, caller: Caller, call: &FileCall) -> Attempt<FileReply> {
+        use FileCall::{Close, Read, Seek, Write};
+        let (Read { fd, .. } | Write { fd, .. } | Seek { fd, .. } | Close(fd)) = call else {
+            return Attempt::Forward;
+        };
+        let file = Descriptor { process: caller.process, number: fd.0 };
+        self.with_loan(file, |state| {
+            let attempt = serve(&mut state.borrower, file, call);
+            if matches!(attempt, Attempt::Wait) {
+                state.waiting.push(thread::current());
+            }
+            attempt
+        })
+    }
+
+    fn with_loan<T>(&self, file: Descriptor, step: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.loans.0.lock();
+        let (result, message) = (step(&mut state), state.borrower.poll(file));
+        drop(state);
+        if let Some(message) = message {
+            self.tell_launcher(&ToLauncher::Loan(file, message));
+        }
+        result
+    }
+}
+
+fn serve(borrower: &mut Borrower, file: Descriptor, call: &FileCall) -> Attempt<FileReply> {
+    let data = |bytes: Vec<u8>| FileReply::Data { bytes: bytes.into(), more: false };
+    match *call {
+        FileCall::Read { at: Position::Current, len, .. } => {
+            borrower.read(file, None, len as usize).map(data)
+        }
+        FileCall::Read { at: Position::At(start), len, .. } => {
+            borrower.read(file, Some(start), len as usize).map(data)
+        }
+        FileCall::Write { at: Position::Current, ref bytes, total, .. }
+            if bytes.len() as u64 == total =>
+        {
+            borrower.write(file, bytes).map(|()| FileReply::Written { count: total, more: false })
+        }
+        FileCall::Seek { offset, whence: libc::SEEK_SET, .. } => {
+            borrower.seek(file, |_| offset.try_into().ok()).map(FileReply::Number)
+        }
+        FileCall::Seek { offset, whence: libc::SEEK_CUR, .. } => {
+            borrower.seek(file, |old| old.checked_add_signed(offset)).map(FileReply::Number)
+        }
+        _ => {
+            borrower.give_back(file);
+            Attempt::Forward
+        }
+    }
+}
