@@ -1,5 +1,7 @@
 //! The home's side: whose turn it is for each page of an extent, and who must be asked.
 
+use std::collections::VecDeque;
+
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
@@ -17,7 +19,9 @@ pub(super) struct Entry {
     /// The pages of the active transfers that are not reads.
     moving: PageSet,
     /// In order of arrival.
-    queued: Vec<(NodeId, Request)>,
+    queued: VecDeque<(NodeId, Request)>,
+    /// At least what the queued requests need.
+    awaited: Awaited,
     /// Futex operations on pages that are between owners.
     visits: Vec<Visit>,
 }
@@ -30,11 +34,31 @@ struct Turn {
     supply: Option<Supply>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Awaited {
+    to_read: PageSet,
+    to_take: PageSet,
+}
+
+impl Awaited {
+    fn add(&mut self, request: Request) {
+        match request.goal {
+            Goal::Read => self.to_read |= request.need,
+            _ => self.to_take |= request.need,
+        }
+    }
+
+    fn all(self) -> PageSet {
+        self.to_read | self.to_take
+    }
+}
+
 type Recalled = SmallVec<[(NodeId, PageSet); 4]>;
 
 impl Entry {
     pub fn on_request(&mut self, from: NodeId, request: Request) {
-        self.queued.push((from, request));
+        self.queued.push_back((from, request));
+        self.awaited.add(request);
     }
 
     pub fn on_route(&mut self, visit: Visit) {
@@ -64,36 +88,29 @@ impl Entry {
 
     /// Grants every request that conflicts with no active transfer and no earlier request.
     pub fn start_transfers<H: Host>(&mut self, site: &mut Site<H>) {
-        let mut queued = std::mem::take(&mut self.queued);
-        let (mut to_read, mut to_take) = (PageSet::EMPTY, PageSet::EMPTY);
-        for (_, request) in &queued {
-            *(if request.goal == Goal::Read { &mut to_read } else { &mut to_take }) |= request.need;
-        }
-
-        let mut spoken_for = PageSet::EMPTY;
-        queued.retain(|&(requester, request)| {
-            if !spoken_for.overlaps(request.need)
-                && let Some(grant) = self.decide(requester, request, to_read, to_take)
+        let (mut index, mut passed) = (0, Awaited::default());
+        while let Some(&(requester, request)) = self.queued.get(index) {
+            if !passed.all().overlaps(request.need)
+                && let Some(grant) = self.decide(requester, request)
                 && let Some(turn) = self.find_content(site, grant, request.has)
             {
+                self.queued.remove(index);
                 self.start(site, turn);
-                return false;
+                continue;
             }
-            spoken_for |= request.need;
-            true
-        });
-        self.queued = queued;
+            passed.add(request);
+            index += 1;
+            // A crowd behind one page is not looked through again at every message.
+            if passed.all() == self.awaited.all() && index < self.queued.len() {
+                return;
+            }
+        }
+        self.awaited = passed;
     }
 
     /// Chooses the goal and the pages, or returns `None` if the request has to wait. Wanted pages
-    /// are left out if they would hold up a queued request that needs to read or take them.
-    fn decide(
-        &self,
-        requester: NodeId,
-        request: Request,
-        to_read: PageSet,
-        to_take: PageSet,
-    ) -> Option<Grant> {
+    /// are left out if they would hold up a queued request.
+    fn decide(&self, requester: NodeId, request: Request) -> Option<Grant> {
         let (need, untouched) = (request.need, self.holders.untouched());
         let first_touch = need.overlaps(untouched) && request.goal != Goal::Discard;
         let (goal, want) = match request.goal {
@@ -106,8 +123,8 @@ impl Entry {
 
         // Reads can overlap, but not one node's: its `Done` may have been overtaken.
         let (rivals, awaited) = match goal {
-            Goal::Read => (self.turns_of(requester), to_take),
-            _ => (&self.active[..], to_take | to_read),
+            Goal::Read => (self.turns_of(requester), self.awaited.to_take),
+            _ => (&self.active[..], self.awaited.all()),
         };
         let busy = rivals.iter().map(|turn| turn.grant.pages).chain([self.moving]);
         if busy.clone().any(|pages| pages.overlaps(need)) {
