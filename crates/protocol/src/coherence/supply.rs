@@ -18,6 +18,10 @@ use super::{Host, Site};
 
 /// What a read costs its supplier besides the pages, in pages.
 const OVERHEAD: u32 = 3;
+/// A read of fewer pages is not worth opening a connection to a stranger for.
+const BULK_PAGES: u32 = 16;
+/// Nodes are neighbours in blocks of this many.
+const NEIGHBOURHOOD: u16 = 32;
 
 /// A node's job of sending some of one owner's pages to a reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,8 +40,8 @@ impl Supply {
 impl Holders {
     /// Finds a node that is free to send `needed`, and if possible all of `pages`.
     ///
-    /// The home saves a hop. A sharer next to the reader is likely to be its supplier again, so few
-    /// connections are opened. The owner comes last, since it may own all of a large table.
+    /// The home comes first, since that saves a hop. The owner comes last, since it may own all of
+    /// a large table.
     pub fn choose_supplier<H: Host>(
         &self,
         site: &Site<H>,
@@ -45,7 +49,9 @@ impl Holders {
         owner: NodeId,
         (needed, pages): (PageSet, PageSet),
     ) -> Option<Supply> {
-        let sharers = || self.round_from(reader).filter(|holder| holder.node != owner);
+        let is_near = |node: NodeId| node.0 / NEIGHBOURHOOD == reader.0 / NEIGHBOURHOOD;
+        let will_do = |node| node != owner && (pages.count() >= BULK_PAGES || is_near(node));
+        let sharers = || self.round_from(reader).filter(|holder| will_do(holder.node));
         let candidates = || self.get(site.me).into_iter().chain(sharers()).chain(self.get(owner));
         let is_free =
             |holder: &&Holder| holder.node != reader && holder.load < site.fan_out.supplied_pages;
