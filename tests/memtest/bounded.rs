@@ -87,6 +87,17 @@ fn cluster_with_no_tree_and_no_suppliers() {
 }
 
 #[test]
+fn cluster_gathering_and_spreading() {
+    let stats = passes_on_cluster("--nodes 4 --placement restless --checkpoint-every 100ms");
+    assert!(stats.migrations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+}
+
+#[test]
+fn cluster_gathering_in_little_memory() {
+    passes_on_cluster("--nodes 4 --placement restless --migrate-every 20ms --memory-per-node 4M");
+}
+
+#[test]
 fn cluster_sequential() {
     passes_on_cluster("--nodes 4 --placement spread --consistency sequential");
 }

@@ -221,6 +221,8 @@ pub enum Placement {
     Auto,
     /// Deal threads round the nodes and leave them there
     Spread,
+    /// For testing: gather and spread them several times a second
+    Restless,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

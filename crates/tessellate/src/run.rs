@@ -97,6 +97,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         placement: match arguments.placement {
             cli::Placement::Auto => Placement::Auto,
             cli::Placement::Spread => Placement::Spread,
+            cli::Placement::Restless => Placement::Restless,
         },
         file_loans: !arguments.no_file_loans,
         read_ahead: !arguments.no_read_ahead,

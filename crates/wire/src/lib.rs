@@ -114,6 +114,8 @@ pub struct Shortcuts {
 pub enum Placement {
     Auto,
     Spread,
+    /// For testing: gathers and spreads in quick succession.
+    Restless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

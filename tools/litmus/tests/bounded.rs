@@ -64,3 +64,9 @@ fn cluster_in_sequential_mode_is_sequentially_consistent_even_on_shared_nodes() 
     let cluster = "--nodes 2 --placement spread --migrate-every 5ms --consistency sequential";
     obeys("sequential consistency", &format!("--trials 2000 -- {cluster}"));
 }
+
+#[test]
+fn cluster_in_sequential_mode_stays_so_while_it_gathers_and_spreads() {
+    let cluster = "--nodes 3 --placement restless --consistency sequential";
+    obeys("sequential consistency", &format!("--trials 2000 -- {cluster}"));
+}

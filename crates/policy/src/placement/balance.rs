@@ -41,8 +41,7 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity]) -> Vec<Move> {
         let from = (0..nodes.len()).max_by(by_load(0)).expect("there is a node");
         let to = (0..nodes.len()).min_by(by_load(1)).expect("there is a node");
         let (here, there) = (load(from, busy[from]), load(to, busy[to] + 1));
-        // Once it is worth starting, it is worth finishing.
-        let margin = if moves.is_empty() && there > 1.0 { TOLERATED_RATIO } else { 1.0 };
+        let margin = if there > 1.0 { TOLERATED_RATIO } else { 1.0 };
         if here <= 1.0 || here <= there * margin {
             return moves;
         }

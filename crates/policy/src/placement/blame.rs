@@ -22,8 +22,8 @@ struct Record {
 }
 
 impl Blame {
-    pub fn on_failure(&mut self, suspects: &BTreeSet<Spot>, cost: f64, now: f64) {
-        let bar = SHORTEST_BAR.max(cost * BAR_PER_SECOND_LOST);
+    pub fn on_failure(&mut self, suspects: &BTreeSet<Spot>, cost: f64, stakes: f64, now: f64) {
+        let bar = SHORTEST_BAR.max(cost * BAR_PER_SECOND_LOST) / stakes;
         for &spot in suspects {
             let record = self.spots.entry(spot).or_default();
             record.barred_until = now + bar * 2_f64.powi(record.failures.min(MOST_DOUBLINGS));

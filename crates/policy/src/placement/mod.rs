@@ -13,6 +13,7 @@
 
 mod balance;
 mod blame;
+mod restless;
 mod sample;
 mod spin;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 pub use balance::{Move, deal, spread};
 use blame::Blame;
+pub use restless::Restless;
 pub use sample::{Sample, Spot};
 pub use spin::{Spinning, has_pause, stood_still};
 use tessellate_types::Capacity;
@@ -33,7 +35,7 @@ use crate::Watermarks;
 pub const TICK: Duration = Duration::from_millis(20);
 
 /// Spreading is not tried unless this many threads want each core.
-const CROWDED: f64 = 1.3;
+const CROWDED: f64 = 1.15;
 /// It is tried once a perfect spread would have won this much.
 const TEMPTATION: f64 = 0.25;
 /// A spread job that is not this much faster counts as losing: it has costs that we do not see.
@@ -44,8 +46,10 @@ const PATIENCE_PER_GAIN: f64 = 0.2;
 const PATIENCE: std::ops::RangeInclusive<f64> = 0.3..=4.0;
 /// Losses to pages that keep coming back use up patience this many times as fast.
 const THRASH_WEIGHT: f64 = 8.0;
-/// Gathering has its price too: the pages come back at about this many bytes a second.
-const GATHER_RATE: f64 = 1e9;
+/// Losses are also borne until they match the price of gathering. For that, pages come back at about
+/// this many bytes a second, and a thread's journey there and back takes about this long.
+const GATHER_RATE: f64 = 5e8;
+const JOURNEY: f64 = 0.001;
 
 const FIRST_CREDIT: f64 = 0.5;
 /// Credit for each second that passes, and for each second won.
@@ -53,6 +57,8 @@ const CREDIT_PER_SECOND: f64 = 0.03;
 const CREDIT_PER_GAIN: f64 = 0.1;
 /// Code that has never failed may be tried with this much debt.
 const OVERDRAFT: f64 = 1.5;
+/// Those figures suit a job that might run this many times faster. See [`stakes`].
+const ORDINARY_POTENTIAL: f64 = 4.0;
 
 /// Samples take this long to show the effect of a move.
 const SETTLING: f64 = 0.1;
@@ -82,6 +88,8 @@ pub struct Controller {
     credit: f64,
     blame: Blame,
     has_gathered: bool,
+    /// Until then, stalls are put down to the last gathering.
+    returning_until: f64,
     /// No threads are moved until then.
     balance_at: f64,
 }
@@ -105,9 +113,17 @@ struct Trial {
     /// How many times faster the job might be, at the most that it has shown.
     potential: f64,
     lost: f64,
-    /// The same, weighted by how little hope there is that it will end.
+    /// The same, counted from a worthwhile speed, and less what has been won back.
+    behind: f64,
+    /// The same again, weighted by how little hope there is that it will end.
     strain: f64,
     suspects: BTreeSet<Spot>,
+}
+
+/// The more a job might gain, the more it loses by staying gathered in error, and so the sooner it
+/// tries again and the deeper into debt it may go.
+fn stakes(potential: f64) -> f64 {
+    (potential / ORDINARY_POTENTIAL).max(1.0)
 }
 
 impl Controller {
@@ -120,6 +136,7 @@ impl Controller {
             credit: FIRST_CREDIT,
             blame: Blame::default(),
             has_gathered: false,
+            returning_until: 0.0,
             balance_at: 0.0,
         }
     }
@@ -205,12 +222,11 @@ impl Controller {
         all: &Sample,
         away: u64,
     ) -> (Mode, Option<String>) {
-        if self.home == 1 && away > 0 && all.stalled > 0.0 {
+        if self.now < self.returning_until && away > 0 && all.stalled > 0.0 {
             // Waiting for pages to come back is part of what the last trial cost.
             let stalled_share = all.stalled / (all.stalled + all.awake);
-            let idle_share = 1.0 - (all.cpu() / self.cores(1)).min(1.0);
-            self.credit =
-                (self.credit - seconds * stalled_share * idle_share).max(-2.0 * OVERDRAFT);
+            let idle_share = 1.0 - (all.cpu() / self.cores(self.home)).min(1.0);
+            self.credit -= seconds * stalled_share * idle_share;
         }
         let potential = self.potential(all.demand());
         if all.cpu() == 0.0 && all.awake > 0.0 {
@@ -218,7 +234,10 @@ impl Controller {
             return (Mode::Gathered(crowd), None);
         }
         if potential < CROWDED {
-            return (Mode::Gathered(Crowd::default()), None);
+            // A crowd that is fed by one of its own threads comes and goes.
+            crowd.forgone -= seconds * (CROWDED - potential);
+            let crowd = if crowd.forgone > 0.0 { crowd } else { Crowd::default() };
+            return (Mode::Gathered(crowd), None);
         }
         crowd.forgone += seconds * (potential - 1.0);
         crowd.ticks += 1;
@@ -227,7 +246,8 @@ impl Controller {
             return (Mode::Gathered(crowd), None);
         }
 
-        let debt_allowed = if self.blame.is_new(&crowd.spots) { OVERDRAFT } else { 0.0 };
+        let novelty = f64::from(self.blame.is_new(&crowd.spots));
+        let debt_allowed = OVERDRAFT * (stakes(potential) - 1.0 + novelty);
         if self.credit < -debt_allowed || !self.blame.is_due(&crowd.spots, self.now) {
             return (Mode::Gathered(Crowd::default()), None);
         }
@@ -252,7 +272,8 @@ impl Controller {
             let won = seconds * (speed.max(WORTHWHILE) - 1.0);
             self.earn(won * CREDIT_PER_GAIN);
             trial.strain -= won;
-            if trial.strain <= 0.0 {
+            trial.behind -= won;
+            if trial.behind <= 0.0 {
                 trial = Trial { potential: trial.potential, ..Trial::default() };
                 self.blame.on_gain(&all.spots);
             }
@@ -262,14 +283,18 @@ impl Controller {
         let lost = seconds * (1.0 - speed).max(0.0);
         self.credit -= lost;
         trial.lost += lost;
-        trial.strain += seconds * (WORTHWHILE - speed.max(1.0));
-        trial.strain += lost * (1.0 + (THRASH_WEIGHT - 1.0) * all.repeat_share());
+        let behind = seconds * (WORTHWHILE - speed);
+        trial.behind += behind;
+        trial.strain += behind + lost * (THRASH_WEIGHT - 1.0) * all.repeat_share();
         trial.suspects.extend(&all.spots);
-        if trial.strain < self.patience(&trial, away) {
+        let price =
+            (away as f64 / GATHER_RATE + f64::from(all.movable) * JOURNEY) / self.home as f64;
+        if trial.strain < self.patience(&trial) || trial.behind < price {
             return (Mode::Spread(trial), None);
         }
 
-        self.blame.on_failure(&trial.suspects, trial.lost, self.now);
+        self.returning_until = self.now + 4.0 * price;
+        self.blame.on_failure(&trial.suspects, trial.lost, stakes(trial.potential), self.now);
         let reason = format!(
             "{:.2} s lost; {:.1} cores useful, {:.0} threads stalled, {:.0}% of it on pages fetched before",
             trial.lost,
@@ -280,11 +305,9 @@ impl Controller {
         (Mode::Gathered(Crowd::default()), Some(reason))
     }
 
-    fn patience(&self, trial: &Trial, away: u64) -> f64 {
+    fn patience(&self, trial: &Trial) -> f64 {
         let hope = (trial.potential - 1.0) * PATIENCE_PER_GAIN;
-        hope.clamp(*PATIENCE.start(), *PATIENCE.end())
-            + away as f64 / GATHER_RATE
-            + (self.credit + trial.lost).max(0.0)
+        hope.clamp(*PATIENCE.start(), *PATIENCE.end()) + (self.credit + trial.lost).max(0.0)
     }
 
     fn balance(&mut self, samples: &[Sample]) -> Vec<Move> {

@@ -143,6 +143,16 @@ fn warming_up_is_borne_where_thrashing_is_not() {
 }
 
 #[test]
+fn a_large_cluster_is_not_left_idle_for_what_earlier_phases_cost() {
+    let mut job = Job::on(32);
+    for code in 10..14 {
+        job.run(Phase { code, threads: 1024.0, seconds: 1.0, ..THRASH });
+    }
+    let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
+    assert!(took < 30.2, "{took}");
+}
+
+#[test]
 fn a_long_job_can_afford_a_long_warm_up() {
     let took = Job::on(4).run(Phase { seconds: 36_000.0, warm_up: 20.0, ..COMPUTE });
     assert!(took < 11_000.0, "{took}");
@@ -173,7 +183,7 @@ fn threads_are_shared_by_cores() {
     let nodes = with_cores([1, 3]);
     assert_eq!([0, 1, 2, 3, 4].map(|ordinal| deal(ordinal, &nodes).0), [0, 1, 1, 1, 0]);
     let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads }];
-    assert_eq!(balance::balance(vec![40, 0], &nodes), to_second(30));
+    assert_eq!(balance::balance(vec![4, 0], &nodes), to_second(3));
     assert_eq!(balance::balance(vec![2, 2], &nodes), to_second(1));
 }
 

@@ -20,6 +20,11 @@ fn phases_that_gain_are_spread_and_those_that_thrash_are_gathered() {
 }
 
 #[test]
+fn checkpoints_do_not_mislead_it() {
+    assert_each_phase_is_placed("--checkpoint-every 200ms");
+}
+
+#[test]
 fn the_same_holds_on_a_slow_link() {
     assert_each_phase_is_placed("--link-delay 1ms --link-rate 200M");
 }

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tessellate_policy::placement::{Controller, Layout, Orders, Sample, TICK};
+use tessellate_policy::placement::{Controller, Layout, Orders, Restless, Sample, TICK};
 use tessellate_types::NodeId;
-use tessellate_wire::Decision;
+use tessellate_wire::{Decision, Placement};
 
 use super::Message;
 use crate::node::Node;
@@ -22,19 +22,28 @@ impl Reports {
     }
 }
 
+enum Policy {
+    Measured(Controller),
+    Restless(Restless),
+}
+
 pub struct Director {
     node: &'static Node,
-    controller: Controller,
+    policy: Policy,
     latest: Vec<Sample>,
     began: Instant,
 }
 
 impl Director {
     pub fn new(node: &'static Node) -> Director {
-        let controller = Controller::new(node.plan.capacities.clone());
+        let nodes = node.plan.capacities.clone();
+        let policy = match node.plan.placement {
+            Placement::Restless => Policy::Restless(Restless::new(nodes)),
+            _ => Policy::Measured(Controller::new(nodes)),
+        };
         Director {
             node,
-            controller,
+            policy,
             latest: vec![Sample::default(); node.plan.nodes.into()],
             began: Instant::now(),
         }
@@ -45,8 +54,10 @@ impl Director {
         for (from, sample) in std::mem::take(&mut node.placer.reports.lock().0) {
             self.latest[from.index()] = sample;
         }
-        let Orders { layout, moves } =
-            self.controller.on_tick(elapsed.min(LONGEST_TICK), &self.latest);
+        let Orders { layout, moves } = match &mut self.policy {
+            Policy::Measured(it) => it.on_tick(elapsed.min(LONGEST_TICK), &self.latest),
+            Policy::Restless(it) => it.on_tick(&self.latest),
+        };
         if let Some(Layout { width, reason }) = layout {
             node.all().for_each(|peer| node.tell_placer(peer, Message::Width(width)));
             node.placer.decisions.lock().push(Decision {

@@ -56,7 +56,7 @@ pub struct Placer {
 impl Placer {
     pub fn new(plan: &Plan) -> Placer {
         Placer {
-            meter: (plan.placement == Placement::Auto && plan.nodes > 1).then(Meter::new),
+            meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::new),
             width: AtomicU16::new(1),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
@@ -78,7 +78,9 @@ impl Node {
         let width = self.placer.width.load(SeqCst).into();
         match self.plan.placement {
             Placement::Spread => policy::spread(ordinal, self.plan.nodes),
-            Placement::Auto => policy::deal(ordinal, &self.plan.capacities[..width]),
+            Placement::Auto | Placement::Restless => {
+                policy::deal(ordinal, &self.plan.capacities[..width])
+            }
         }
     }
 
