@@ -1,11 +1,13 @@
 //! The files behind mappings. They stay open for the rest of the job.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{OFlags, fcntl_getfl, fstat, makedev};
+use rustix::fs::{MemfdFlags, OFlags, fcntl_getfl, fstat, makedev, memfd_create};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{FileReply, Overlap, Position};
 use tessellate_types::{FileId, PAGE_SIZE};
@@ -14,6 +16,10 @@ use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::{DONE, Outcome, Request, Stop};
 use super::{Description, Files};
+
+/// Every dynamic program maps it while it starts. It differs between machines, and is replaced
+/// whenever a library is installed, so it must not stay among the job's inputs.
+const LOADER_CACHE: &[u8] = b"/etc/ld.so.cache";
 
 #[derive(Default)]
 pub struct MappedFiles {
@@ -67,7 +73,8 @@ impl MappedFiles {
         let id = match ids.get(&inode) {
             Some(&id) => id,
             None => {
-                let reader = keep(file, OFlags::RDONLY)?;
+                let is_cache = !shared && file.path().is_ok_and(|path| path == LOADER_CACHE);
+                let reader = if is_cache { copy(file)? } else { keep(file, OFlags::RDONLY)? };
                 files.push(Mapped { reader, writer: None, was_shared: false });
                 *ids.entry(inode).or_insert(FileId(files.len() as u32 - 1))
             }
@@ -139,6 +146,14 @@ fn keep(file: &Arc<Description>, access: OFlags) -> Outcome<Arc<Description>> {
         Err(errno) if fcntl_getfl(file)?.contains(OFlags::APPEND) => Err(errno.into()),
         Err(_) => Ok(file.clone()),
     }
+}
+
+/// It has no name, so a checkpoint holds its content.
+fn copy(file: &Description) -> Outcome<Arc<Description>> {
+    let mut copy = File::from(memfd_create("ld.so.cache", MemfdFlags::CLOEXEC)?);
+    io::copy(&mut File::from(reopen(file, OFlags::RDONLY)?), &mut copy)
+        .map_err(|_| Errno(libc::EIO))?;
+    Ok(Description::new(copy.into())?)
 }
 
 fn is_dev_zero(file: &Description) -> Outcome<bool> {
