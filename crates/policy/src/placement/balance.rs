@@ -3,9 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Capacity, NodeId};
 
-/// Between nodes with no idle core, a smaller difference in load is not worth a thread's pages.
-const TOLERATED_RATIO: f64 = 1.25;
-
 /// Deals threads round the nodes. The main thread is number zero.
 pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
     NodeId((ordinal % u64::from(nodes)) as u16)
@@ -27,8 +24,9 @@ pub struct Move {
     pub threads: u32,
 }
 
-/// The moves that even out `busy` threads. None leaves a node where it has a core to itself.
-pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity]) -> Vec<Move> {
+/// The moves that even out `busy` threads. None leaves a node where it has a core to itself,
+/// or joins a full node unless its own is `tolerance` times as loaded.
+pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], tolerance: f64) -> Vec<Move> {
     let load = |node: usize, threads: u32| f64::from(threads) / f64::from(nodes[node].cores);
     let mut moves: Vec<Move> = Vec::new();
     loop {
@@ -41,7 +39,7 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity]) -> Vec<Move> {
         let from = (0..nodes.len()).max_by(by_load(0)).expect("there is a node");
         let to = (0..nodes.len()).min_by(by_load(1)).expect("there is a node");
         let (here, there) = (load(from, busy[from]), load(to, busy[to] + 1));
-        let margin = if there > 1.0 { TOLERATED_RATIO } else { 1.0 };
+        let margin = if there > 1.0 { tolerance } else { 1.0 };
         if here <= 1.0 || here <= there * margin {
             return moves;
         }

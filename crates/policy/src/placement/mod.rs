@@ -42,7 +42,7 @@ const TEMPTATION: f64 = 0.25;
 const WORTHWHILE: f64 = 1.1;
 
 /// The losses in a row that are borne for each time over that the job might run faster.
-const PATIENCE_PER_GAIN: f64 = 0.2;
+const PATIENCE_PER_GAIN: f64 = 0.3;
 const PATIENCE: std::ops::RangeInclusive<f64> = 0.3..=4.0;
 /// Losses to pages that keep coming back use up patience this many times as fast.
 const THRASH_WEIGHT: f64 = 8.0;
@@ -53,10 +53,10 @@ const JOURNEY: f64 = 0.001;
 
 const FIRST_CREDIT: f64 = 0.5;
 /// Credit for each second that passes, and for each second won.
-const CREDIT_PER_SECOND: f64 = 0.03;
+const CREDIT_PER_SECOND: f64 = 0.04;
 const CREDIT_PER_GAIN: f64 = 0.1;
-/// Code that has never failed may be tried with this much debt.
-const OVERDRAFT: f64 = 1.5;
+/// Code that has never failed may be tried with this much debt, and other code with half of it.
+const OVERDRAFT: f64 = 2.0;
 /// Those figures suit a job that might run this many times faster. See [`stakes`].
 const ORDINARY_POTENTIAL: f64 = 4.0;
 
@@ -64,6 +64,8 @@ const ORDINARY_POTENTIAL: f64 = 4.0;
 const SETTLING: f64 = 0.1;
 /// An imbalance is left alone until it has lasted this long.
 const LASTING: f64 = 0.06;
+/// Between nodes with no idle core, a smaller difference in load is not worth a thread's pages.
+const TOLERATED_RATIO: f64 = 1.25;
 
 /// What the nodes should do now.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -168,7 +170,8 @@ impl Controller {
         if layout.is_some() {
             self.balance_at = self.now + if self.width() < width { SETTLING } else { 0.0 };
         }
-        Orders { layout, moves: self.balance(samples) }
+        let tolerance = if layout.is_some() { 1.0 } else { TOLERATED_RATIO };
+        Orders { layout, moves: self.balance(samples, tolerance) }
     }
 
     fn width(&self) -> usize {
@@ -246,8 +249,8 @@ impl Controller {
             return (Mode::Gathered(crowd), None);
         }
 
-        let novelty = f64::from(self.blame.is_new(&crowd.spots));
-        let debt_allowed = OVERDRAFT * (stakes(potential) - 1.0 + novelty);
+        let trust = if self.blame.is_new(&crowd.spots) { 1.0 } else { 0.5 };
+        let debt_allowed = OVERDRAFT * stakes(potential) * trust;
         if self.credit < -debt_allowed || !self.blame.is_due(&crowd.spots, self.now) {
             return (Mode::Gathered(Crowd::default()), None);
         }
@@ -285,7 +288,8 @@ impl Controller {
         trial.lost += lost;
         let behind = seconds * (WORTHWHILE - speed);
         trial.behind += behind;
-        trial.strain += behind + lost * (THRASH_WEIGHT - 1.0) * all.repeat_share();
+        // Squared, because a few repeats are part of any warm-up.
+        trial.strain += behind + lost * (THRASH_WEIGHT - 1.0) * all.repeat_share().powi(2);
         trial.suspects.extend(&all.spots);
         let price =
             (away as f64 / GATHER_RATE + f64::from(all.movable) * JOURNEY) / self.home as f64;
@@ -310,9 +314,9 @@ impl Controller {
         hope.clamp(*PATIENCE.start(), *PATIENCE.end()) + (self.credit + trial.lost).max(0.0)
     }
 
-    fn balance(&mut self, samples: &[Sample]) -> Vec<Move> {
+    fn balance(&mut self, samples: &[Sample], tolerance: f64) -> Vec<Move> {
         let busy = samples[..self.width()].iter().map(|node| node.busy).collect();
-        let moves = balance::balance(busy, &self.nodes[..self.width()]);
+        let moves = balance::balance(busy, &self.nodes[..self.width()], tolerance);
         if moves.is_empty() {
             self.balance_at = self.balance_at.max(self.now + LASTING);
         }

@@ -34,7 +34,7 @@ impl Restless {
         let busy = samples[..width].iter().map(|node| node.busy).collect();
         Orders {
             layout: Some(Layout { width: width as u16, reason: "restless".into() }),
-            moves: balance::balance(busy, &self.nodes[..width]),
+            moves: balance::balance(busy, &self.nodes[..width], 1.0),
         }
     }
 }

@@ -183,14 +183,14 @@ fn threads_are_shared_by_cores() {
     let nodes = with_cores([1, 3]);
     assert_eq!([0, 1, 2, 3, 4].map(|ordinal| deal(ordinal, &nodes).0), [0, 1, 1, 1, 0]);
     let to_second = |threads| [Move { from: NodeId(0), to: NodeId(1), threads }];
-    assert_eq!(balance::balance(vec![4, 0], &nodes), to_second(3));
-    assert_eq!(balance::balance(vec![2, 2], &nodes), to_second(1));
+    assert_eq!(balance::balance(vec![4, 0], &nodes, 1.0), to_second(3));
+    assert_eq!(balance::balance(vec![2, 2], &nodes, 1.0), to_second(1));
 }
 
 #[test]
 fn threads_are_not_moved_for_little() {
     for busy in [[8, 0], [9, 8], [33, 30]] {
-        assert_eq!(balance::balance(busy.into(), &with_cores([8, 8])), []);
+        assert_eq!(balance::balance(busy.into(), &with_cores([8, 8]), TOLERATED_RATIO), []);
     }
 }
 
