@@ -4,7 +4,7 @@
 //! course goes to the [supervisor](super::supervisor) as an [`Event`].
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -14,9 +14,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tessellate_linux::calls::{Call, Caller};
 use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
-use tessellate_origin::{CallKey, Events, Origin};
+use tessellate_origin::{CallKey, Origin};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
-use tessellate_types::{JobTime, NodeId, Segment, Tid, Usage};
+use tessellate_types::{NodeId, Segment, Tid, Usage};
 use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, ToLauncher, ToWorker};
 
 use super::leases::Leases;
@@ -241,43 +241,5 @@ impl Handler for Job {
 
     fn on_lost(&self, peer: NodeId, loss: Loss) {
         self.report(Event::Trouble(peer, Trouble::Lost(loss, None)));
-    }
-}
-
-/// The job, as the origin sees it.
-pub struct OriginEvents(pub Arc<Job>);
-
-impl Events for OriginEvents {
-    fn now(&self) -> JobTime {
-        self.0.mesh.now()
-    }
-
-    fn poke(&self, thread: Tid) {
-        let node = self.0.roster.lock().node_of(thread);
-        if let Some(node) = node {
-            self.0.tell(node, ToWorker::Poke(thread));
-        }
-    }
-
-    fn thread_exited(&self, thread: Tid) {
-        self.0.roster.lock().exited(thread);
-    }
-
-    fn warn(&self, text: &str) {
-        self.0.warn(text);
-    }
-
-    fn finished(&self, status: u8) {
-        self.0.exit_status.get_or_init(|| status);
-        self.0.report(Event::Ended(status));
-    }
-
-    fn wants_checkpoint(&self) {
-        self.0.wants_checkpoint.store(true, Ordering::Relaxed);
-        self.0.nudge();
-    }
-
-    fn halt(&self, why: &str) {
-        self.0.report(Event::Halt(anyhow::anyhow!("{why}")));
     }
 }

@@ -4,6 +4,7 @@ mod deal;
 mod fleet;
 mod job;
 mod leases;
+mod origin_events;
 mod plan;
 mod roster;
 mod rounds;

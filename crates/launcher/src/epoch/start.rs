@@ -16,7 +16,8 @@ use tessellate_types::{NodeId, Segment, Tid};
 use tessellate_wire::{Load, Plan, Step, ToWorker};
 
 use super::deal::{Hand, deal};
-use super::job::{Event, Job, OriginEvents};
+use super::job::{Event, Job};
+use super::origin_events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, plan};
@@ -36,8 +37,7 @@ pub fn start(
     let Opened { scribe, catalog, mut manifest, .. } = opened;
     let hands = manifest.as_mut().map(|it| begin_loading(job, it, &scribe.members, &catalog));
 
-    let (program, events) =
-        (Path::new(&driver.recipe.program), Box::new(OriginEvents(job.clone())));
+    let (program, events) = (Path::new(&driver.recipe.program), OriginEvents::new(job));
     let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
     let origin = match &driver.host {
         None => Origin::new(cluster.clone(), program, events),

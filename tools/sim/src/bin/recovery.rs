@@ -3,7 +3,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use tessellate_sim::recovery::{Bug, SCENARIOS, exhaust, simulate};
+use tessellate_sim::recovery::{Bug, SCENARIOS, Verdict, exhaust, simulate};
 
 /// Checks commit, fencing and recovery: in every order, and then by seed.
 ///
@@ -32,9 +32,14 @@ fn run(Arguments { large, seeds, first, bug }: Arguments) -> Result<(), String> 
         let states = exhaust(scenario, bug).map_err(|why| format!("{name}: {why}"))?;
         println!("{name:<32}{states:>11} states {:>8.1?}", start.elapsed());
     }
-    let confirmed = |seed| simulate(seed, bug).map(u64::from);
-    let useful: u64 =
-        (first..first + seeds).into_par_iter().map(confirmed).sum::<Result<_, _>>()?;
-    println!("{seeds} seeds from {first}, no violation; {useful} confirmed a checkpoint");
+    let verdicts = (first..first + seeds).into_par_iter().map(|seed| simulate(seed, bug));
+    let verdicts: Vec<_> = verdicts.collect::<Result<_, _>>()?;
+    let count = |wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count();
+    println!(
+        "{seeds} seeds from {first}: {} confirmed a checkpoint, and {} broke a promise through \
+         the combination of failures that docs/failures.md excepts",
+        count(Verdict::Confirmed),
+        count(Verdict::Excused)
+    );
     Ok(())
 }

@@ -87,8 +87,18 @@ pub fn exhaust(scenario: &Scenario, bug: Option<Bug>) -> Result<usize, String> {
     Err(explain(violation, &path.into_actions()))
 }
 
-/// Runs one random job, and returns whether it confirmed anything before it was left in peace.
-pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, String> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Confirmed,
+    /// It confirmed nothing until it was left in peace.
+    Idle,
+    /// It broke a promise, but in a world that [is beyond any quorum](World::is_beyond_any_quorum).
+    /// The exhaustive search knows no such excuse.
+    Excused,
+}
+
+/// Runs one random job.
+pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
     let rng = &mut Pcg64::seed_from_u64(seed);
     let (stores, is_old) = (rng.random_range(2..=6), rng.random_bool(0.5));
     let budget = Budget {
@@ -114,6 +124,9 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, String> {
         trace.push(event.clone());
         world.apply(event.clone());
         if let Some(violation) = world.history.violation {
+            if world.is_beyond_any_quorum() {
+                return Ok(Verdict::Excused);
+            }
             return Err(format!("seed {seed}: {}", explain(violation, &trace)));
         }
     }
@@ -121,7 +134,7 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<bool, String> {
     if world.budget.salvages == budget.salvages && !recovers(world) {
         return Err(format!("seed {seed}: {}", explain("a healed job cannot commit", &trace)));
     }
-    Ok(has_confirmed)
+    Ok(if has_confirmed { Verdict::Confirmed } else { Verdict::Idle })
 }
 
 /// One launcher runs while the others are as good as paused, and faults are rare.
@@ -183,8 +196,11 @@ mod tests {
 
     #[test]
     fn random_jobs_keep_the_promises() {
-        let run = |&seed: &u64| simulate(seed, None).unwrap_or_else(|why| panic!("{why}"));
-        assert!((0..4000).into_par_iter().filter(run).count() > 2000, "too few commit anything");
+        let run = |seed| simulate(seed, None).unwrap_or_else(|why| panic!("{why}"));
+        let verdicts: Vec<_> = (0..4000).into_par_iter().map(run).collect();
+        let count = |wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count();
+        assert!(count(Verdict::Confirmed) > 2000, "too few commit anything");
+        assert_eq!(count(Verdict::Excused), 0);
     }
 
     /// The limit that docs/failures.md states. Each side must get by without one store, so they
@@ -204,7 +220,7 @@ mod tests {
         }
         assert_eq!(world.history.violation, None);
         settle(&mut world, lead(0, [0, 1], 2));
-        assert!(world.history.violation.is_some());
+        assert!(world.history.violation.is_some() && world.is_beyond_any_quorum());
     }
 
     #[test]

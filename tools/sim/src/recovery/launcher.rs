@@ -158,7 +158,11 @@ impl Epoch {
             }
             _ => {}
         }
-        self.follow(self.outcome(answers, has_failed, around.bug), floor, around)
+        let misses_a_mark =
+            has_failed && matches!((self.task, &self.step), (Task::Open, Step::Mark(..)));
+        let next = self.follow(self.outcome(answers, has_failed, around.bug), floor, around);
+        around.history.has_absentee |= misses_a_mark && next.is_some();
+        next
     }
 
     fn follow(

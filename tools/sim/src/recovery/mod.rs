@@ -10,7 +10,7 @@ mod launcher;
 mod stores;
 mod world;
 
-pub use check::{SCENARIOS, Scenario, exhaust, simulate};
+pub use check::{SCENARIOS, Scenario, Verdict, exhaust, simulate};
 pub use world::{Budget, Bug};
 
 /// A store's name. Each is on a machine of its own.

@@ -56,6 +56,7 @@ pub struct World {
     pub history: History,
     pub budget: Budget,
     pub failed_disks: usize,
+    has_forgetful_disk: bool,
     late: Vec<Request>,
     backup: Option<(Store, Disk)>,
     bug: Option<Bug>,
@@ -71,14 +72,29 @@ impl World {
             ignore_fences: bug == Some(Bug::NoFences),
         };
         let (launchers, late, history) = Default::default();
-        let mut world =
-            World { stores, launchers, history, budget, failed_disks: 0, late, backup: None, bug };
+        let mut world = World {
+            stores,
+            launchers,
+            history,
+            budget,
+            failed_disks: 0,
+            has_forgetful_disk: false,
+            late,
+            backup: None,
+            bug,
+        };
         world.start(None, |around| Launcher::lead(0, (0..members).collect(), around));
         world
     }
 
     pub fn alive(&self) -> Roll {
         (0..).zip(&self.stores.disks).filter(|(_, disk)| disk.is_some()).map(|it| it.0).collect()
+    }
+
+    /// An epoch must be able to begin without one store, and so must a salvage. Then the two may
+    /// have only one store in common, and if that one forgets, no protocol could tell.
+    pub fn is_beyond_any_quorum(&self) -> bool {
+        self.history.has_absentee && self.has_forgetful_disk && self.stores.directories.len() > 1
     }
 
     pub fn events(&self, events: &mut Vec<Event>) {
@@ -160,6 +176,7 @@ impl World {
     }
 
     fn replace(&mut self, store: Store, disk: Option<Disk>) {
+        self.has_forgetful_disk |= disk.is_some();
         self.stores.disks[usize::from(store)] = disk;
         self.failed_disks += 1;
     }

@@ -1,0 +1,64 @@
+//! An epoch, as its origin sees it.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use anyhow::anyhow;
+use tessellate_net::Mesh;
+use tessellate_origin::Events;
+use tessellate_types::{JobTime, Tid};
+use tessellate_wire::ToWorker;
+
+use super::job::{Event, Job};
+
+pub struct OriginEvents {
+    /// Weak, since the job owns the origin, and both must go when their epoch does.
+    job: Weak<Job>,
+    mesh: Mesh,
+}
+
+impl OriginEvents {
+    pub fn new(job: &Arc<Job>) -> Box<OriginEvents> {
+        Box::new(OriginEvents { job: Arc::downgrade(job), mesh: job.mesh.clone() })
+    }
+
+    fn with_job(&self, act: impl FnOnce(&Job)) {
+        self.job.upgrade().inspect(|job| act(job));
+    }
+}
+
+impl Events for OriginEvents {
+    fn now(&self) -> JobTime {
+        self.mesh.now()
+    }
+
+    fn poke(&self, thread: Tid) {
+        self.with_job(|job| {
+            let node = job.roster.lock().node_of(thread);
+            node.inspect(|&node| job.tell(node, ToWorker::Poke(thread)));
+        });
+    }
+
+    fn thread_exited(&self, thread: Tid) {
+        self.with_job(|job| job.roster.lock().exited(thread));
+    }
+
+    fn warn(&self, text: &str) {
+        self.with_job(|job| job.warn(text));
+    }
+
+    fn finished(&self, status: u8) {
+        self.with_job(|job| job.report(Event::Ended(*job.exit_status.get_or_init(|| status))));
+    }
+
+    fn wants_checkpoint(&self) {
+        self.with_job(|job| {
+            job.wants_checkpoint.store(true, Ordering::Relaxed);
+            job.nudge();
+        });
+    }
+
+    fn halt(&self, why: &str) {
+        self.with_job(|job| job.report(Event::Halt(anyhow!("{why}"))));
+    }
+}
