@@ -1,0 +1,110 @@
+# The fault campaign
+
+The problem: to know from outside, trusting nothing in the runtime, that a job which met failures gave the right answer.
+[promises.md](../docs/promises.md) says what is checked. All runs here were on one 32-core host that was doing much else,
+at a load average of 50 to 120.
+
+## Decisions
+
+**The guest is not deterministic.** A deterministic one writes the same bytes when it runs a round again, so a file that was
+not undone, or a line that was released too early, looks right. The ledger draws fresh randomness each round. That also makes
+"a confirmed checkpoint is never lost" exact: a line from before the request is in the final journal, with the same chain, or
+it is not. (Only reasoned about; no deterministic ledger was built.)
+
+**Threads are watched through `/proc/PID/mem`.** A node that is cut off cannot report that its threads still run. So a thread on
+each node counts in a page of its own, and the recorder reads that every 10 ms.
+
+**Disks are real.** Each machine has an ext4 on a loop device. Power loss is `EXT4_IOC_SHUTDOWN` without a flush, a full disk is
+`fallocate`, and a slow one is `fsfreeze`. One node's power loss cannot show a missing sync, since the other copy is still in a
+page cache; hence `blackout`.
+
+## Can it fail?
+
+Unit tests spoil a sound history in each way. Besides, seven bugs were put into a copy of the real binary, by hand:
+
+| Bug | Trials that failed | Reported as |
+|---|--:|---|
+| Threads ignore the lease | 1 of 1 | `OldThreadsStopFirst` |
+| Segments are not synced | 2 of 2 | `Finishes`, after a blackout |
+| `checkpoint` returns before the commit | 2 of 2 | `ConfirmedIsKept` |
+| Changed pages count as unchanged | 2 of 2 | `RightAnswer` |
+| The undo log's names are ignored | 1 of 2 | `RightAnswer` |
+| Nothing is collected | 2 of 2 | `DiskUseIsBounded` |
+| Checksums are not compared | 0 of 2, then 3 of 6 | `Finishes` |
+
+The last was missed at first: damage to the manifest halted the job before any page was read. Now half of the corruptions touch
+only the nodes' segments.
+
+## Bugs found
+
+1. **A wrong answer after `resume --from-copies`.** With the undo log lost, files made after the checkpoint stayed, with only a
+   warning, and the ledger's `O_EXCL` met one. Now `resume` looks where the job has worked, and halts with a list. Deleting them
+   unasked was rejected: they may be someone else's. Files elsewhere still go unnoticed.
+2. **Installing any library made recovery impossible.** The origin is not told of `munmap`, so `/etc/ld.so.cache` stayed an open
+   input for ever. Found by luck: the file changed during a campaign, and ten trials halted. It would also have refused a resume
+   on any machine with other libraries. The origin now maps a copy. A first guess, that later checkpoints failed too, was wrong:
+   a replaced file is saved as an orphan, and the next checkpoint cured it.
+3. **A launcher that woke after a takeover removed its successor's control socket**, when it failed in some other way before
+   learning that it was deposed. The job ran on, out of reach of `status` and `checkpoint`. One in ten such pauses.
+4. **A split between two nodes stalled the job for 19 s, not 9.** A member tried to load from the node that had been left out,
+   and waited 10 s. It was within the limit, barely. Members are now asked first; the longest since is 10.5 s.
+5. **A launcher that had waited for silent nodes gave up just as they came back**, at the first refused connection, because the
+   waiting had used up its attempts. Only the campaign's double failures guard this fix.
+
+Seen and left: if the record cannot be written when the program ends, a later `resume` says that no copy of the manifest is
+left, and not that the job has finished.
+
+## Where the test was wrong
+
+- libfaketime moves CPU-time clocks too (a thread had used -8,639,999 s), which no real jump does, and a worker panicked. A small
+  library now moves only the time of day.
+- After two failures it demanded progress while two of three nodes were still down, if a standby was waiting. Now the machines
+  come back after at most 95 s, and progress is demanded from then.
+- A stall before the ledger's first line was not measured.
+- The recorder once removed the whole working directory, which the first version of fix 1 had listed, and crashed.
+
+## Runs
+
+| Seed | Trials | Faults | Failed trials |
+|--:|--:|--:|---|
+| 1 | 14 | 28 | 2: bug 1, libfaketime |
+| 2 | 56 | 267 | 3: progress demanded without a majority (one showed bug 5) |
+| 3 | 22 | 99 | none, before the recorder crashed |
+| 3 | 60 | 281 | 1: bug 3 |
+| 4 | 6 | 23 | none |
+| 1 | 56 | 211 | 16: bug 2 in ten; five when the host's own disk filled up, and one more whose etcd died then |
+| 1 | 56 | 260 | none |
+
+The last is `scripts/campaign-faults --jobs 16`, and took under four minutes. It traced 270 confirmed checkpoints to the answer,
+and watched 221 changes of epoch. Stalls are the ledger's (about 20 MB), after faults that came alone. A blackout lasts 1 to 20 s.
+`kill-launcher` is quick because on one kernel the successor can see that it is dead; `pause-launcher` shows the usual cost.
+
+| Fault | Injected | As a second | Median stall, s | Longest, s |
+|---|--:|--:|--:|--:|
+| kill-worker | 11 | 2 | 0.8 | 0.9 |
+| kill-node | 12 | 3 | 0.7 | 0.9 |
+| power-loss | 12 | 4 | 9.9 | 10.3 |
+| blackout | 9 | 0 | 16.2 | 19.3 |
+| old-disk | 10 | 0 | 0.8 | 0.9 |
+| empty-disk | 9 | 0 | 0.9 | 1.2 |
+| short-pause | 9 | 0 | 1.2 | 1.6 |
+| long-pause | 13 | 4 | 9.8 | 10.0 |
+| short-partition | 9 | 0 | 2.0 | 3.7 |
+| isolate | 11 | 3 | 9.7 | 9.7 |
+| deafen | 10 | 0 | 9.7 | 10.1 |
+| mute | 8 | 0 | 9.5 | 10.0 |
+| split-pair | 9 | 0 | 8.9 | 9.1 |
+| split-pair-one-way | 10 | 0 | 8.7 | 8.9 |
+| split-from-launcher | 8 | 0 | 9.9 | 10.8 |
+| split-from-launcher-one-way | 9 | 0 | 10.1 | 10.7 |
+| drop-connections | 11 | 2 | 0.2 | 0.5 |
+| full-disk | 7 | 0 | 0.5 | 0.9 |
+| slow-disk | 9 | 0 | 0.3 | 0.6 |
+| corrupt-one-copy | 9 | 0 | 0.8 | 1.0 |
+| corrupt-every-copy | 9 | 0 |  |  |
+| clock-jump | 8 | 0 | 0.2 | 0.9 |
+| kill-launcher | 13 | 5 | 0.4 | 0.6 |
+| lose-record | 9 | 0 | 10.3 | 10.9 |
+| pause-launcher | 9 | 0 | 16.3 | 16.5 |
+| short-pause-launcher | 8 | 0 | 1.6 | 2.0 |
+| drain | 9 | 0 | 0.6 | 2.1 |
