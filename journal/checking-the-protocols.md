@@ -161,6 +161,10 @@ The simulator runs seeds side by side, so which failure comes first can vary.
 | wake-up-lost-between-owners | caught | caught |
 | wait-queued-at-sharer | caught | caught |
 | word-compared-only-locally | caught | caught |
+| neighbours-not-favoured | missed | caught |
+| neighbours-always-favoured | missed | caught |
+| owner-favoured | missed | caught |
+| only-neighbours-woken | caught | caught |
 | cancel-overtakes-wake | caught | caught |
 | cancel-misses-requeue | caught | caught |
 | stale-place-believed | caught | caught |

@@ -11,7 +11,9 @@ const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
 const GRUDGE: Duration = Duration::from_millis(250);
-const FAVOURS_IN_A_ROW: u8 = 128;
+/// A prime, because an extent's words share the count: if two are woken in turn, an even number
+/// would give every fair wake to the same one.
+const FAVOURS_IN_A_ROW: u8 = 127;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Heat {
@@ -99,6 +101,18 @@ impl Heat {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_of_several_words_that_are_woken_in_turn_gets_fair_wakes() {
+        for words in 1..=16 {
+            let mut heat = Heat::default();
+            let mut was_fair = vec![false; words];
+            for word in (0..words).cycle().take(words * usize::from(FAVOURS_IN_A_ROW)) {
+                was_fair[word] |= !heat.may_favour_neighbours();
+            }
+            assert!(!was_fair.contains(&false), "one of {words} words would starve its waiters");
+        }
+    }
 
     /// Touches every page in a scattered order, and counts the faults.
     fn faults_to_read_all(mut disturb: impl FnMut(&mut Heat, u32)) -> u32 {
