@@ -34,6 +34,17 @@ the page for as long as it runs. Trapping cannot either: about 4% of all look-up
 Padding protects only a block's end. It does not reach `operator new`, calls made by libraries, static programs, or small
 objects that sit side by side. It costs at most an eighth more address space, untouched. `--no-padding` turns it off.
 
+A review showed that neither change was as sound as claimed. Some twenty ways of linking gave right answers, but two
+programs crashed that run natively:
+
+- **An allocator may give more than it was asked for, but may not be asked for more than it is later told.** With
+  tcmalloc, 256 KiB blocks freed by `tc_free_sized` ended in `SIGSEGV`. Smaller blocks, and jemalloc, showed no harm,
+  which nearly hid it. Looking for such functions among the program's imports would miss a library that calls them, so
+  padding now needs `malloc` to carry glibc's symbol version, and no `LD_PRELOAD`. That gives up padding for musl.
+- **The file still names the old slot.** `MADV_DONTNEED` on the program's code brought the old stubs back, and they
+  jumped through slots that nobody had relocated. Relocating those would serve only lazy binding, so each now leads to
+  a jump through its new slot.
+
 ## 3. The lock's page leaves in the middle of a critical section
 
 A thread locks, then faults on the data, and meanwhile other nodes fetch the lock's page only to find it locked. So a
@@ -44,9 +55,12 @@ after it leaves, unless the thread is only spinning. The job above took 20.9 s, 
 ## 4. Sleepers drain one for each trip of the page
 
 A wake took the oldest waiter, who was nearly always on another node, so each hand-over cost a visit. Threads waited
-1 to 2 s for a mutex that was free. A wake now prefers waiters on its own node, except every 128th time. At depth 30
+1 to 2 s for a mutex that was free. A wake now prefers waiters on its own node, except every 127th time. At depth 30
 the correction phase went from 14.0 s to 10.9 s, where 8.6 s is the CPU time alone. That run also had the fix to
 stores in [reading-ahead.md](reading-ahead.md).
+
+It was every 128th when that was measured. An extent's words share the count, so of two that are woken in turn, one
+never had a fair wake. That was found by reading, and a prime cures it for any short cycle.
 
 ## One page, nothing else
 

@@ -13,6 +13,9 @@ const ENTRY_LEN: u64 = 24;
 /// Bounds on what a malformed file can make us read.
 const MOST_DYNAMIC_ENTRIES: u64 = 4096;
 const MOST_RELOCATIONS: u64 = 1 << 16;
+const MOST_VERSIONS: usize = 256;
+/// The ELF hash of `GLIBC_2.2.5`, which is the version of glibc's `malloc`.
+const FIRST_GLIBC: u32 = 0x0969_1a75;
 
 pub struct Import {
     /// The first eight bytes of the function's name.
@@ -24,6 +27,8 @@ pub struct Import {
     pub unbound: u64,
     /// It is bound at the start, so the linker has put it with the read-only data.
     pub is_read_only: bool,
+    /// The linker found it in glibc, and not in a library that replaces glibc's.
+    pub is_from_glibc: bool,
 }
 
 /// `jmp *slot(%rip)`, for an instruction at `from`.
@@ -56,7 +61,12 @@ pub fn find(machine: &mut dyn Machine, elf: &Elf, bias: u64) -> Result<Vec<Impor
     }
     let value = |tag| entries.iter().find(|entry| entry.0 == tag).map_or(0, |entry| entry.1);
     let table = |tag| Addr(value(tag)) + bias;
-    let is_read_only = value(abi::DT_FLAGS) & abi::DF_BIND_NOW as u64 != 0;
+    let is_read_only = value(abi::DT_FLAGS) & abi::DF_BIND_NOW as u64 != 0
+        || value(abi::DT_FLAGS_1) & abi::DF_1_NOW as u64 != 0;
+    let glibc = match value(abi::DT_VERNEED) {
+        0 => Vec::new(),
+        _ => glibc_versions(machine, table(abi::DT_VERNEED))?,
+    };
 
     let program = Span::at(elf.extent.start + bias, elf.extent.len());
     let mut imports = Vec::new();
@@ -73,12 +83,49 @@ pub fn find(machine: &mut dyn Machine, elf: &Elf, bias: u64) -> Result<Vec<Impor
         let is_inside =
             [relocation, stub, slot].iter().all(|at| program.covers(Span::at(*at, WORD)));
         if is_inside && word(machine, stub)?.to_le_bytes().starts_with(&jump_via(stub, slot)) {
-            let name = word(machine, table(abi::DT_SYMTAB) + (info >> 32) * ENTRY_LEN)? as u32;
+            let symbol = info >> 32;
+            let is_from_glibc = !glibc.is_empty()
+                && glibc.contains(&(word(machine, table(abi::DT_VERSYM) + symbol * 2)? as u16));
+            let name = word(machine, table(abi::DT_SYMTAB) + symbol * ENTRY_LEN)? as u32;
             let name = word(machine, table(abi::DT_STRTAB) + name.into())?.to_le_bytes();
-            imports.push(Import { name, relocation, stub, slot, unbound, is_read_only });
+            imports.push(Import {
+                name,
+                relocation,
+                stub,
+                slot,
+                unbound,
+                is_read_only,
+                is_from_glibc,
+            });
         }
     }
     Ok(imports)
+}
+
+/// The numbers by which the program's symbols refer to [`FIRST_GLIBC`].
+fn glibc_versions(machine: &mut dyn Machine, needed: Addr) -> Result<Vec<u16>, Errno> {
+    let mut numbers = Vec::new();
+    for library in chain(machine, needed)? {
+        let first = word(machine, library + WORD)? as u32;
+        for version in chain(machine, library + u64::from(first))? {
+            let fields = word(machine, version)?;
+            numbers.extend((fields as u32 == FIRST_GLIBC).then_some((fields >> 48) as u16));
+        }
+    }
+    Ok(numbers)
+}
+
+/// `Elf64_Verneed` and `Elf64_Vernaux` both end with the distance to the next of their kind.
+fn chain(machine: &mut dyn Machine, mut entry: Addr) -> Result<Vec<Addr>, Errno> {
+    let mut entries = Vec::new();
+    while entries.len() < MOST_VERSIONS {
+        entries.push(entry);
+        match word(machine, entry + WORD)? >> 32 {
+            0 => break,
+            distance => entry = entry + distance,
+        }
+    }
+    Ok(entries)
 }
 
 fn word(machine: &mut dyn Machine, at: Addr) -> Result<u64, Errno> {

@@ -7,7 +7,8 @@
 //! - `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
 //!   a table that everybody reads. So large requests are padded by a page.
 //!
-//! A slot is reached only through its stub and its relocation, so those are all that is rewritten.
+//! A slot is reached through its stub and its relocation, so those are rewritten. A program that
+//! discards its own code gets the old stubs back from the file, so each old slot leads to the new.
 
 mod imports;
 mod padding;
@@ -30,6 +31,12 @@ pub struct Relink {
 impl Relink {
     pub const ALL: Relink = Relink { move_jump_slots: true, pad_allocations: true };
 
+    /// A preloaded library may replace `malloc`. See [`padding`] for why that matters.
+    pub(super) fn for_environment(self, env: &[Vec<u8>]) -> Relink {
+        let preloads = env.iter().any(|variable| variable.starts_with(b"LD_PRELOAD="));
+        Relink { pad_allocations: self.pad_allocations && !preloads, ..self }
+    }
+
     /// Changes a program that has just been mapped, and returns where it now ends.
     pub(super) fn apply(
         self,
@@ -50,7 +57,8 @@ impl Relink {
 
         // After a gap, so that running off the end of the variables cannot reach them.
         let thunks = Span::at(end + PAGE_SIZE, PAGE_SIZE);
-        let slots = Span::at(thunks.end, imports.len() as u64 * WORD).page_aligned();
+        let detours = Span::at(thunks.end, imports.len() as u64 * JUMP_LEN).page_aligned();
+        let slots = Span::at(detours.end, imports.len() as u64 * WORD).page_aligned();
         let added = Span { start: thunks.start, end: slots.end };
         machine.map(
             Place::Vacant(added.start),
@@ -60,10 +68,15 @@ impl Relink {
 
         let mut edits = Vec::new();
         let mut next_thunk = thunks.start;
-        for (index, import) in imports.iter().enumerate() {
-            let slot = self.place_slot(import, slots.start + index as u64 * WORD, bias, &mut edits);
-            if let Some(mut thunk) =
-                padding::code_for(&import.name).filter(|_| self.pad_allocations)
+        for (index, import) in (0..).zip(&imports) {
+            let mut slot = import.slot;
+            if self.move_jump_slots && !import.is_read_only {
+                slot = slots.start + index * WORD;
+                edits.extend(move_slot(import, slot, detours.start + index * JUMP_LEN, bias));
+            }
+            if self.pad_allocations
+                && import.is_from_glibc
+                && let Some(mut thunk) = padding::code_for(&import.name)
                 && thunks.covers(Span::at(next_thunk, thunk.len() as u64 + JUMP_LEN))
             {
                 thunk.extend(jump_via(next_thunk + thunk.len() as u64, slot));
@@ -76,21 +89,21 @@ impl Relink {
             }
         }
         overwrite(machine, Span { start: elf.extent.start + bias, end }, &edits)?;
-        machine.protect(thunks, Prot(Prot::READ.0 | Prot::EXEC.0))?;
+        machine.protect(Span { end: detours.end, ..thunks }, Prot(Prot::READ.0 | Prot::EXEC.0))?;
         Ok(added.end)
-    }
-
-    fn place_slot(self, import: &Import, spare: Addr, bias: u64, edits: &mut Vec<Edit>) -> Addr {
-        if !self.move_jump_slots || import.is_read_only {
-            return import.slot;
-        }
-        edits.push((spare, import.unbound.to_le_bytes().into()));
-        edits.push((import.relocation, (spare - bias).0.to_le_bytes().into()));
-        spare
     }
 }
 
 type Edit = (Addr, Vec<u8>);
+
+fn move_slot(import: &Import, to: Addr, detour: Addr, bias: u64) -> [Edit; 4] {
+    [
+        (to, import.unbound.to_le_bytes().into()),
+        (import.relocation, (to - bias).0.to_le_bytes().into()),
+        (import.slot, detour.0.to_le_bytes().into()),
+        (detour, jump_via(detour, to).into()),
+    ]
+}
 
 /// Makes the edits, whatever the protections in `program`.
 fn overwrite(machine: &mut dyn Machine, program: Span, edits: &[Edit]) -> Result<(), Errno> {

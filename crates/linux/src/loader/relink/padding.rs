@@ -1,11 +1,12 @@
 //! Machine code that adds a page to the size in a call of `malloc`, `calloc` or `realloc`.
 //!
-//! An allocator may always give more than it was asked for. The code changes only registers that
-//! the function may change, and leaves sizes that could overflow alone.
+//! Only glibc's allocator is padded. Others may be told a block's size when it is freed, and are
+//! corrupted if that is not the size that they were asked for. The code changes only registers
+//! that the function may change, and leaves sizes that could overflow alone.
 
 use tessellate_types::PAGE_SIZE;
 
-/// The padding is at most an eighth, and is never touched.
+/// The padding is at most an eighth.
 const SMALLEST: u32 = 32 << 10;
 const RANGE: [u8; 4] = (1_u32 << 30).to_le_bytes();
 const PADDING: u32 = PAGE_SIZE as u32;
