@@ -35,7 +35,9 @@ pub fn mmap(
         cx.machine.warn("mmap: a MAP_GROWSDOWN mapping keeps the size that it was given");
     }
 
-    shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))
+    let start = shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?;
+    shared_files::warn_of_children(cx, mapping)?;
+    Ok(start)
 }
 
 fn place(cx: &mut Context, addr: Addr, len: u64, flags: i32, mapping: Mapping) -> SysResult {

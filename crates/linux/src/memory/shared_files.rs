@@ -1,7 +1,8 @@
 //! Keeps the rules that let a shared mapping of a file be a copy of it. See [`files::write_back`].
 
-use tessellate_types::{Addr, Mapping, Prot, Region, Span, WINDOW};
+use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span, WINDOW};
 
+use crate::calls::{Description, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
@@ -42,6 +43,31 @@ pub fn save_shared_files(cx: &mut Context) {
     let caller = cx.caller();
     let saved = files::write_back(cx.machine, caller, WINDOW);
     insist(cx, saved);
+}
+
+/// A child is about to become a real process, which could open a file that the program has mapped.
+pub fn warn_of_shared_files(cx: &mut Context) {
+    if cx.machine.regions(WINDOW).iter().any(|region| is_shared_for_writing(region.mapping)) {
+        cx.machine.warn(NOT_COHERENT);
+    }
+}
+
+/// The same, when the child came first.
+pub fn warn_of_children(cx: &mut Context, new: Mapping) -> SysResult<()> {
+    if is_shared_for_writing(new)
+        && cx.query::<Box<Description>>(ProcessCall::Describe)?.has_running_child
+    {
+        cx.machine.warn(NOT_COHERENT);
+    }
+    Ok(())
+}
+
+const NOT_COHERENT: &str = "mmap: sharing a mapped file with a child process is not supported: if \
+    a child uses the file, neither sees the other's stores, and the child's can be lost";
+
+/// Files that are open only for reading are left out, since the C library maps its caches so.
+fn is_shared_for_writing(mapping: Mapping) -> bool {
+    mapping.sharing == Sharing::Shared && mapping.shared_file().is_some()
 }
 
 /// The guest has no way to hear of this failure, and its file would be silently wrong.

@@ -22,6 +22,7 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     let (blocked, keep_id) = (cx.thread.signals.mask, child.knows_its_id);
     memory::save_shared_files(cx);
     cx.thread.pid = cx.query(ProcessCall::Spawn { command, blocked, keep_id })?;
+    memory::warn_of_shared_files(cx);
     Err(Stop::Exit)
 }
 

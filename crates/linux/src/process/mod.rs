@@ -19,7 +19,7 @@ crate::table::syscall_table! {
     partial clone3 => clone::clone3, "As `clone`.";
     partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads before that.";
     partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them. It can change only mappings that it made itself. Its memory is a copy, as usual.";
-    partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and is killed when the job ends. The program itself is replaced in place, across the cluster.";
+    partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and if it is still running when the job ends, it is killed, with a warning. The program itself is replaced in place, across the cluster.";
     full exit => exit::exit;
     full exit_group => exit::exit_group;
     partial wait4 => wait::wait4, "Reports children that end, not those that stop or continue. Of their resources, only CPU time.";
@@ -54,7 +54,7 @@ crate::table::syscall_table! {
 
     partial getrlimit => resources::getrlimit, "As `prlimit64`.";
     partial setrlimit => resources::setrlimit, "As `prlimit64`.";
-    partial prlimit64 => resources::prlimit, "Only the caller's. Limits start as the launcher's and pass to children; those on memory, CPU time, file size and threads are not enforced on the program.";
+    partial prlimit64 => resources::prlimit, "Only the caller's. Limits start as the launcher's and pass to children; `RLIMIT_AS`, `RLIMIT_CPU`, `RLIMIT_DATA`, `RLIMIT_FSIZE`, `RLIMIT_MEMLOCK` and `RLIMIT_NPROC` are not enforced on the program, and are named when it lowers one. A lower `RLIMIT_STACK` does not shrink the running stack.";
     partial getrusage => resources::getrusage, "CPU time, all counted as user time, and peak memory, summed over the nodes.";
     partial times => resources::times, "The program's CPU time is all counted as user time.";
     partial sysinfo => resources::sysinfo, "The cluster's memory. No load average or swap.";

@@ -71,8 +71,28 @@ pub fn prlimit(
     if let Some([limit, _]) = new.filter(|_| resource == libc::RLIMIT_STACK) {
         crate::memory::layout::extend_stack(cx.machine, limit);
     }
+    // A child's limits are the kernel's to enforce, once it has called `execve`.
+    if new.is_some_and(|[limit, _]| limit < previous[0])
+        && cx.thread.child.is_none()
+        && let Some(name) = unenforced(resource)
+    {
+        cx.machine.warn(&format!("setrlimit: {name} is not enforced, except on child processes"));
+    }
     cx.machine.write_optional(old, &previous)?;
     Ok(0)
+}
+
+/// The limits that Linux would hold the program to, and we do not.
+fn unenforced(resource: u32) -> Option<&'static str> {
+    match resource {
+        libc::RLIMIT_AS => Some("RLIMIT_AS"),
+        libc::RLIMIT_CPU => Some("RLIMIT_CPU"),
+        libc::RLIMIT_DATA => Some("RLIMIT_DATA"),
+        libc::RLIMIT_FSIZE => Some("RLIMIT_FSIZE"),
+        libc::RLIMIT_MEMLOCK => Some("RLIMIT_MEMLOCK"),
+        libc::RLIMIT_NPROC => Some("RLIMIT_NPROC"),
+        _ => None,
+    }
 }
 
 pub fn getrusage(cx: &mut Context, who: i32, to: Addr) -> SysResult {

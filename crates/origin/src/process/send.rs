@@ -33,7 +33,7 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.
 fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errno> {
     let mut refuse = |what: &str| {
-        table.warn(&format!("a signal {what} is not supported"));
+        table.warn(&format!("kill: a signal {what} is not supported"));
         Err(Errno::EPERM)
     };
     let Message::Plain { signal, .. } = message else {

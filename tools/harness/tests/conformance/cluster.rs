@@ -22,7 +22,31 @@ pub fn trials() -> Vec<Trial> {
     for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
     }
+    for (case, warning) in WARNINGS {
+        trials.push(trial(format!("cluster::warns::{case}"), move || warns(case, warning)));
+    }
     trials
+}
+
+/// The cases of `warned.c`, and what each must be told, if anything.
+const WARNINGS: [(&str, Option<&str>); 9] = [
+    ("map_then_child", Some("sharing a mapped file with a child")),
+    ("child_then_map", Some("sharing a mapped file with a child")),
+    ("harmless_mappings", None),
+    ("lower_memory", Some("RLIMIT_AS is not enforced")),
+    ("lower_file_size", Some("RLIMIT_FSIZE is not enforced")),
+    ("harmless_limits", None),
+    ("leave_child", Some("children that outlive the program")),
+    ("kill_group", Some("kill")),
+    ("event_descriptors", Some("timerfd_create")),
+];
+
+fn warns(case: &str, warning: Option<&str>) -> Result<()> {
+    let guest = Guest::named("warned.c")?;
+    let outcome = succeed(&guest, &Mode::Spread.options(&guest.memory), &[case])?;
+    let is_right = warning.map_or(outcome.stderr.is_empty(), |text| outcome.stderr.contains(text));
+    ensure!(is_right, "expected {warning:?}: {outcome}");
+    Ok(())
 }
 
 fn succeed(guest: &Guest, options: &[&str], args: &[&str]) -> Result<Outcome> {
