@@ -1,4 +1,5 @@
 // The less common kinds of descriptor, and what can be done to a file through one.
+// children: yes
 #include "guest.h"
 #include <dirent.h>
 #include <sys/epoll.h>

@@ -1,6 +1,7 @@
 // Between fork and exec a child has its own descriptors, signals and, unless it is a vfork child,
 // its own memory.
 // linkages: pie musl-static
+// children: yes
 #include "children.h"
 
 static volatile int written_elsewhere[THREADS][PAGE / sizeof(int)];

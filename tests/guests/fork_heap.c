@@ -1,5 +1,6 @@
 // A forked child may allocate, free and then crash, and its parent's heap is none the worse.
 // linkages: pie musl-static
+// children: yes
 #include "children.h"
 
 static void churn_the_heap(char *inherited) {

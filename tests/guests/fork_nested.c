@@ -1,5 +1,6 @@
 // A child may have children before it calls execve, as a shell's does for `$(a | b)`.
 // linkages: pie musl-static
+// children: yes
 #include "children.h"
 
 // On pages of their own, so that each generation is the first to store to one.

@@ -1,4 +1,5 @@
 // A shared mapping and the calls on its file see each other at once, with no msync.
+// children: yes
 #include "guest.h"
 
 static char *view;

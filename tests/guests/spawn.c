@@ -1,5 +1,6 @@
 // system, popen and posix_spawn work from any thread while others run.
 // linkages: pie static musl-static
+// children: yes
 #include "children.h"
 #include <spawn.h>
 

@@ -5,7 +5,7 @@ use libtest_mimic::Trial;
 use tessellate_harness::{Mode, Outcome, Run, Stats};
 
 use crate::guest::Guest;
-use crate::trial;
+use crate::{recovery, trial};
 
 pub fn trials() -> Vec<Trial> {
     let mut trials = vec![
@@ -17,6 +17,7 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
         trial("cluster::churn_moves_threads".into(), churn_moves_threads),
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
+        trial("cluster::recovery_restores_all_state".into(), recovery::restores_all_state),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
     ];
     for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {

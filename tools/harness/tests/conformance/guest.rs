@@ -17,6 +17,7 @@ pub struct Guest {
     pub memory: String,
     /// Files that it leaves behind, to be compared too.
     pub outputs: Vec<String>,
+    pub starts_children: bool,
     source: PathBuf,
     linkage: Linkage,
     flags: Vec<String>,
@@ -101,6 +102,7 @@ impl Header {
             status: 0,
             memory: "4M".into(),
             outputs: Vec::new(),
+            starts_children: false,
             source: source.into(),
             linkage: Linkage::default(),
             flags: Vec::new(),
@@ -128,6 +130,7 @@ impl Header {
             ("linkages", "all") => self.linkages = Linkage::ALL.into(),
             ("linkages", _) => self.linkages = words.map(|w| w.parse()).collect::<Result<_>>()?,
             ("cases", _) => self.cases.extend(words),
+            ("children", "yes") => self.guest.starts_children = true,
             ("compare", "no") => self.compared = false,
             ("flags", _) => self.guest.flags.extend(words),
             ("input", _) => self.guest.input = value.into(),

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod guest;
+mod recovery;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Trial};
@@ -23,6 +24,7 @@ fn main() -> Result<()> {
             let name = format!("{}::{}", mode.name(), guest.name);
             trials.push(trial(name, move || agrees_with_linux(&guest, mode)));
         }
+        trials.push(trial(format!("recovery::{}", guest.name), move || survives(&guest)));
     }
 
     let mut arguments = Arguments::from_args();
@@ -45,13 +47,30 @@ fn on_linux(guest: &Guest) -> Result<Outcome> {
 fn agrees_with_linux(guest: &Guest, mode: Mode) -> Result<()> {
     let native = on_linux(guest)?;
     let actual = guest.run()?.under_tessellate(mode.options(&guest.memory)).finish()?;
+    compare(guest, &actual, &native)
+}
+
+/// Going back past the start of a child process halts the job. Nothing else may.
+fn survives(guest: &Guest) -> Result<()> {
+    const HALTED: Status = Status::Exited(125);
+    let (native, actual) = (on_linux(guest)?, recovery::under_fire(guest.run()?, None)?);
+    if guest.starts_children && actual.status == HALTED {
+        let reason = actual.stderr.lines().last().unwrap_or_default();
+        ensure!(reason.contains("--rerun-children"), "halted for another reason: {actual}");
+        ensure!(native.stdout.starts_with(&actual.stdout), "{actual}contradicts {native}");
+        return Ok(());
+    }
+    compare(guest, &actual, &native)
+}
+
+fn compare(guest: &Guest, actual: &Outcome, native: &Outcome) -> Result<()> {
     ensure!(
         actual.status == native.status && actual.stdout == native.stdout,
         "{actual}differs from {native}"
     );
     for name in &guest.outputs {
         let file = |outcome: &Outcome| std::fs::read(outcome.directory().join(name));
-        ensure!(file(&actual)? == file(&native)?, "the file {name} differs after {actual}");
+        ensure!(file(actual)? == file(native)?, "the file {name} differs after {actual}");
     }
     Ok(())
 }
