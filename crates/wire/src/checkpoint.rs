@@ -72,6 +72,8 @@ pub struct NodeImage {
     pub regions: Vec<Region>,
     /// Only node 0's counts.
     pub heap: Span,
+    /// Its share of what the process has used since the job began.
+    pub cpu_time: Duration,
 }
 
 /// The pages that one node owned at a cut.
@@ -92,6 +94,8 @@ pub struct Load {
     /// Those of all the nodes that were saved.
     pub regions: Vec<Region>,
     pub heap: Span,
+    /// What the process had used. Node 0 carries it on.
+    pub cpu_time: Duration,
     /// What does not fit this node's budget is passed on to others.
     pub shares: Vec<Share>,
     pub catalog: Catalog,

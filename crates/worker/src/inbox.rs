@@ -109,7 +109,7 @@ impl Node {
             Peer::Offer { asker, pages, stuck } => {
                 self.respond(asker, Response::Adopting(memory::adopt(self, pages, stuck)));
             }
-            Peer::AskUsage(asker) => self.respond(asker, Response::Usage(self.usage())),
+            Peer::AskUsage(asker) => self.respond(asker, Response::Usage(self.lifetime_usage())),
 
             Peer::Thread(traveller) => guest::receive(self, *traveller),
             Peer::Placement(message) => self.on_placement(from, message),

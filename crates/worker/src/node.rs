@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -54,6 +55,8 @@ pub struct Node {
     pub stats: Stats,
     pub lease: Arc<Lease>,
     pub checkpoint_steps: Sender<Step>,
+    /// What the process used in the epochs before this one.
+    pub earlier_cpu_time: Mutex<Duration>,
     mesh: Mesh,
     warned: Mutex<FxHashSet<String>>,
 }
@@ -78,6 +81,7 @@ impl Node {
             checkpoint_steps,
             plan,
             mesh,
+            earlier_cpu_time: Mutex::default(),
             warned: Mutex::default(),
         }));
         let (offset_ns, realtime) =
@@ -141,6 +145,13 @@ impl Node {
         crate::fail(&self.mesh, reason)
     }
 
+    /// For the guest, whose CPU clock must not go back when it is restored.
+    pub fn lifetime_usage(&self) -> Usage {
+        let usage = self.usage();
+        Usage { cpu: usage.cpu + *self.earlier_cpu_time.lock(), ..usage }
+    }
+
+    /// In this epoch.
     pub fn usage(&self) -> Usage {
         let (resident, peak) = self.memory.frames.resident_and_peak();
         Usage {

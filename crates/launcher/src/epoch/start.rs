@@ -111,10 +111,11 @@ fn begin_loading(
     let saved = std::mem::take(&mut manifest.nodes);
     let regions: Vec<_> = saved.iter().flat_map(|node| &node.image.regions).copied().collect();
     let heap = saved[0].image.heap;
+    let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
     let hands = deal(saved, &Vec::from_iter(members.iter().map(|member| member.name.clone())));
     for (node, hand) in job.nodes().zip(&hands) {
         let (regions, shares, catalog) = (regions.clone(), hand.shares.clone(), catalog.clone());
-        let load = Box::new(Load { regions, heap, shares, catalog });
+        let load = Box::new(Load { regions, heap, cpu_time, shares, catalog });
         job.tell(node, ToWorker::Checkpoint(Step::Load(load)));
     }
     hands

@@ -23,7 +23,7 @@ use crate::pool::Name;
 use crate::{Recipe, Site};
 
 /// Raise it with any change to what a record, a manifest or a worker's index holds.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const SUBDIRECTORY: &str = "record";
 /// Says where the record is, if it is not in the job's directory.
 const POINTER: &str = "record-location";

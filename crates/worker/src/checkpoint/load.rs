@@ -8,7 +8,7 @@ use std::thread;
 
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_store::Home;
-use tessellate_types::{Extent, PageSet, Segment};
+use tessellate_types::{Extent, NodeId, PageSet, Segment};
 use tessellate_wire::Load;
 
 use super::in_parallel;
@@ -27,6 +27,9 @@ pub fn load(
     load: Load,
 ) -> Result<BTreeSet<(Segment, String)>, String> {
     node.authority.lock().restore(&load.regions, load.heap);
+    if node.id == NodeId(0) {
+        *node.earlier_cpu_time.lock() = load.cpu_time;
+    }
     let reader = store.reader(load.catalog);
     let read = |block: &_| reader.read(block).map_err(|error| error.to_string());
 

@@ -82,7 +82,8 @@ impl Keeper {
         });
         let (regions, heap) = node.authority.lock().save();
         let threads = node.roster.parked_threads();
-        report(node, Progress::Cut(NodeImage { threads, regions, heap }));
+        let cpu_time = node.lifetime_usage().cpu;
+        report(node, Progress::Cut(NodeImage { threads, regions, heap, cpu_time }));
 
         let last_saved = self.last_saved.clone();
         node.spawn("saver", move || {
