@@ -16,6 +16,8 @@
 mod client;
 mod disk;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod request;
 mod server;
 
