@@ -136,6 +136,7 @@ impl Origin {
         }
         let is_quick = match &call {
             Call::File(call) => job.files.is_quick(caller, call),
+            Call::FileAgain(..) => false,
             Call::Process(call) => !process::may_block(call),
         };
         if is_quick {
@@ -220,7 +221,10 @@ impl Job {
         cancel: Option<&Cancel>,
     ) -> Served {
         let call = match call {
-            Call::File(call) => return self.files.serve(self, node, caller, call, cancel),
+            Call::File(call) => return self.files.serve(self, node, caller, call, None, cancel),
+            Call::FileAgain(groundwork, call) => {
+                return self.files.serve(self, node, caller, *call, Some(groundwork), cancel);
+            }
             Call::Process(call) => call,
         };
         // A signal may tell another process that a file is ready.

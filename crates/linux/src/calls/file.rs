@@ -140,12 +140,15 @@ pub enum FileCall {
     /// Gets the `Number` of bytes in the file.
     MappedLen(FileId),
     SyncMapped(FileId),
+}
 
-    // Second attempts.
+/// What the origin asked for when it handed a call back.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Groundwork {
     /// Answers [`FileReply::Overlaps`]: that part of the file is now up to date.
-    Settled(Overlap, Box<FileCall>),
+    Settled(Overlap),
     /// Answers [`FileReply::NeedsSurvey`].
-    Surveyed(Survey, Box<FileCall>),
+    Surveyed(Survey),
 }
 
 /// A change to a name, or to a file other than by writing to it.

@@ -21,6 +21,8 @@ pub struct Caller {
 pub enum Call {
     File(FileCall),
     Process(ProcessCall),
+    /// A second attempt. It is no kind of `FileCall`, so that messages cannot nest without limit.
+    FileAgain(Groundwork, Box<FileCall>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

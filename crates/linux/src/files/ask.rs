@@ -3,7 +3,7 @@
 use tessellate_types::WINDOW;
 
 use super::mapped;
-use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Reply, Survey};
+use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
 use crate::context::{Context, SysResult};
 use crate::table::Argument;
 use crate::{Errno, Machine};
@@ -51,7 +51,8 @@ pub fn conclude(
                 regions: machine.regions(WINDOW),
                 heap: machine.heap(),
             };
-            ask(machine, caller, FileCall::Surveyed(survey, call))
+            let reply = machine.call(caller, Call::FileAgain(Groundwork::Surveyed(survey), call));
+            conclude(machine, caller, reply)
         }
         reply => Ok(reply),
     }

@@ -17,7 +17,9 @@ use serde_bytes::ByteBuf;
 use tessellate_types::{FileId, Prot, Region, Span, WINDOW};
 
 use super::ask::{answer, ask, ask_number, conclude};
-use crate::calls::{CHUNK, Call, Caller, Fd, FileCall, FileReply, Overlap, ProcessCall, Reply};
+use crate::calls::{
+    CHUNK, Call, Caller, Fd, FileCall, FileReply, Groundwork, Overlap, ProcessCall, Reply,
+};
 use crate::context::query;
 use crate::{Errno, Machine};
 
@@ -104,7 +106,7 @@ pub(super) fn settle(
     let touched: Vec<View> = of_file.filter_map(|view| view.clip(&overlap.bytes)).collect();
     touched.iter().try_for_each(|view| view.save(machine, caller))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
-    let reply = machine.call(caller, Call::File(FileCall::Settled(overlap.clone(), call)));
+    let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
     for view in touched {
         match reply {
             Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => {}

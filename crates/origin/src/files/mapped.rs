@@ -5,12 +5,13 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, fcntl_getfl, fstat, makedev, memfd_create};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{FileReply, Overlap, Position};
-use tessellate_types::{FileId, PAGE_SIZE};
+use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
+use tessellate_types::{FileId, PAGE_SIZE, Tid};
 
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
@@ -20,11 +21,16 @@ use super::{Description, Files};
 /// Every dynamic program maps it while it starts. It differs between machines, and is replaced
 /// whenever a library is installed, so it must not stay among the job's inputs.
 const LOADER_CACHE: &[u8] = b"/etc/ld.so.cache";
+/// How often a mapping that waits for a change looks whether it has been cancelled.
+const CANCEL_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct MappedFiles {
     known: RwLock<Known>,
     pub settling: Mutex<()>,
+    /// Which file each thread is changing, if that began before any shared mapping of it.
+    changing: Mutex<HashMap<Tid, Inode>>,
+    change_ended: Condvar,
 }
 
 #[derive(Default)]
@@ -42,7 +48,7 @@ pub struct Mapped {
 }
 
 impl MappedFiles {
-    pub fn map(&self, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
+    fn map(&self, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
         let flags = fcntl_getfl(file)?;
         let access = flags & OFlags::ACCMODE;
         let writable = access == OFlags::RDWR;
@@ -118,6 +124,23 @@ impl MappedFiles {
         known.ids.get(&inode).copied().filter(|id| known.files[id.0 as usize].was_shared)
     }
 
+    /// As [`MappedFiles::shared`]. If it is not, it cannot become so until the change ends.
+    pub fn begin_change(&self, thread: Tid, kind: Kind) -> Option<FileId> {
+        let Kind::Regular(inode) = kind else { return None };
+        let mut changing = self.changing.lock();
+        let shared = self.shared(kind);
+        if shared.is_none() {
+            changing.insert(thread, inode);
+        }
+        shared
+    }
+
+    pub fn end_change(&self, thread: Tid) {
+        if self.changing.lock().remove(&thread).is_some() {
+            self.change_ended.notify_all();
+        }
+    }
+
     pub fn read(&self, id: FileId, offset: u64, len: u64) -> Outcome {
         let bytes = read_once(&self.reader(id), Position::At(offset), len as usize)?;
         Ok(FileReply::Bytes(bytes.into()))
@@ -162,6 +185,23 @@ fn is_dev_zero(file: &Description) -> Outcome<bool> {
 }
 
 impl Request<'_> {
+    pub fn map(&self, fd: Fd, shared: bool, write: bool) -> Outcome {
+        let (file, mapped) = (self.file(fd)?, &self.files.mapped);
+        self.will_change(file.kind)?;
+        // A private mapping starts as a copy of the file, stores so far included.
+        if !shared {
+            self.settle(file.kind, false, || Ok(0..u64::MAX))?;
+        }
+        let reply = mapped.map(&file, shared, write)?;
+        // Changes that began earlier will not bring the mapping up to date, so they must end first.
+        let mut changing = mapped.changing.lock();
+        while shared && changing.values().any(|inode| *inode == file.inode) {
+            self.cancel.check()?;
+            mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
+        }
+        Ok(reply)
+    }
+
     /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does,
     /// and no loan is left with older ones.
     pub fn settle(
@@ -173,7 +213,9 @@ impl Request<'_> {
         if changes {
             self.will_change(kind)?;
         }
-        let Some(file) = self.files.mapped.shared(kind) else { return Ok(()) };
+        let (mapped, thread) = (&self.files.mapped, self.caller.thread);
+        let shared = if changes { mapped.begin_change(thread, kind) } else { mapped.shared(kind) };
+        let Some(file) = shared else { return Ok(()) };
         let overlap = Overlap { file, bytes: bytes()?, changes };
         if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
     }

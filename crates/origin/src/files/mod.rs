@@ -32,7 +32,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit, umask};
 pub(crate) use saved::SavedDescriptors;
-use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Image, Reply};
+use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::{NodeId, Tid};
 
@@ -115,12 +115,13 @@ impl Files {
         node: NodeId,
         caller: Caller,
         call: FileCall,
+        groundwork: Option<Groundwork>,
         cancel: Option<&Cancel>,
     ) -> Served {
-        let (call, settled, survey) = match call {
-            FileCall::Settled(overlap, call) => (*call, Some(overlap), None),
-            FileCall::Surveyed(survey, call) => (*call, None, Some(survey)),
-            call => (call, None, None),
+        let (settled, survey) = match groundwork {
+            Some(Groundwork::Settled(overlap)) => (Some(overlap), None),
+            Some(Groundwork::Surveyed(survey)) => (None, Some(survey)),
+            None => (None, None),
         };
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
@@ -136,6 +137,9 @@ impl Files {
             survey,
         };
         let outcome = request.serve(&call);
+        if !self.writes.lock().contains_key(&caller.thread) {
+            self.mapped.end_change(caller.thread);
+        }
         request.embargoes.lock().clear();
         let reply = match outcome {
             Ok(reply) => {

@@ -127,23 +127,13 @@ impl Request<'_> {
                 Ok(DONE)
             }
 
-            Map { fd, shared, write } => {
-                let file = self.file(fd)?;
-                self.will_change(file.kind)?;
-                // A private mapping starts as a copy of the file, stores so far included.
-                if !shared {
-                    self.settle(file.kind, false, || Ok(0..u64::MAX))?;
-                }
-                mapped.map(&file, shared, write)
-            }
+            Map { fd, shared, write } => self.map(fd, shared, write),
             ReadMapped { file, offset, len } => mapped.read(file, offset, len),
             WriteMapped { file, offset, ref bytes } => {
                 mapped.write(self.files, file, offset, bytes)
             }
             MappedLen(file) => Ok(FileReply::Number(mapped.reader(file).len()?)),
             SyncMapped(file) => done(rustix::fs::fdatasync(mapped.reader(file))),
-
-            Settled(..) | Surveyed(..) => panic!("a second attempt holds another"),
         }
     }
 

@@ -71,7 +71,13 @@ impl Request<'_> {
         send: bool,
     ) -> Outcome {
         let (from, to) = (self.file(from)?, self.file(to)?);
-        if [&from, &to].iter().any(|file| self.files.mapped.shared(file.kind).is_some()) {
+        let mapped = &self.files.mapped;
+        // A copy from a stream may wait for ever, so no mapping may wait for it.
+        let shared = match from.kind {
+            Kind::Stream => mapped.shared(to.kind),
+            _ => mapped.shared(from.kind).or(mapped.begin_change(self.caller.thread, to.kind)),
+        };
+        if shared.is_some() {
             let what = "copying in the kernel to or from a file that is mapped shared";
             return Err(Stop::Refused(what.into(), Errno::EINVAL));
         }

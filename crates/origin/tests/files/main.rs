@@ -75,10 +75,14 @@ impl Guest {
     }
 
     fn start_as(&self, thread: Tid, call: FileCall) -> Pending {
+        self.submit(thread, Call::File(call))
+    }
+
+    fn submit(&self, thread: Tid, call: Call) -> Pending {
         let key = CallKey(NodeId(0), self.calls.fetch_add(1, Relaxed));
         let (sender, receiver) = channel();
         let caller = Caller { process: self.origin.pid(), thread };
-        self.origin.submit(key, caller, Call::File(call), move |reply| sender.send(reply).unwrap());
+        self.origin.submit(key, caller, call, move |reply| sender.send(reply).unwrap());
         Pending(key, receiver)
     }
 

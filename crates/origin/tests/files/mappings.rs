@@ -1,11 +1,16 @@
 //! The files behind mappings.
 
-use tessellate_linux::calls::Overlap;
+use tessellate_linux::calls::{Groundwork, Overlap};
 use tessellate_types::FileId;
 
 use super::*;
 
 impl Guest {
+    fn call_again(&self, settled: Overlap, call: Box<FileCall>) -> FileReply {
+        let call = Call::FileAgain(Groundwork::Settled(settled), call);
+        self.submit(self.origin.pid(), call).wait().unwrap()
+    }
+
     fn map(&self, fd: Fd, shared: bool) -> Result<FileId, Errno> {
         match self.call(FileCall::Map { fd, shared, write: true }) {
             FileReply::Mappable { file, .. } => Ok(file.unwrap()),
@@ -41,10 +46,29 @@ fn a_write_under_a_shared_mapping_waits_until_its_own_bytes_are_settled() {
     assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true });
 
     guest.number(FileCall::Seek { fd, offset: 3, whence: libc::SEEK_SET }).unwrap();
-    let FileReply::Overlaps(fresh, call) = guest.call(FileCall::Settled(stale, call)) else {
+    let FileReply::Overlaps(fresh, call) = guest.call_again(stale, call) else {
         panic!("the write went where nothing was settled")
     };
     assert_eq!(guest.content("data"), b"......");
-    assert_eq!(guest.number(FileCall::Settled(fresh, call)), Ok(2));
+    assert!(matches!(guest.call_again(fresh, call), FileReply::Written { count: 2, .. }));
     assert_eq!(guest.content("data"), b"...ab.");
+}
+
+#[test]
+fn a_first_shared_mapping_waits_for_a_write_that_is_under_way() {
+    let guest = Guest::new();
+    let (fd, other) = (guest.create("data", b"...."), guest.create("other", b"...."));
+    let (at, bytes) = (Position::At(0), b"ab".to_vec().into());
+    let begun = guest.call(FileCall::Write { fd, at, bytes, total: 4 });
+    assert!(matches!(begun, FileReply::Written { count: 2, more: true }));
+
+    let map = |fd| guest.start_as(Tid(7), FileCall::Map { fd, shared: true, write: false });
+    map(other).wait().unwrap();
+    let abandoned = map(fd);
+    guest.origin.cancel(abandoned.0);
+    assert!(abandoned.wait().is_err(), "the mapping could be filled before the write ends");
+
+    let mapping = map(fd);
+    guest.number(FileCall::WriteMore(b"cd".to_vec().into())).unwrap();
+    assert!(matches!(mapping.wait(), Ok(FileReply::Mappable { .. })));
 }
