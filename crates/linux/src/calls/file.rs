@@ -251,7 +251,7 @@ pub struct Timestamp {
     pub nanoseconds: i64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub inode: u64,
     /// The directory's offset after this entry.

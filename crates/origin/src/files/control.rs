@@ -109,7 +109,12 @@ impl Request<'_> {
             libc::SEEK_HOLE => SeekFrom::Hole(offset as u64),
             _ => return Err(Errno::EINVAL.into()),
         };
-        Ok(FileReply::Number(fs::seek(file, to)?))
+        let before = file.restored_listing.lock().as_ref().map(|_| fs::tell(&file));
+        let offset = fs::seek(&file, to)?;
+        if before.is_some_and(|before| before != Ok(offset)) {
+            *file.restored_listing.lock() = None;
+        }
+        Ok(FileReply::Number(offset))
     }
 
     pub fn sync(&self, fd: Fd, data_only: bool) -> Outcome {

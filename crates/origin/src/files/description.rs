@@ -8,6 +8,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat};
 
+use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use crate::undo::Tracked;
@@ -17,6 +18,8 @@ pub struct Description {
     pub kind: Kind,
     /// Bytes that were taken from a stream, but that the guest's buffer could not take.
     pub unread: Mutex<Vec<u8>>,
+    /// Takes the place of a directory's own entries, until the guest seeks.
+    pub restored_listing: Mutex<Option<Rest>>,
     pub made_up: Option<MadeUpFile>,
     pub inode: Inode,
     pub file_type: FileType,
@@ -103,6 +106,7 @@ impl Description {
             real,
             kind: Kind::of(&status),
             unread: Mutex::default(),
+            restored_listing: Mutex::default(),
             made_up: None,
             inode: Inode::of(&status),
             file_type: FileType::from_raw_mode(status.st_mode),

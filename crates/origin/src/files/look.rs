@@ -1,15 +1,12 @@
 //! Calls that learn about a file without changing it, and the working directory.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 
-use rustix::fs::{
-    self, Access, AtFlags, FileType, Mode, OFlags, RawDir, StatxFlags, StatxTimestamp,
-};
+use rustix::fs::{self, Access, AtFlags, Mode, OFlags, StatxFlags, StatxTimestamp};
 use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Entry, Fd, FileReply, Status, Subject, Timestamp};
+use tessellate_linux::calls::{FileReply, Status, Subject, Timestamp};
 
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
@@ -86,30 +83,6 @@ impl Request<'_> {
             Target::MadeUp(..) => return Err(Errno::EINVAL.into()),
         };
         Ok(FileReply::Bytes(target.into()))
-    }
-
-    pub fn list(&self, fd: Fd, room: u32) -> Outcome {
-        let directory = self.file(fd)?;
-        if directory.made_up.is_some() {
-            return self.list_made_up(&directory, room as usize);
-        }
-        let mut buffer = vec![MaybeUninit::uninit(); room as usize];
-        let mut real = RawDir::new(directory, &mut buffer);
-        let mut entries = Vec::new();
-        // One real call, so that the directory's offset is where the guest expects it.
-        while entries.is_empty() || !real.is_buffer_empty() {
-            let Some(entry) = real.next().transpose()? else { break };
-            entries.push(Entry {
-                inode: entry.ino(),
-                next: entry.next_entry_cookie(),
-                kind: match entry.file_type() {
-                    FileType::Unknown => libc::DT_UNKNOWN,
-                    known => (known.as_raw_mode() >> 12) as u8,
-                },
-                name: entry.file_name().to_bytes().to_vec().into(),
-            });
-        }
-        Ok(FileReply::Entries(entries))
     }
 
     pub fn attribute(&self, subject: &Subject, key: Option<&ByteBuf>) -> Outcome {

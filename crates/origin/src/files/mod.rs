@@ -8,6 +8,7 @@ mod changes;
 mod control;
 mod description;
 mod guard;
+mod listing;
 mod loans;
 mod look;
 mod made_up;

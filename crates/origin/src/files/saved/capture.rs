@@ -105,6 +105,7 @@ impl Capture<'_> {
             flags: fcntl_getfl(file)?.bits(),
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
+            listing: file.rest_of_listing()?,
             locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }

@@ -37,6 +37,7 @@ struct SavedDescription {
     flags: u32,
     offset: Option<u64>,
     unread: ByteBuf,
+    listing: Option<super::listing::Rest>,
     locks: Vec<Lock>,
 }
 

@@ -184,6 +184,7 @@ impl SavedDescription {
     /// The steps that need every description to be open.
     fn complete(&self, file: &Description, all: &[Arc<Description>]) -> Result<()> {
         *file.unread.lock() = self.unread.to_vec();
+        *file.restored_listing.lock() = self.listing.clone();
         let flags = OFlags::from_bits_retain(self.flags);
         if flags.contains(OFlags::PATH) {
             return Ok(());

@@ -111,3 +111,36 @@ fn retiring_interrupts_calls() {
     assert!(blocked.wait().is_err());
     assert!(Guest::start(&job, open("late", libc::O_CREAT)).wait().is_err());
 }
+
+fn names(job: &Job, fd: Fd, room: u32) -> Vec<Vec<u8>> {
+    let FileReply::Entries(entries) = job.call(FileCall::List { fd, room }) else { panic!() };
+    entries.into_iter().map(|entry| entry.name.into_vec()).collect()
+}
+
+/// On tmpfs, as on XFS, a file that is made again gets a new place in its directory.
+#[test]
+fn a_listing_that_is_under_way_gives_each_name_once() {
+    let mut job = Job::stopped();
+    job.home = TempDir::new_in("/dev/shm").unwrap().into();
+    job.resume(Vec::new()).unwrap();
+    for name in 0..20 {
+        job.make(&format!("{name:02}"), b"content");
+    }
+    let fd = job.open(".", libc::O_RDONLY).unwrap();
+    let mut seen = Vec::new();
+    loop {
+        let some = names(&job, fd, 100);
+        if some.is_empty() || seen.len() > 22 {
+            break;
+        }
+        seen.extend(some);
+        job.checkpoint();
+        job.resume(Vec::new()).unwrap();
+    }
+
+    job.number(FileCall::Seek { fd, offset: 0, whence: libc::SEEK_SET }).unwrap();
+    let mut all = names(&job, fd, 4096);
+    all.sort();
+    seen.sort();
+    assert_eq!((seen.len(), seen), (22, all));
+}
