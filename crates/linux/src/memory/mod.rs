@@ -19,7 +19,7 @@ use crate::context::{Context, SysResult};
 use crate::{Errno, Machine};
 
 crate::table::syscall_table! {
-    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to the file is not seen, and is overwritten when the copy is saved. That is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. Shared anonymous memory works, since a child loses it at `execve`.";
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to the file is not seen, and is overwritten when the copy is saved. That is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. Shared anonymous memory works, since a child loses it at `execve`. Pages of a file that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
     full munmap => map::munmap;
     partial mremap => remap::mremap, "A move copies the pages that have been touched. It cannot make a second view of a shared mapping.";
     full mprotect => protect::mprotect;

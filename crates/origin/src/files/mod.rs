@@ -31,7 +31,7 @@ pub(crate) use description::{Description, Inode, Kind, magic_link, reopen, reope
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Resource, getrlimit, umask};
+use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
@@ -215,11 +215,12 @@ impl Start {
     pub fn of_launcher() -> io::Result<Start> {
         let cwd =
             rustix::fs::open("/proc/self/cwd", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        // It can only be read by setting it. Meanwhile, err on the side of privacy.
-        let mask = umask(Mode::RWXG | Mode::RWXO);
-        umask(mask);
+        // umask(2) reads it only by setting it, which other threads would notice.
+        let status = std::fs::read_to_string("/proc/thread-self/status")?;
+        let mask = status.lines().find_map(|line| line.strip_prefix("Umask:\t"));
+        let umask = mask.and_then(|it| u32::from_str_radix(it, 8).ok()).expect("Linux shows it");
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Ok(Start { cwd: Description::new(cwd)?, umask: mask.bits(), limit })
+        Ok(Start { cwd: Description::new(cwd)?, umask, limit })
     }
 
     fn table(&self) -> Table {
