@@ -5,7 +5,8 @@ use std::thread::{self, Thread};
 
 use parking_lot::Mutex;
 use tessellate_linux::calls::{CHUNK, Caller, FileCall, FileReply, Position};
-use tessellate_protocol::loan::{Attempt, Borrower, Descriptor, ToBorrower};
+use tessellate_net::Lane;
+use tessellate_protocol::loan::{Attempt, Borrower, Descriptor, ToBorrower, ToLender};
 use tessellate_wire::ToLauncher;
 
 use crate::node::Node;
@@ -53,7 +54,9 @@ impl Node {
         let (result, message) = (step(&mut state), state.borrower.poll(file));
         drop(state);
         if let Some(message) = message {
-            self.tell_launcher(&ToLauncher::Loan(file, message));
+            let lane =
+                if matches!(message, ToLender::Store(_)) { Lane::Bulk } else { Lane::Urgent };
+            self.tell_launcher_on(lane, &ToLauncher::Loan(file, message));
         }
         result
     }

@@ -131,7 +131,11 @@ impl Node {
     }
 
     pub fn tell_launcher(&self, message: &ToLauncher) {
-        self.mesh.send(NodeId::LAUNCHER, Lane::Urgent, message);
+        self.tell_launcher_on(Lane::Urgent, message);
+    }
+
+    pub fn tell_launcher_on(&self, lane: Lane, message: &ToLauncher) {
+        self.mesh.send(NodeId::LAUNCHER, lane, message);
     }
 
     pub fn warn(&self, text: &str) {

@@ -1,7 +1,8 @@
 //! Descriptors and paths, as the guest uses them.
 //!
 //! Nothing is kept here. A call's arguments are copied out of the guest, the origin carries it
-//! out on the launching machine, and the results are copied back.
+//! out on the launching machine (or this node does, if it has the file on loan), and the results
+//! are copied back.
 
 mod ask;
 mod buffers;

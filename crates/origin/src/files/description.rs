@@ -13,6 +13,9 @@ use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use crate::undo::Tracked;
 
+/// The major number of `/dev/null`, `/dev/zero` and their like.
+const MEMORY_DEVICES: u32 = 1;
+
 pub struct Description {
     real: OwnedFd,
     pub kind: Kind,
@@ -70,7 +73,6 @@ impl Inode {
 
 impl Kind {
     pub fn of(status: &Stat) -> Kind {
-        const MEMORY_DEVICES: u32 = 1;
         match FileType::from_raw_mode(status.st_mode) {
             FileType::RegularFile => Kind::Regular(Inode::of(status)),
             FileType::Directory => Kind::Directory,
@@ -128,6 +130,12 @@ impl Description {
 
     pub fn len(&self) -> io::Result<u64> {
         Ok(rustix::fs::fstat(self)?.st_size as u64)
+    }
+
+    pub fn is_memory_device(&self, minor: u32) -> bool {
+        let number = rustix::fs::makedev(MEMORY_DEVICES, minor);
+        self.file_type.is_char_device()
+            && rustix::fs::fstat(self).is_ok_and(|it| it.st_rdev == number)
     }
 
     pub fn close(self: Arc<Description>) -> io::Result<()> {

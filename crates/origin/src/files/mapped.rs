@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{MemfdFlags, OFlags, fcntl_getfl, fstat, makedev, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, fcntl_getfl, memfd_create};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
 use tessellate_types::{FileId, PAGE_SIZE, Tid};
@@ -23,6 +23,8 @@ use super::{Description, Files};
 const LOADER_CACHE: &[u8] = b"/etc/ld.so.cache";
 /// How often a mapping that waits for a change looks whether it has been cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(10);
+
+const ZERO_DEVICE: u32 = 5;
 
 #[derive(Default)]
 pub struct MappedFiles {
@@ -62,7 +64,7 @@ impl MappedFiles {
             Kind::Regular(inode) if file.made_up.is_none() => {
                 Some(self.register(inode, file, shared, writable)?)
             }
-            Kind::Device if is_dev_zero(file)? => None,
+            Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
             _ => return Err(Errno::ENODEV.into()),
         };
         Ok(FileReply::Mappable { file: id, writable })
@@ -177,11 +179,6 @@ fn copy(file: &Description) -> Outcome<Arc<Description>> {
     io::copy(&mut File::from(reopen(file, OFlags::RDONLY)?), &mut copy)
         .map_err(|_| Errno(libc::EIO))?;
     Ok(Description::new(copy.into())?)
-}
-
-fn is_dev_zero(file: &Description) -> Outcome<bool> {
-    let status = fstat(file)?;
-    Ok(status.st_mode & libc::S_IFMT == libc::S_IFCHR && status.st_rdev == makedev(1, 5))
 }
 
 impl Request<'_> {

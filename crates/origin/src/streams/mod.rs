@@ -43,6 +43,11 @@ impl Streams {
         self.numbers.lock().get(&pipe).copied()
     }
 
+    /// Whether all that is written to this pipe is taken out of it at once, and held.
+    pub fn holds(&self, pipe: Inode) -> bool {
+        self.number_of(pipe).is_some_and(|number| self.outputs.lock().contains_key(&number))
+    }
+
     /// Nothing is taken from an input until the guest shows an interest in it.
     pub fn is_wanted(&self, pipe: Inode) {
         let Some(number) = self.number_of(pipe) else { return };

@@ -1,4 +1,4 @@
-//! Lending an open regular file to the node that is using it.
+//! Lending an open file to the node that is using it.
 //!
 //! The [`Lender`] is beside the real files. Each node has a [`Borrower`], which answers small
 //! calls on the descriptors that it has been lent, without waiting for the network:

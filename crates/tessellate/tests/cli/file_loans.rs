@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use tessellate_harness::{Outcome, Run, Status};
 
 use crate::live::{WORKER, signal};
 use crate::support::{Owned, TESSELLATE, eventually, guest, tessellate};
@@ -94,4 +95,42 @@ fn loans_survive_checkpoints_migration_and_killed_workers() {
     let stats = copier.finish();
     assert!(stats["recoveries"] == 3 && stats["calls_on_loan"].as_u64() > Some(0), "{stats}");
     assert!(stats["checkpoints_committed"].as_u64() > Some(0), "{stats}");
+}
+
+/// Runs `script` in an empty directory, with `$RUN` for a job that has checkpoints.
+fn shell(script: &str) -> Outcome {
+    let script =
+        format!("RUN='{TESSELLATE} run --nodes 2 --stats stats'; set -o pipefail; {script}");
+    Run::native("/bin/bash").args(["-c", &script]).finish().unwrap()
+}
+
+#[test]
+fn held_output_and_the_null_device_are_written_behind() {
+    for sink in ["| cmp - <(seq 1000000)", "> /dev/null"] {
+        let outcome = shell(&format!("$RUN --checkpoint-every 50ms -- seq 1000000 {sink}"));
+        assert!(outcome.succeeded(), "{outcome}");
+        let stats = fs::read(outcome.directory().join("stats")).unwrap();
+        let stats: Value = serde_json::from_slice(&stats).unwrap();
+        assert!(stats["calls_on_loan"].as_u64() > Some(500), "{stats}");
+    }
+}
+
+#[test]
+fn a_reader_that_leaves_still_ends_the_program() {
+    let outcome = shell("$RUN --checkpoint-every 50ms -- seq 1000000000 | head -1");
+    assert_eq!((outcome.status, &*outcome.stdout), (Status::Exited(141), "1\n"), "{outcome}");
+}
+
+/// The launcher's limit is lowered under a job that has already been lent the file.
+#[test]
+fn a_late_write_error_halts_the_job() {
+    let outcome = shell(
+        "trap '' XFSZ; $RUN --checkpoint-every never -- yes > out &
+         until test $(stat -c %s out) -gt 2000000; do sleep 0.01; done
+         prlimit --pid $! --fsize=1000000; wait $!",
+    );
+    // Unless the loan was recalled just in time, so that the program heard of it.
+    let halted = outcome.status == Status::Exited(125) && outcome.stderr.contains("was told");
+    assert!(halted || outcome.status == Status::Exited(1), "{outcome}");
+    assert!(outcome.stderr.contains("File too large"), "{outcome}");
 }

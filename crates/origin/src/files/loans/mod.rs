@@ -147,8 +147,7 @@ impl Request<'_> {
     }
 
     pub fn will_use(&self, file: &Description) -> Outcome<()> {
-        let Kind::Regular(inode) = file.kind else { return Ok(()) };
-        self.embargo(Scope::Use { description: file.key(), inode: inode.key() })
+        self.embargo(Scope::Use { description: file.key(), inode: file.inode.key() })
     }
 
     /// Writing to a stream or closing it may tell another process that a file is ready.

@@ -14,7 +14,7 @@ use tessellate_types::NodeId;
 use super::habit::Use;
 use super::{Lent, Loans};
 use crate::files::request::Request;
-use crate::files::{Description, Kind};
+use crate::files::{Description, Files, Kind};
 
 /// Bounds a node's buffers, at two chunks each.
 const MOST_LOANS_PER_NODE: usize = 32;
@@ -24,6 +24,7 @@ const LEAST_TO_READ: u64 = 16 << 10;
 const LEAST_ROOM: u64 = 1 << 30;
 /// How long another process's change to bytes that were read ahead can go unnoticed.
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
+const NULL_DEVICE: u32 = 3;
 
 /// Differs after a change to the file.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +62,6 @@ impl Request<'_> {
             && self.caller.process == self.job.pid
             && let Some((fd, change)) = use_of(call, reply)
             && let Ok(file) = self.with_table(|table| table.get(fd))
-            && matches!(file.kind, Kind::Regular(_))
         {
             let Some((before, after)) = change else { return file.habit.lock().interrupt() };
             let has_earned = file.habit.lock().note(node, before, after);
@@ -105,32 +105,41 @@ impl Request<'_> {
     }
 
     fn terms(&self, file: &Description, status: &Stat, purpose: Use) -> Option<Terms> {
-        let mapped = &self.files.mapped;
+        let (mapped, flags) = (&self.files.mapped, fcntl_getfl(file).ok()?);
+        let is_regular = matches!(file.kind, Kind::Regular(_));
         // What the kernel makes up as it is read, as in `/proc`, has no blocks.
-        if file.made_up.is_some() || status.st_blocks == 0 || mapped.shared(file.kind).is_some() {
+        if file.made_up.is_some() || (is_regular && status.st_blocks == 0) {
             return None;
         }
-        let (offset, flags) = (tell(file).ok()?, fcntl_getfl(file).ok()?);
-        let next = match purpose {
-            Use::Read => offset,
-            Use::ReadTo(end) => end,
-            Use::Write => {
-                let is_urgent = flags.intersects(OFlags::SYNC) || file.given == Some(2);
-                let may_lag = !is_urgent && !mapped.includes(file.inode) && has_room(file);
-                return may_lag.then_some(Terms::Writing);
-            }
-        };
+        if purpose == Use::Write {
+            let is_urgent = flags.intersects(OFlags::SYNC) || file.given == Some(2);
+            let may_lag = !is_urgent && !mapped.includes(file.inode) && self.files.has_room(file);
+            return may_lag.then_some(Terms::Writing);
+        }
+        let offset = tell(file).ok()?;
+        let next = if let Use::ReadTo(end) = purpose { end } else { offset };
         let is_worthwhile = next.saturating_add(LEAST_TO_READ) <= status.st_size as u64;
-        (is_worthwhile && !flags.contains(OFlags::WRONLY))
+        let is_private = mapped.shared(file.kind).is_none();
+        (is_regular && is_worthwhile && is_private && !flags.contains(OFlags::WRONLY))
             .then_some(Terms::Reading { offset, next })
     }
 }
 
-/// Whether nothing short of a surprise can make the next few writes fail.
-pub fn has_room(file: &Description) -> bool {
-    getrlimit(Resource::Fsize).current.is_none()
-        && fstatvfs(file)
-            .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= LEAST_ROOM)
+impl Files {
+    /// Whether nothing short of a surprise can make the next few writes fail, or wait for long.
+    pub fn has_room(&self, file: &Description) -> bool {
+        match file.kind {
+            Kind::Regular(_) => {
+                let free = fstatvfs(file).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+                getrlimit(Resource::Fsize).current.is_none() && free.unwrap_or(0) >= LEAST_ROOM
+            }
+            Kind::Device => file.is_memory_device(NULL_DEVICE),
+            Kind::Stream => {
+                self.rollback.as_ref().is_some_and(|it| it.host.streams.holds(file.inode))
+            }
+            Kind::Directory => false,
+        }
+    }
 }
 
 impl Loans {

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{SeekFrom, seek, tell};
+use tessellate_linux::Errno;
 use tessellate_linux::calls::Position;
 use tessellate_protocol::loan::{Descriptor, Terms, ToBorrower, ToLender};
 use tessellate_types::NodeId;
 
-use super::offer::has_room;
 use super::{Lent, State};
 use crate::Job;
 use crate::files::Description;
@@ -50,19 +51,24 @@ impl Job {
         let loans = &self.files.loans;
         let is_retired = self.is_retired.read();
         let Some(file) = self.lent_file(loan).filter(|_| !*is_retired) else { return };
-        if let Err(error) = self.write_all(&file, bytes) {
-            let what = "a write that the program was told had succeeded has failed";
-            return self.events.halt(&format!("{}: {what}: {error}", name_of(&file)));
-        }
-        if !has_room(&file) {
+        let goes_on = match self.write_all(&file, bytes) {
+            Ok(()) => self.files.has_room(&file),
+            // As if the bytes had been in the pipe when its reader left. The next write finds out.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => false,
+            Err(error) => {
+                let what = "a write that the program was told had succeeded has failed";
+                return self.events.halt(&format!("{}: {what}: {error}", name_of(&file)));
+            }
+        };
+        if !goes_on {
             loans.update(|lender| lender.recall(|it| it.pledge.descriptor == loan));
         }
         drop((file, is_retired));
 
         if bytes.len() < WORTHWHILE_STORE {
-            let goes_on =
+            let is_unhurried =
                 |state: &mut State| state.lender.find(loan).is_some_and(|it| !it.is_recalled);
-            loans.changed.wait_while_for(&mut loans.state.lock(), goes_on, GATHERING_TIME);
+            loans.changed.wait_while_for(&mut loans.state.lock(), is_unhurried, GATHERING_TIME);
         }
         loans.send(node, loan, ToBorrower::Stored);
     }
@@ -71,6 +77,9 @@ impl Job {
         while !bytes.is_empty() {
             match self.files.write(file, Position::Current, bytes) {
                 Ok(count @ 1..) => bytes = &bytes[count as usize..],
+                Err(Stop::Failed(Errno::EAGAIN)) => {
+                    let _ = poll(&mut [PollFd::new(file, PollFlags::OUT)], None);
+                }
                 Err(Stop::Failed(errno)) => return Err(io::Error::from_raw_os_error(errno.0)),
                 _ => return Err(io::ErrorKind::WriteZero.into()),
             }
