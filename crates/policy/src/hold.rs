@@ -9,7 +9,8 @@ use tessellate_types::{JobTime, PageSet};
 
 /// Without some hold, a contended page would leave before its thread had run one instruction.
 pub const SHORTEST_HOLD: Duration = Duration::from_micros(50);
-/// No visit is longer, so that a page gets round dozens of nodes within a second.
+/// No visit is longer, bar its threads' waits for other pages, so that a page gets round dozens of
+/// nodes within a second.
 pub const LONGEST_VISIT: Duration = Duration::from_millis(12);
 /// A fault this soon after the page left shows that it was still in use.
 const AT_ONCE: Duration = Duration::from_micros(150);
@@ -66,6 +67,27 @@ impl Bouncing {
     /// How long to keep the pages once their thread runs.
     pub fn hold(&self, pages: PageSet) -> Duration {
         SHORTEST_HOLD * (1 << if pages == self.page { self.doublings } else { 0 })
+    }
+}
+
+/// How long a thread's faults usually take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Latency(Duration);
+
+impl Latency {
+    /// Falls quickly and rises slowly, so that queueing for a hot page hardly counts.
+    pub fn record(&mut self, wait: Duration) {
+        self.0 = match self.0 {
+            Duration::ZERO => wait,
+            usual if wait < usual => (usual + wait) / 2,
+            usual => wait.min(usual * 5 / 4),
+        };
+    }
+
+    /// How much longer a visit may last while its thread waits for other pages. Two nodes can be
+    /// waiting for each other's, and then this is what it costs.
+    pub fn patience(self) -> Duration {
+        (self.0 * 8).min(Duration::from_millis(100))
     }
 }
 

@@ -13,6 +13,6 @@ mod updates;
 
 pub use eviction::Watermarks;
 pub use heat::Heat;
-pub use hold::{Bouncing, LONGEST_VISIT, SHORTEST_HOLD};
+pub use hold::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD};
 pub use read_ahead::ReadAhead;
 pub use updates::Updates;

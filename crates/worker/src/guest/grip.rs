@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tessellate_policy::{LONGEST_VISIT, SHORTEST_HOLD};
+use tessellate_policy::SHORTEST_HOLD;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_types::{Addr, Extent, Page};
@@ -30,7 +30,7 @@ pub struct Grip {
 impl Guest {
     /// The thread is about to wait for another page.
     pub fn tighten_grip(&mut self) {
-        self.reset_grip(|_| LONGEST_VISIT);
+        self.reset_grip(|_| Duration::MAX);
     }
 
     /// The thread is about to run again.
@@ -39,8 +39,9 @@ impl Guest {
     }
 
     fn reset_grip(&mut self, time: impl FnOnce(Grip) -> Duration) {
+        let grace = self.latency.patience();
         let is_held =
-            |grip: &Grip| self.node.shard(grip.extent).reset_hold(grip.ticket, time(*grip));
+            |grip: &Grip| self.node.shard(grip.extent).reset_hold(grip.ticket, time(*grip), grace);
         self.grip = self.grip.filter(is_held);
     }
 
@@ -70,17 +71,17 @@ impl Guest {
     }
 
     /// This thread has been woken.
-    pub fn take_over(&self, word: Addr) {
-        self.stretch(word.page(), SECTION);
+    pub fn take_over(&mut self, word: Addr) {
+        let extent = word.page().extent();
+        let ticket = self.stretch(word.page(), SECTION);
+        self.grip = ticket.map(|ticket| Grip { extent, ticket, hold: SECTION });
     }
 
     fn has_long_holds(&self) -> bool {
         self.node.plan.long_holds && self.node.plan.nodes > 1
     }
 
-    fn stretch(&self, page: Page, time: Duration) {
-        if self.has_long_holds() {
-            self.node.shard(page.extent()).stretch_hold(page, time);
-        }
+    fn stretch(&self, page: Page, time: Duration) -> Option<Ticket> {
+        self.has_long_holds().then(|| self.node.shard(page.extent()).stretch_hold(page, time))?
     }
 }

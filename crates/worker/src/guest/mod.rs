@@ -26,7 +26,7 @@ use profile::Profile;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
-use tessellate_policy::ReadAhead;
+use tessellate_policy::{Latency, ReadAhead};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
 use tessellate_wire::{Consistency, ToLauncher, Traveller};
@@ -51,6 +51,8 @@ struct Guest {
     /// The page and instruction of the last fault, if it was served as a load.
     last_load: Option<(Page, Addr)>,
     grip: Option<Grip>,
+    /// How long this thread's faults have lately taken.
+    latency: Latency,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     is_spinning: bool,
     stall: Stall,
@@ -92,6 +94,9 @@ pub fn restore(node: &'static Node, traveller: Traveller) {
 impl Guest {
     fn new(node: &'static Node, caller: Caller, placed_by_hand: bool) -> Guest {
         sys::thread::mark_ordinary();
+        if node.plan.niceness > 0 {
+            sys::thread::give_way(node.plan.niceness.into());
+        }
         if node.plan.consistency == Consistency::Sequential
             && let Err(error) = sys::thread::pin(&node.cores[..1])
         {
@@ -115,6 +120,7 @@ impl Guest {
             read_ahead: ReadAhead::default(),
             last_load: None,
             grip: None,
+            latency: Latency::default(),
             is_spinning: false,
             stall: Stall::default(),
             undo: None,

@@ -94,7 +94,7 @@ impl Guest {
         }
     }
 
-    fn acquire(&self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
+    fn acquire(&mut self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
         let (node, ticket, began) = (self.node, self.mailbox.ticket(), self.node.now());
         pins.tickets.push((need, ticket));
 
@@ -113,6 +113,7 @@ impl Guest {
                     self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
                 let ended = node.now();
                 node.stats.remote_fault(ended.since(began));
+                self.latency.record(ended.since(began));
                 node.placer.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
                 mail
             }

@@ -41,29 +41,30 @@ impl Locked {
         self.watch_holds(extent);
     }
 
-    /// Makes a hold end after `time`, or at its limit. Returns false if it has ended already.
-    pub fn reset_hold(&mut self, ticket: Ticket, time: Duration) -> bool {
+    /// Makes a hold end after `time`, or `grace` past its limit. Returns false if it has ended.
+    pub fn reset_hold(&mut self, ticket: Ticket, time: Duration, grace: Duration) -> bool {
         let now = self.node.now();
         let mut holds = self.state.holds.iter_mut();
         let Some(hold) = holds.find(|hold| hold.ticket == ticket && hold.until > now) else {
             return false;
         };
-        hold.until = hold.limit.min(now + time);
+        hold.until = (hold.limit + grace).min(now + time);
         let extent = hold.extent;
         self.watch_holds(extent);
         true
     }
 
     /// If the page is being held, makes that last at least `time` longer, within its limit.
-    pub fn stretch_hold(&mut self, page: Page, time: Duration) {
+    /// Returns the hold that it chose: the one nearest its end, which no other thread needs.
+    pub fn stretch_hold(&mut self, page: Page, time: Duration) -> Option<Ticket> {
         let until = self.node.now() + time;
-        let is_on_page =
-            |hold: &&mut Hold| (hold.extent, hold.pages) == (page.extent(), page.as_set());
-        if let Some(hold) = self.state.holds.iter_mut().filter(is_on_page).min_by_key(|it| it.until)
-        {
-            hold.until = hold.until.max(until.min(hold.limit));
-            self.watch_holds(page.extent());
-        }
+        let holds = self.state.holds.iter_mut();
+        let holds = holds.filter(|it| (it.extent, it.pages) == (page.extent(), page.as_set()));
+        let hold = holds.min_by_key(|hold| hold.until)?;
+        hold.until = hold.until.max(until.min(hold.limit));
+        let ticket = hold.ticket;
+        self.watch_holds(page.extent());
+        Some(ticket)
     }
 
     pub(super) fn release_expired_holds(&mut self) {
