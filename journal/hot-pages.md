@@ -62,6 +62,13 @@ stores in [reading-ahead.md](reading-ahead.md).
 It was every 128th when that was measured. An extent's words share the count, so of two that are woken in turn, one
 never had a fair wake. That was found by reading, and a prime cures it for any short cycle.
 
+## What did not help: running guest threads nicer
+
+On 32 busy machines a fault took about 10 ms, against 2 ms on idle ones, so I ran guest threads at nice 10, to let the
+threads that move pages go first (commit a16a540). At depth 30 on 7 machines the job took 28.8 s with it and 28.4 s
+without, so it was removed. Giving a waiting thread a short slice as well had earlier shown 32.4 s against 34.8 s, which is
+within what single runs vary by here.
+
 ## One page, nothing else
 
 `workloads/hot-page`, 32 threads on four machines of 8 cores, against natively on one of them, before change 4:

@@ -28,7 +28,6 @@ pub struct Recipe {
     pub file_loans: bool,
     pub fan_out: FanOut,
     pub long_holds: bool,
-    pub niceness: u8,
     pub relink: Relink,
     pub migrate_every: Option<Duration>,
     pub checkpoint_every: Option<Duration>,

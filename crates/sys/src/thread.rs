@@ -63,12 +63,3 @@ pub fn allowed_cores() -> io::Result<Vec<usize>> {
     checked(unsafe { libc::sched_getaffinity(0, size_of_val(&mask), mask.as_mut_ptr().cast()) })?;
     Ok((0..mask.len() * 64).filter(|core| mask[core / 64] >> (core % 64) & 1 == 1).collect())
 }
-
-/// Makes the thread this much nicer than the process's first. It cannot be undone. Best effort.
-pub fn give_way(steps: i32) {
-    // SAFETY: the calls take only numbers.
-    unsafe {
-        let first = libc::getpriority(libc::PRIO_PROCESS, libc::getpid() as libc::id_t);
-        libc::setpriority(libc::PRIO_PROCESS, 0, first + steps);
-    }
-}

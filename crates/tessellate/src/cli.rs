@@ -139,9 +139,6 @@ pub struct RunArguments {
     /// Give up every page as soon as its thread has run, however often it comes back
     #[arg(long)]
     pub no_long_holds: bool,
-    /// Run the program's threads this much nicer than the network's [default: 10 on hosts, or 0]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..20))]
-    pub nice: Option<u8>,
     /// Leave the program's table of library calls beside its global variables
     #[arg(long)]
     pub no_jump_slot_move: bool,

@@ -82,8 +82,6 @@ fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
 fn recipe(arguments: RunArguments) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let has_several = arguments.hosts.len() > 1 || arguments.nodes.get() > 1;
-    // Local nodes share their machine with other work, which should not get ahead of the job.
-    let niceness = arguments.nice.unwrap_or(if arguments.hosts.len() > 1 { 10 } else { 0 });
     let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
     Ok(Recipe {
         program: resolve_program(&arguments.command[0])?.into(),
@@ -104,7 +102,6 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         file_loans: !arguments.no_file_loans,
         read_ahead: !arguments.no_read_ahead,
         fan_out,
-        niceness,
         long_holds: !arguments.no_long_holds,
         relink: Relink {
             move_jump_slots: !arguments.no_jump_slot_move,

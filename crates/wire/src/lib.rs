@@ -101,8 +101,6 @@ pub struct Plan {
     pub fan_out: FanOut,
     /// Whether a page that keeps coming back may be kept for longer.
     pub long_holds: bool,
-    /// How much nicer guest threads are than the threads that move their pages.
-    pub niceness: u8,
 }
 
 /// Ways to save time inside one node, which can be turned off to measure them.

@@ -68,7 +68,6 @@ pub fn make(
             read_ahead: recipe.read_ahead,
             fan_out: recipe.fan_out,
             long_holds: recipe.long_holds,
-            niceness: recipe.niceness,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

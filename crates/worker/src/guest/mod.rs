@@ -94,9 +94,6 @@ pub fn restore(node: &'static Node, traveller: Traveller) {
 impl Guest {
     fn new(node: &'static Node, caller: Caller, placed_by_hand: bool) -> Guest {
         sys::thread::mark_ordinary();
-        if node.plan.niceness > 0 {
-            sys::thread::give_way(node.plan.niceness.into());
-        }
         if node.plan.consistency == Consistency::Sequential
             && let Err(error) = sys::thread::pin(&node.cores[..1])
         {
