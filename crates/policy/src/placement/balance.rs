@@ -3,6 +3,13 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Capacity, NodeId};
 
+/// Between nodes with no idle core, a smaller difference in load is not worth a thread's pages.
+pub const TOLERATED_RATIO: f64 = 1.25;
+/// An imbalance is left alone until it has lasted this long.
+const LASTING: f64 = 0.06;
+/// Samples take this long to show the effect of a move.
+const SETTLING: f64 = 0.1;
+
 /// Deals threads round the nodes. The main thread is number zero.
 pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
     NodeId((ordinal % u64::from(nodes)) as u16)
@@ -22,6 +29,31 @@ pub struct Move {
     pub from: NodeId,
     pub to: NodeId,
     pub threads: u32,
+}
+
+/// Evens out a new layout at once, and an old one only if it stays uneven.
+#[derive(Default)]
+pub struct Balancer {
+    not_before: f64,
+}
+
+impl Balancer {
+    pub fn on_tick(
+        &mut self,
+        now: f64,
+        busy: Vec<u32>,
+        nodes: &[Capacity],
+        is_new: bool,
+    ) -> Vec<Move> {
+        let moves = balance(busy, nodes, if is_new { 1.0 } else { TOLERATED_RATIO });
+        if moves.is_empty() {
+            self.not_before = self.not_before.max(now + LASTING);
+        } else if is_new || now >= self.not_before {
+            self.not_before = now + SETTLING;
+            return moves;
+        }
+        Vec::new()
+    }
 }
 
 /// The moves that even out `busy` threads. None leaves a node where it has a core to itself,

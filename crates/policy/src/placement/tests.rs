@@ -1,7 +1,8 @@
 //! The controller against made-up programs, on a cluster that does what it is told.
 
-use tessellate_types::{NodeId, Registers};
+use tessellate_types::{Capacity, NodeId, Registers};
 
+use super::balance::TOLERATED_RATIO;
 use super::*;
 
 const GIB: u64 = 1 << 30;
@@ -21,6 +22,8 @@ struct Phase {
     /// Whether the same pages keep coming back.
     repeats: bool,
     heap_bytes: u64,
+    /// The same share while it is gathered.
+    paging_efficiency: f64,
 }
 
 const COMPUTE: Phase = Phase {
@@ -32,6 +35,7 @@ const COMPUTE: Phase = Phase {
     spins: false,
     repeats: false,
     heap_bytes: 0,
+    paging_efficiency: 1.0,
 };
 const THRASH: Phase = Phase { code: 2, efficiency: 0.005, repeats: true, ..COMPUTE };
 
@@ -69,7 +73,7 @@ impl Job {
     fn sample(&self, phase: Phase, spread_for: f64) -> Sample {
         let threads = phase.threads / self.width as f64;
         let efficiency = match self.width {
-            1 => 1.0,
+            1 => phase.paging_efficiency,
             _ if spread_for < phase.warm_up => 0.0,
             _ => phase.efficiency,
         };
@@ -159,12 +163,13 @@ fn a_long_job_can_afford_a_long_warm_up() {
 }
 
 #[test]
-fn gathering_uses_as_many_nodes_as_the_heap_needs() {
+fn a_job_that_pages_is_gathered_only_if_that_is_faster() {
+    let paging = Phase { heap_bytes: 20 * GIB, paging_efficiency: 0.01, ..COMPUTE };
     let mut job = Job::on(4);
-    job.run(Phase { seconds: 0.1, heap_bytes: 20 * GIB, ..THRASH });
-    assert!(job.width == 2 && !job.widths.contains(&1), "{:?}", job.widths);
-    job.run(Phase { seconds: 0.1, heap_bytes: GIB, ..THRASH });
-    assert!(job.widths.contains(&1), "{:?}", job.widths);
+    job.run(Phase { efficiency: 0.1, ..paging });
+    assert_eq!(job.width, 4, "{:?}", job.widths);
+    let took = Job::on(4).run(Phase { heap_bytes: 20 * GIB, seconds: 600.0, ..THRASH });
+    assert!(took < 690.0, "{took}");
 }
 
 #[test]
