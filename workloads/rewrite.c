@@ -1,14 +1,13 @@
 /* Fills a heap, and keeps rewriting part of it, checking every word first.
  *
- *   rewrite THREADS MEBIBYTES PERCENT SECONDS
+ *   rewrite THREADS MEBIBYTES PERCENT STOP_FILE
  *
  * Says "ready" on standard error once the heap is full, and "tick" every 20 ms after that, so that
- * a watcher can tell when it stood still. At the end it checks the whole heap. */
+ * a watcher can tell when it stood still. Once STOP_FILE exists it checks the whole heap. */
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <time.h>
 #include <unistd.h>
 
 static uint64_t words_each, rewritten_each;
@@ -44,7 +43,7 @@ static void *work(void *unused) {
 int main(int argc, char **argv) {
     int threads = argc == 5 ? atoi(argv[1]) : 0;
     if (threads < 1 || atoi(argv[3]) > 100) {
-        fputs("usage: rewrite THREADS MEBIBYTES PERCENT SECONDS\n", stderr);
+        fputs("usage: rewrite THREADS MEBIBYTES PERCENT STOP_FILE\n", stderr);
         return 2;
     }
     words_each = ((uint64_t)atoi(argv[2]) << 17) / threads;
@@ -56,7 +55,7 @@ int main(int argc, char **argv) {
     pthread_barrier_wait(&full);
 
     fputs("ready\n", stderr);
-    for (time_t end = time(NULL) + atoi(argv[4]); time(NULL) < end; usleep(20000))
+    for (; access(argv[4], F_OK) != 0; usleep(20000))
         fputs("tick\n", stderr);
     control.stop = 1;
     for (int i = 0; i < threads; i++) pthread_join(ids[i], NULL);
