@@ -2,6 +2,7 @@
 // must still see the one true file and offset.
 // cases: calls exit crash=134 kill=137 exec
 // output: left
+// children: yes
 #include "guest.h"
 #include <sys/sendfile.h>
 
