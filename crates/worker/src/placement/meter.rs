@@ -12,7 +12,7 @@ use tessellate_types::JobTime;
 /// How many fetches are remembered. A newer one simply takes an older one's place.
 const FETCHES: usize = 1 << 16;
 /// A page that is missed again after this long is not bouncing.
-const REMEMBERED_MICROS: u32 = 2_000_000;
+const REMEMBERED_MICROS: i32 = 2_000_000;
 
 pub struct Meter {
     useful: Nanoseconds,
@@ -20,7 +20,7 @@ pub struct Meter {
     cold_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
-    /// Each has a fetch's tag above the time at which it ended.
+    /// Each has a fetch's tag above the time at which it ended, whose last bit marks a repeat.
     fetches: Box<[AtomicU64]>,
     /// Part of each tag, so that changing it forgets them all.
     salt: AtomicU32,
@@ -69,11 +69,17 @@ impl Meter {
         let tag = hash as u32 ^ self.salt.load(Relaxed);
         let micros = |time: JobTime| (time.0 / 1000) as u32;
 
-        let entry = u64::from(tag) << 32 | u64::from(micros(ended));
-        let earlier = self.fetches[(hash >> 48) as usize % FETCHES].swap(entry, Relaxed);
-        // Threads that waited side by side shared one fetch, and for them this wraps round.
-        let gap = micros(began).wrapping_sub(earlier as u32);
-        let is_repeat = (earlier >> 32) as u32 == tag && gap < REMEMBERED_MICROS;
+        let slot = &self.fetches[(hash >> 48) as usize % FETCHES];
+        let earlier = slot.load(Relaxed);
+        let gap = micros(began).wrapping_sub(earlier as u32) as i32;
+        let is_repeat = (earlier >> 32) as u32 == tag
+            && match gap {
+                // Threads that waited side by side shared one fetch.
+                ..0 => earlier & 1 == 1,
+                gap => gap < REMEMBERED_MICROS,
+            };
+        let entry = u64::from(tag) << 32 | u64::from(micros(ended) & !1) | u64::from(is_repeat);
+        slot.store(entry, Relaxed);
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
@@ -92,5 +98,29 @@ impl Meter {
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_types::{Extent, PageSet};
+
+    use super::*;
+
+    #[test]
+    fn threads_that_share_a_fetch_share_its_verdict() {
+        let (meter, pages) = (Meter::new(), PageSet(1));
+        let need = Need { extent: Extent(1 << 20), goal: Goal::Write, pages, want: pages };
+        let two_wait_from = |millis: u64| {
+            let (began, ended) = (JobTime(millis * 1_000_000), JobTime((millis + 1) * 1_000_000));
+            (0..2).for_each(|_| meter.on_fetch(need, began, ended));
+            let sample = meter.read(Duration::from_millis(1), Sample::default());
+            (sample.cold_waits, sample.repeat_waits)
+        };
+        assert_eq!(two_wait_from(10), (2.0, 0.0));
+        assert_eq!(two_wait_from(20), (0.0, 2.0));
+        assert_eq!(two_wait_from(9000), (2.0, 0.0));
+        meter.forget_fetches();
+        assert_eq!(two_wait_from(9010), (2.0, 0.0));
     }
 }
