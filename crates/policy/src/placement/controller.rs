@@ -4,6 +4,7 @@ use tessellate_types::Capacity;
 
 use super::balance::Balancer;
 use super::blame::Blame;
+use super::regret::Regret;
 use super::trial::{Trial, WORTHWHILE};
 use super::{Layout, Orders, Sample, Spot};
 use crate::Watermarks;
@@ -38,6 +39,7 @@ pub struct Controller {
     now: f64,
     credit: f64,
     blame: Blame,
+    regret: Regret,
     balancer: Balancer,
     /// Until then, stalls are put down to the last gathering. `None` if there has been none.
     returning_until: Option<f64>,
@@ -83,6 +85,7 @@ impl Controller {
             now: 0.0,
             credit: FIRST_CREDIT,
             blame: Blame::default(),
+            regret: Regret::default(),
             balancer: Balancer::default(),
             returning_until: None,
             paging_pace: None,
@@ -136,8 +139,10 @@ impl Controller {
         }
 
         let trust = if self.blame.is_new(&crowd.spots) { 1.0 } else { 0.5 };
-        let debt_allowed = OVERDRAFT * stakes(potential) * trust;
-        if self.credit < -debt_allowed || !self.blame.is_due(&crowd.spots, self.now) {
+        let is_due = self.blame.is_due(&crowd.spots, self.now);
+        self.regret.add(if is_due { crowd.forgone } else { 0.0 }, &crowd.spots);
+        let debt_allowed = OVERDRAFT * stakes(potential) * trust + self.regret.stake();
+        if self.credit < -debt_allowed || !is_due {
             return (Mode::Gathered(Crowd::default()), None);
         }
         let reason = format!("{threads:.0} threads want {} cores", self.home_cores());
@@ -169,6 +174,7 @@ impl Controller {
             self.earn(won * CREDIT_PER_GAIN);
             if trial.win(won) {
                 self.blame.on_gain(&all.spots);
+                self.regret = Regret::default();
             }
             return (Mode::Spread(trial), None);
         }
@@ -176,9 +182,10 @@ impl Controller {
         self.credit -= trial.lose(*seconds, speed, all);
         let returning_bytes = self.home_room().min(*away_bytes);
         let price = returning_bytes as f64 / GATHER_RATE + f64::from(all.movable) * JOURNEY;
-        if !trial.has_failed(self.credit, price) {
+        if !trial.has_failed(self.credit.max(-trial.lost) + self.regret.stake(), price) {
             return (Mode::Spread(trial), None);
         }
+        self.regret = Regret::default();
         self.returning_until = Some(self.now + 4.0 * price);
         self.blame.on_failure(&trial.suspects, trial.lost, stakes(trial.potential), self.now);
         let reason = format!(

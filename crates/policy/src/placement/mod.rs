@@ -15,6 +15,7 @@
 mod balance;
 mod blame;
 mod controller;
+mod regret;
 mod restless;
 mod sample;
 mod spin;

@@ -157,6 +157,17 @@ fn a_large_cluster_is_not_left_idle_for_what_earlier_phases_cost() {
 }
 
 #[test]
+fn a_long_phase_does_not_wait_for_old_debts_to_be_paid() {
+    let mut job = Job::on(6);
+    let crowd = Phase { threads: 256.0, ..COMPUTE };
+    for code in 10..14 {
+        job.run(Phase { code, seconds: 1.0, efficiency: 0.001, ..crowd });
+    }
+    let took = job.run(Phase { seconds: 600.0, warm_up: 3.0, ..crowd });
+    assert!(took < 130.0, "{took}");
+}
+
+#[test]
 fn a_long_job_can_afford_a_long_warm_up() {
     let took = Job::on(4).run(Phase { seconds: 36_000.0, warm_up: 20.0, ..COMPUTE });
     assert!(took < 11_000.0, "{took}");
