@@ -34,9 +34,17 @@ It found nothing. The decoder's coverage was still growing at the end, so two mi
 mid-handshake, then garbage, huge lengths and replays of that very job's calls. The job must finish in its first epoch,
 and a second job must get in through the crowd.
 
-## Not covered
+## What the fuzzer missed
 
-- A message is decoded only after it has been authenticated, and whoever has the key can run any program. So one weakness,
-  seen by reading and not by the fuzzer, is left: a file call's second attempt holds another call, and nesting enough of
-  them would overflow the decoder's stack.
-- The store's requests have no target.
+A file call's second attempt held another call, so nesting enough of them overflowed the decoder's stack. That was seen by
+reading, and then shown by a test. A limit on depth would have done, but a second attempt is now another kind of message,
+which cannot nest at all.
+
+## The store
+
+`store` plays any series of requests to a real store. Each must be answered, the fence and the mark may only rise, and a
+request from behind the fence must change nothing. Real files and connections make it slow: 96,000 inputs and 3,084 edges in
+160 s, with no failure. Copies between stores are kept off the network, so they are not covered.
+
+Its first runs reported a leak of 32 bytes. That was glibc's list of destructors for a thread that was still exiting, since a
+scope does not wait for those. The target now joins the thread.

@@ -27,8 +27,9 @@ origin. That is two more round trips, and only for programs that map files share
 Faults take no turn. A write instead discards a read-only mapping's whole extent, which waits for any fault that has a page
 pinned there, and then the written pages again.
 
-One window is left. A write that the origin began before the file was first mapped shared takes no turn, so if it is still
-under way when the mapping is touched, the mapping can miss it.
+A write that the origin began before the file was first mapped shared takes no turn, so the mapping could miss it. Now the
+origin notes which file each thread is changing, and a shared `mmap` waits for those changes to end. It does not wait for a
+`sendfile` from a stream, which may never end.
 
 ## A sender waits for its receiver
 

@@ -36,10 +36,12 @@ pub fn requests(mut input: &[u8]) -> [usize; 2] {
         input = rest;
         let (epoch, before) = (confine(&mut request), contents());
         thread::scope(|scope| {
-            scope.spawn(|| Store::serve(Some(&store), gate.admit().unwrap().1));
+            let server = scope.spawn(|| Store::serve(Some(&store), gate.admit().unwrap().1));
             let dialled = Session::dial(&address, &credentials, Purpose::Store, TRANSFER_PATIENCE);
             let (session, _): (_, Answer<()>) = dialled.unwrap();
             make(session, &request, &segment).expect("the store answers");
+            // A scope does not wait for thread-local destructors, whose list then looks leaked.
+            let _hung_up = server.join().unwrap();
         });
 
         let after = contents();
