@@ -181,6 +181,86 @@ and a time-out together on one word. There are now scenarios for both, and a fif
 The model checker also once counted `unmapping-keeps-content` as caught because a scenario no longer reached a discard.
 That says something about the scenario, not about a promise, so it is now reported apart.
 
+## Checkpoint rounds, trees and suppliers
+
+These came later, so the figures above are without them.
+
+Rounds are modelled step by step as the worker takes them. Threads are stopped in faults, waits and migrations; a node
+says that it has settled at the first moment that the worker's own test allows; and the background saver reaches each
+extent at any time. The oracle takes its own copy of memory at the cut. The saved parts together must equal it, with no
+page twice. After a crash the last committed checkpoint is loaded onto another number of nodes, through the protocol,
+and the oracle goes on from its copy. Two seeds in five have rounds. **No bug was found in the cut.**
+
+The fan-out is part of each plan, and mostly 1 to 3, so that four nodes make a tree three deep.
+
+At commit 0a4ea34, seeds 0 to 499,999 found no violation in 1.19 billion events and 173 s on 8 threads. Among them:
+
+```text
+       2673235  stopped-in-fault
+       1095495  stopped-in-wait
+         48438  stopped-in-migration
+        875619  offer-refused
+        162917  round-given-up
+        119456  cut-before-done
+         17997  cut-during-hold
+        675224  preserved-before-change
+        266633  piece-reused
+        596114  committed
+        156004  restarted-on-other-nodes
+          7036  no-room-to-load
+      10276299  recall-relayed
+       7744993  recall-relayed-twice
+       4772570  relay-had-dropped-copy
+       5217744  withheld-in-tree
+       3999606  sharer-supplied
+        405210  supplier-had-dropped-copy
+```
+
+All 41 scenarios were searched to the end. Seven new ones have rounds on two or three nodes (200,075 states), and six
+have trees or suppliers on three to five (198,763 states). The earlier seeded bugs are all still caught, and so are these:
+
+| Bug | model checker | simulator |
+| --- | --- | --- |
+| dropped-before-preserved | caught | caught |
+| upgraded-before-preserved | caught | caught |
+| unsealed-before-preserved | caught | caught |
+| changed-piece-reused | caught | caught |
+| grown-piece-reused | caught | caught |
+| sharers-saved | caught | caught |
+| cut-with-pages-in-flight | assertion, caught without | assertion, caught without |
+| seal-outlives-sharing | caught | caught |
+| loaded-content-outlives-mapping | caught | caught |
+| branch-acknowledged-early | caught | caught |
+| relay-keeps-its-copy | caught | caught |
+| branch-ends-at-dropped-copy | caught | caught |
+| withheld-copy-lost-in-merge | caught | caught |
+| last-branch-forgotten | caught | caught |
+| dropped-copy-supplied | caught | caught |
+| unsupplied-pages-granted | caught | caught |
+| supplier-stays-busy | caught | caught |
+
+The first `branch-acknowledged-early` only tripped an `expect` when the late acknowledgement came, which said nothing
+about the checks. It now ignores that acknowledgement too.
+
+## The same bugs in the real binary
+
+`scripts/seeded-bugs --on-cluster` also gives six bugs to 4,000 litmus trials and to short runs of the memory tester, on
+four local nodes. "Job failed" means that the guest crashed or hung, or the runtime stopped, before the checker could
+name a wrong value.
+
+| Bug | litmus | memory tester |
+| --- | --- | --- |
+| copy-before-protect | caught | caught |
+| adopter-may-write | missed | assertion, job failed without |
+| sharers-not-recalled | assertion, job failed without | assertion, job failed without |
+| shared-copy-installed-writable | job failed | caught |
+| stale-claim-believed | job failed | job failed |
+| discard-spares-sharers | assertion, job failed without | caught |
+
+Both model checks name the broken promise for all six. On the real binary most of them wreck the guest's own start-up
+or locks first, and the tester's "caught" for `shared-copy-installed-writable` is its watchdog. Litmus misses
+`adopter-may-write` because it never evicts.
+
 ## What this does not show
 
 - The worker's own driver, the kernel and the processor are modelled, not run. The litmus tests and the memory tester
@@ -189,4 +269,5 @@ That says something about the scenario, not about a promise, so it is now report
   run, but its programs are finite, so it would not notice one thread starving behind others that never stop.
 - The search has one policy for each scenario, apart from the timing of holds and disturbances and what is withheld.
   It tells states apart by 64-bit hashes.
-- No node crashes. Checkpoints and recovery are not modelled.
+- A crash here ends all nodes at once, and a checkpoint is a value. Stores, commit and fencing have a model of their own.
+  A migration takes no time here, so the counting of threads on their way during a stop is not checked.

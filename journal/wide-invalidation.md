@@ -69,7 +69,7 @@ Seconds for 32 nodes to copy 100 MB from one, on the slow link, three runs each:
 |---|--:|--:|--:|--:|
 | Seconds | 16.1 (16.0-16.3) | 3.9 (2.2-5.7) | 3.6 (2.6-4.2) | 4.7 (4.7-5.0) |
 
-Those timed each reader from its own start. Timed from the end of the write, with longer read-ahead by then, two runs
+Those timed each reader from its own start. Timed from the end of the write, with the final code, two runs
 each: 16.0 and 16.0 s against 2.7 and 2.8 s; on loopback, 2.2 and 2.8 s against 1.0 and 1.0 s. One link needs 0.5 s.
 
 **For a single page it first made things worse.** With 500 readers the slowest read took 109 and 237 ms, against 15 and
