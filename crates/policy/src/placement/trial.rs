@@ -13,6 +13,8 @@ const PATIENCE_PER_GAIN: f64 = 0.3;
 const PATIENCE: RangeInclusive<f64> = 0.3..=4.0;
 /// Losses to pages that keep coming back use up patience this many times as fast.
 const THRASH_WEIGHT: f64 = 8.0;
+/// Other losses count for less the nearer the job is to breaking even, down to this.
+const LEAST_WEIGHT: f64 = 0.25;
 
 /// The latest run of losses.
 #[derive(Default)]
@@ -49,7 +51,8 @@ impl Trial {
         self.lost += lost;
         self.behind += behind;
         // Squared, because a few repeats are part of any warm-up.
-        self.strain += behind + lost * (THRASH_WEIGHT - 1.0) * all.repeat_share().powi(2);
+        let thrash = (THRASH_WEIGHT - 1.0) * all.repeat_share().powi(2);
+        self.strain += behind - lost + lost * ((1.0 - speed).max(LEAST_WEIGHT) + thrash);
         self.suspects.extend(&all.spots);
         lost
     }
