@@ -1,0 +1,58 @@
+# The baseline
+
+Later versions are measured against commit `74c9edc`, tagged `baseline`. It has plain coherence: a fixed hold of 50 us,
+read-ahead only within an extent, every descriptor call sent to the launcher, and threads dealt round the nodes.
+The stand-in is frozen there.
+
+All figures are from that commit, on virtual machines with 8 AMD EPYC cores and Linux 6.18, one run each, on newly seeded
+data, with every answer checked against a native run. Separate machines were 0.94 ms and about 100 MB/s apart.
+
+## The fifteen real commands, with 8 threads
+
+```
+scripts/bench real --size listed --nodes 1 --repeats 1
+scripts/bench real --size small --placement spread --repeats 1 --jobs 2 --timeout 40m
+```
+
+| Program | Native, s | One node, s | Over native | Small input, spread on four nodes, s |
+|---|--:|--:|--:|--:|
+| soapdenovo2 | 16.65 | 33.85 | 2.03 | 10.16 |
+| skesa | 20.87 | 24.71 | 1.18 | 17.79 |
+| wtdbg2 | 16.49 | 18.61 | 1.13 | 34.01 |
+| wtpoa-cns | 9.35 | 11.66 | 1.25 | 3.24 |
+| megahit read2sdbg | 8.54 | 14.84 | 1.74 | 30.34 |
+| megahit assemble | 3.56 | 3.88 | 1.09 | 2.93 |
+| bcalm | 12.29 | 22.57 | 1.84 | 15.24 |
+| minia | 10.98 | 31.89 | 2.90 | 19.03 |
+| abyss | 14.64 | 186.93 | 12.77 | 504.27 |
+| minimap2 | 10.49 | 13.01 | 1.24 | 13.26 |
+| bwa | 6.51 | 16.87 | 2.59 | 1.41 |
+| kmc | 4.23 | 5.28 | 1.25 | 6.44 |
+| pigz | 4.40 | 4.73 | 1.08 | 0.16 |
+| xz | 13.96 | 14.35 | 1.03 | 0.18 |
+| zstd | 20.37 | 17.91 | 0.88 | 2.47 |
+
+The small inputs take about two seconds or less natively, and spreading makes them up to several hundred times slower.
+With `--migrate-every 20ms` as well, soapdenovo2 took 30.1 s, skesa 9.4 s and pigz 0.14 s, all right.
+
+## The stand-in
+
+| `scripts/bench standin-lean --placement spread --repeats 1` with | Native, s | Tessellate, s | |
+|---|--:|--:|---|
+| `--genome 2m --threads 1024 --nodes 32` | 7.0 | 64.4 | 32 nodes sharing 8 cores |
+| `--genome 2m --nodes 4 --memory-per-node 480M` | 2.9 | 12.5 | A 1,025 MB heap; the fullest node held 464 of its 503 MB |
+| `--genome 200k --threads 32 --hosts ...` | 0.3 | 3.9 | Four machines, with the nodes running as `nobody` |
+
+## The `larkspur` profile misses far more than it was meant to
+
+It should give at least 300 misses for each CPU-second, and not far more, with 32 threads on 32 nodes, a 1 GB heap and
+`--no-read-ahead`. We assumed that misses do not depend on the depth of the search. At depth 4 there were 2.0 million,
+and depth 1,000 was estimated at 6,000 CPU-seconds on a Xeon, which makes about 340.
+
+The assumption was wrong. At depth 1,000 the run took 71 million misses in 15,549 CPU-seconds, **4,580 a second**, and was
+stopped unfinished after 55 minutes. Each thread's scratch space shares a page with the end of a table that all threads read,
+and the program's locks share one with its jump slots ([hot-pages.md](hot-pages.md)). Those misses grow with the run
+time, so no depth brings the rate down.
+
+We left the stand-in alone, since a vendor's program would have the same layout, and removed those misses in the runtime.
+[main-job.md](main-job.md) has the rate that remains.
