@@ -1,0 +1,79 @@
+# Automatic placement
+
+## The problem
+
+With threads dealt round the nodes, most real assemblers ran tens to hundreds of times slower than on one machine, and a
+few phases ran faster. Nothing about a program says which is which, and one program has both kinds. So the runtime has to
+find out by trying, and the trying must be cheap.
+
+"Quiet box" below is a 32-core AMD EPYC virtual machine, as four nodes of 8 cores. "Small" is four nodes of 2 cores and
+8 threads, on a Xeon that was heavily shared. Every figure is from one run.
+
+## What to measure
+
+| Signal | Verdict |
+|---|---|
+| Instructions retired | Reasoned only. Many virtual machines have no counters, and a spin retires instructions too |
+| Faults a second, against a threshold | Reasoned only. The rate that is too many depends on the link and on how many threads overlap their waits, and a page that all threads fight over gives *few* faults |
+| CPU time | Counts spinning and the runtime's own work. Gathered SOAPdenovo2 with 32 threads kept 8 cores busy, and most samples found no progress |
+| **CPU time, sampled** | Kept |
+
+A CPU-time timer interrupts each thread at the kernel's tick. The time since the last interruption is *useful* unless
+the registers are as they were when the thread was let go, or there is a `PAUSE` beside the instruction. The first test
+catches both a plain spin and time in the kernel, with no clock read on the path of a trap. Its cost was below the noise
+(5.9 and 6.5 CPU-seconds without, 6.0 and 6.3 with). A spin that counts and has no `PAUSE` passes for work.
+
+There is no measured baseline to go stale: what the job would do if gathered is taken to be its CPU time plus its stalled
+threads, up to one node's cores.
+
+## When to give up
+
+The first copies of a table look just like thrashing, for a while. Each node remembers the pages that it has fetched in
+the last two seconds, and time lost to fetching one *again* counts eight times as much. A trial that thrashes costs 0.1
+to 0.4 s, and one that only streams up to about a second.
+
+Wrong guesses, in order:
+
+- **That a thrashing phase shows mostly repeats.** Scatter over a large table does not: MEGAHIT's `read2sdbg` showed 11 to
+  34%. So a trial that has only first copies must end too, just later.
+- **That only the first waiter matters.** Threads that share one fetch must not count as repeats of each other, but my
+  first rule for that counted all but one of a bouncing page's waiters as cold. They now share the first one's verdict.
+- **That a retry could wait until the debt was paid.** The stand-in's correction (small, 256 threads, slow link) was given
+  up 1.1 s into its warm-up, and then ran gathered for 28 s of the job's 41. A misjudged good phase costs far more than a
+  retried bad one. Retries may now run into debt, a few repeats count for little, and both the patience and the debt grow
+  with how much faster the job might run.
+- **That the stand-in's correction was a safe example of a good phase.** The controller kept gathering it, and was right:
+  spread, it took 114 s against the whole job's 27. See cause 2 in [hot-pages.md](hot-pages.md).
+
+Failures are charged to the kilobytes of code where threads were found, and not to the job. So a new phase is tried at
+once, and a phase that comes round again remembers its record, with no need to detect a boundary.
+
+## Gathering made spinning worse
+
+A gathered program still sees the whole cluster's CPUs. libgomp, told of 32, spins for milliseconds at each barrier, on
+the 8 cores that the last threads need. On one node it sees 8 and sleeps instead.
+
+| `megahit_core assemble` | One node | Yield when a tick finds a `PAUSE` (`bce439c`) | **And then look every 50 us** |
+|---|--:|--:|--:|
+| Small | 3.1 s | 14.0 s | 3.5 s |
+| Quiet box, 32 threads | 11.2 s, beside three other jobs | 21.1 s | 5.8 s |
+
+## A heap that does not fit one node
+
+Small, with `--memory-per-node` at about half of the heap. The first two ran side by side on different cores.
+
+| Threads are gathered on | `read2sdbg` | Stand-in, `lean` | `bwa mem` |
+|---|--:|--:|--:|
+| As many nodes as the heap needs (`86c414a`) | over 50 s | 15.6 s | over 50 s |
+| One node, which pages to the others | 30.6 s | 13.0 s | 16.2 s |
+| **The same, and spreading is judged against the measured speed of paging** | 32.6 s | 8.0 s | 12.9 s |
+
+I expected the first to win. But a phase that thrashes on four nodes thrashes on two, while paging moves only cold pages.
+The weak case is a heap many times one node's memory that is written at random, which I did not measure.
+
+## Testing
+
+The controller is a pure function of samples, and is tested on made-up programs. A guest in
+`crates/tessellate/tests/cli` stays in each of its phases until it sees itself placed rightly, so a busy host makes that
+test slower and not wrong. `--placement restless` gathers and spreads eight times a second, and runs under the memory
+tester and the litmus tests. Eight trials of the fault campaign, edited by hand to use it, passed with 48 faults.
