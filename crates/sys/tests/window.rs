@@ -1,9 +1,10 @@
 mod common;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
 
 use common::{PAGE, pages, window};
-use tessellate_sys::{Cause, PageFault, PartialCopy, Window};
+use tessellate_sys::{Cause, HUGE_PAGE_SIZE, PageFault, PartialCopy, Window};
 use tessellate_types::{Access, Addr, PAGE_SIZE, Prot, Span, WINDOW};
 
 fn fault(addr: Addr, access: Access, cause: Cause) -> PageFault {
@@ -154,5 +155,48 @@ fn no_store_is_lost_while_a_page_is_given_up_and_brought_back() {
             window().set_prot(span, Prot::READ_WRITE).unwrap();
         }
         stop.store(true, SeqCst);
+    });
+}
+
+/// Present and writable, and aligned for a huge frame.
+fn huge_block() -> Span {
+    let room = pages(2 * HUGE_PAGE_SIZE / PAGE_SIZE, Prot::READ_WRITE);
+    let block = Span::at(Addr(room.start.0.next_multiple_of(HUGE_PAGE_SIZE)), HUGE_PAGE_SIZE);
+    window().install(block.start, &vec![7; HUGE_PAGE_SIZE as usize], true);
+    block
+}
+
+#[test]
+fn a_collapse_never_gives_access_to_a_page() {
+    let (block, done) = (huge_block(), AtomicBool::new(false));
+    let absent = |page: Span, access| fault(page.start, access, Cause::Absent);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(SeqCst) {
+                window().collapse(block.start);
+            }
+        });
+        let changer = scope.spawn(|| {
+            for round in 0..300 {
+                let page = nth_page(block, round);
+                // The change comes before, during or after a collapse.
+                let pause = || std::thread::sleep(Duration::from_micros(round * 7));
+                pause();
+                window().write_protect(page);
+                pause();
+                let store = window().try_compare_exchange_u32(page.start, 0, 0);
+                assert_eq!(store, Err(absent(page, Access::Write)));
+                window().unprotect(page);
+                pause();
+                assert_eq!(window().try_load_u32(page.start), Ok(0x0707_0707));
+                window().drop_pages(page);
+                pause();
+                assert_eq!(window().try_load_u32(page.start), Err(absent(page, Access::Read)));
+                window().install(page.start, &[7; PAGE], true);
+            }
+        });
+        let outcome = changer.join();
+        done.store(true, SeqCst);
+        outcome.unwrap();
     });
 }

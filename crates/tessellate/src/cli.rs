@@ -124,6 +124,9 @@ pub struct RunArguments {
     /// Make the program trap to read the clock, to measure what its vDSO gains
     #[arg(long)]
     pub no_vdso: bool,
+    /// Keep all memory in 4 KiB frames, to measure what huge ones gain
+    #[arg(long)]
+    pub no_huge_pages: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -108,6 +108,8 @@ pub struct Plan {
 pub struct Shortcuts {
     /// The guest reads the clock without a trap.
     pub vdso: bool,
+    /// Memory that has settled on a node is given huge frames.
+    pub huge_pages: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,6 +90,7 @@ impl Node {
             node.fail(format!("cannot map the program's clock: {error}"));
         }
         node.spawn("holds", || memory::end_holds(node));
+        node.spawn("huge-pages", || memory::make_huge_pages(node));
         node.spawn("evictor", || memory::evict(node));
         node.spawn("placement", || placement::watch(node));
         node.spawn("checkpoints", || checkpoint::serve(node, store, steps));

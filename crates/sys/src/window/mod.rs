@@ -5,6 +5,7 @@
 //! coherence protocol's, and gives [`Cause::Absent`]. Changing one never changes the other.
 
 pub(crate) mod access;
+mod huge;
 mod reservation;
 mod userfault;
 
@@ -16,6 +17,8 @@ use std::os::unix::fs::FileExt;
 use tessellate_types::{Addr, Extent, Prot, Span, WINDOW};
 
 use crate::{Cause, PageFault, PartialCopy, signals};
+pub use huge::HUGE_PAGE_SIZE;
+use huge::Huge;
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
@@ -30,6 +33,7 @@ pub struct Window {
     /// Reads pages whatever their protection.
     own_memory: File,
     zeroes: Box<[u8]>,
+    huge: Option<Huge>,
 }
 
 /// The host allows this process no more separately protected ranges.
@@ -73,7 +77,12 @@ impl Window {
         let own_memory = File::open("/proc/self/mem")
             .map_err(|error| format!("cannot open /proc/self/mem: {error}"))?;
         let zeroes = vec![0; Extent::SIZE as usize].into();
-        let window = Window { reservation, userfault, own_memory, zeroes };
+        let huge = Huge::if_usable();
+        if huge.is_none() {
+            // Or the kernel might make some of its own accord. Only one without them refuses.
+            let _ = reservation.advise(reservation.span(), libc::MADV_NOHUGEPAGE);
+        }
+        let window = Window { reservation, userfault, own_memory, zeroes, huge };
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
@@ -128,6 +137,17 @@ impl Window {
     /// As `drop_pages`, but on a recent kernel the other cores are interrupted only once.
     pub fn drop_many(&self, spans: &[Span]) {
         must("drop", spans, self.reservation.drop_pages(spans));
+    }
+
+    pub fn has_huge_pages(&self) -> bool {
+        self.huge.is_some()
+    }
+
+    /// Tries to put an aligned [`HUGE_PAGE_SIZE`] of writable pages in one frame, which changes
+    /// nothing but their speed. It takes about a millisecond.
+    pub fn collapse(&self, start: Addr) -> bool {
+        let span = Span::at(start, HUGE_PAGE_SIZE);
+        self.huge.as_ref().is_some_and(|huge| huge.collapse(&self.reservation, span))
     }
 
     /// Reads pages that are present, whatever their protection.

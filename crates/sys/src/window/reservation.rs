@@ -30,8 +30,6 @@ impl Reservation {
             return Err(io::ErrorKind::Unsupported.into());
         }
 
-        // A huge page would fill its neighbours in unasked. Only a kernel without them refuses.
-        let _ = reservation.advise(span, libc::MADV_NOHUGEPAGE);
         reservation.advise(span, libc::MADV_DONTDUMP)?;
         // A forked child would read absent pages as zeroes.
         reservation.advise(span, libc::MADV_DONTFORK)?;
@@ -72,7 +70,7 @@ impl Reservation {
         done as u64 == spans.iter().map(|span| span.len()).sum()
     }
 
-    fn advise(&self, span: Span, advice: i32) -> io::Result<()> {
+    pub fn advise(&self, span: Span, advice: i32) -> io::Result<()> {
         let range = self.range(span);
         // SAFETY: the range is in the reservation, where no Rust object lives.
         checked(unsafe { libc::madvise(range.iov_base, range.iov_len, advice) }).map(drop)

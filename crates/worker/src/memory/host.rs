@@ -68,6 +68,9 @@ impl Host for Driver<'_> {
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
         self.node.memory.frames.occupy(pages.count());
         content.install(self.node.window, extent, pages, access);
+        if access == Access::Write {
+            self.node.memory.unsettled.note(self.node, extent);
+        }
     }
 
     fn protect(&mut self, extent: Extent, pages: PageSet) {
@@ -77,6 +80,7 @@ impl Host for Driver<'_> {
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
         spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
+        self.node.memory.unsettled.note(self.node, extent);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {

@@ -5,6 +5,7 @@ mod evictor;
 mod frames;
 mod holds;
 mod host;
+mod huge;
 mod reclaim;
 mod view;
 
@@ -19,6 +20,8 @@ use frames::Frames;
 pub use holds::end_holds;
 use holds::{Alarms, Hold};
 use host::Driver;
+use huge::Unsettled;
+pub use huge::make_huge_pages;
 use parking_lot::{Mutex, MutexGuard};
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
@@ -42,6 +45,7 @@ pub struct Memory {
     pub frames: Frames,
     pub updates: Mutex<Updates>,
     alarms: Alarms,
+    unsettled: Unsettled,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
     saving: Mutex<Option<Arc<Saving>>>,
@@ -65,6 +69,7 @@ impl Memory {
             frames: Frames::new(budget_frames),
             updates: Mutex::default(),
             alarms: Alarms::default(),
+            unsettled: Unsettled::default(),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
         }
