@@ -21,12 +21,17 @@ pub(crate) struct Pool {
 struct Queue {
     tasks: VecDeque<Task>,
     idle_threads: usize,
+    /// One of them is awake, and will see the first task for itself.
+    is_polled: bool,
 }
 
 impl Pool {
     pub fn run(self: &Arc<Pool>, task: impl FnOnce() + Send + 'static) {
         let mut queue = self.queue.lock();
         queue.tasks.push_back(Box::new(task));
+        if queue.is_polled && queue.tasks.len() == 1 {
+            return;
+        }
         let is_covered = queue.tasks.len() <= queue.idle_threads;
         drop(queue);
         if is_covered {
@@ -44,9 +49,15 @@ impl Pool {
                 MutexGuard::unlocked(&mut queue, task);
             }
             queue.idle_threads += 1;
-            let wait = self.has_work.wait_for(&mut queue, IDLE_LIMIT);
+            if !std::mem::replace(&mut queue.is_polled, true) {
+                let mut has_work = || !self.queue.lock().tasks.is_empty();
+                MutexGuard::unlocked(&mut queue, || tessellate_sys::idle::poll(&mut has_work));
+                queue.is_polled = false;
+            }
+            let is_spare = queue.tasks.is_empty()
+                && self.has_work.wait_for(&mut queue, IDLE_LIMIT).timed_out();
             queue.idle_threads -= 1;
-            if wait.timed_out() && queue.tasks.is_empty() {
+            if is_spare && queue.tasks.is_empty() {
                 return;
             }
         }

@@ -19,6 +19,7 @@ pub mod child;
 pub mod cpu;
 pub mod descriptor;
 mod fault;
+pub mod idle;
 mod self_test;
 mod signals;
 pub mod thread;

@@ -127,6 +127,9 @@ pub struct RunArguments {
     /// Keep all memory in 4 KiB frames, to measure what huge ones gain
     #[arg(long)]
     pub no_huge_pages: bool,
+    /// Never use idle cores to wait for messages, which is faster but costs CPU time
+    #[arg(long)]
+    pub no_polling: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

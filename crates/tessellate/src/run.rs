@@ -92,7 +92,11 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
         rerun_children: arguments.rerun_children,
-        shortcuts: Shortcuts { vdso: !arguments.no_vdso, huge_pages: !arguments.no_huge_pages },
+        shortcuts: Shortcuts {
+            vdso: !arguments.no_vdso,
+            huge_pages: !arguments.no_huge_pages,
+            polling: !arguments.no_polling,
+        },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {
             cli::Placement::Auto => Placement::Auto,

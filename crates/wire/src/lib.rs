@@ -110,6 +110,8 @@ pub struct Shortcuts {
     pub vdso: bool,
     /// Memory that has settled on a node is given huge frames.
     pub huge_pages: bool,
+    /// While there are idle cores, threads that expect a message look for it before they sleep.
+    pub polling: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -67,6 +67,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     let io_threads = IoThreads {
         urgent: cores.len().div_ceil(4).min(mesh.nodes().into()),
         on_start: Arc::new(|_| sys::thread::mark_latency_critical()),
+        linger: sys::idle::poll,
     };
     let inbox = Arc::new(Inbox {
         surroundings: Surroundings {

@@ -120,7 +120,15 @@ impl Mailbox<'_> {
         self.letters.lock().mail.pop_front()
     }
 
+    /// For mail that should come soon: may save the thread from sleeping for it.
+    pub fn linger(&self) {
+        if self.letters.lock().mail.is_empty() {
+            tessellate_sys::idle::poll(&mut || !self.letters.lock().mail.is_empty());
+        }
+    }
+
     pub fn wait(&self) -> Mail {
+        self.linger();
         loop {
             match self.take() {
                 Some(mail) => return mail,

@@ -89,6 +89,11 @@ impl Node {
         if let Err(error) = tessellate_sys::vdso::open_gate(offset_ns, realtime) {
             node.fail(format!("cannot map the program's clock: {error}"));
         }
+        if node.plan.shortcuts.polling
+            && let Err(error) = tessellate_sys::idle::allow_polling()
+        {
+            node.fail(format!("cannot watch for idle cores: {error}"));
+        }
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("huge-pages", || memory::make_huge_pages(node));
         node.spawn("evictor", || memory::evict(node));

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use tessellate_net::{IoThreads, Membership, Mesh};
 use tessellate_origin::Origin;
+use tessellate_sys::idle;
 use tessellate_types::NodeId;
 
 pub use job::Job;
@@ -80,7 +81,11 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     );
     let job = Arc::new(Job::new(mesh, driver.board.keeper.clone(), events));
     let urgent = members.len().div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
-    job.mesh.start(job.clone(), IoThreads { urgent, ..IoThreads::default() })?;
+    if driver.recipe.shortcuts.polling {
+        idle::allow_polling()?;
+    }
+    job.mesh
+        .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
     show(driver, &members, &fleet);
 
     let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());

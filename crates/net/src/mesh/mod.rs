@@ -65,17 +65,22 @@ pub trait Handler: Send + Sync + 'static {
     fn on_lost(&self, peer: NodeId, loss: Loss);
 }
 
+pub type Linger = fn(&mut dyn FnMut() -> bool) -> bool;
+
 /// The threads that receive: `urgent` of them, which share the peers out, and one for bulk.
 #[derive(Clone)]
 pub struct IoThreads {
     pub urgent: usize,
     /// Runs first on each of them.
     pub on_start: Arc<dyn Fn(Lane) + Send + Sync>,
+    /// Runs before an urgent one sleeps, and may have it look for work as often as it likes.
+    /// Returns whether it found any.
+    pub linger: Linger,
 }
 
 impl Default for IoThreads {
     fn default() -> IoThreads {
-        IoThreads { urgent: 1, on_start: Arc::new(|_| ()) }
+        IoThreads { urgent: 1, on_start: Arc::new(|_| ()), linger: |_| false }
     }
 }
 

@@ -9,14 +9,14 @@ use std::{io, thread};
 use rustc_hash::FxHashMap;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
-use rustix::event::{EventfdFlags, eventfd};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::retry_on_intr;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
 use super::inbox::Inbox;
 use super::slow_link::{DelayLine, Delivery};
-use super::{Channel, Handler, IoThreads, Lane, Loss, Route, Shared};
+use super::{Channel, Handler, IoThreads, Lane, Linger, Loss, Route, Shared};
 use crate::Error;
 
 /// Any other token is a connection's number, and in its lower half a channel's index.
@@ -86,9 +86,11 @@ pub fn start(
     let spawn = |lane| {
         let poller = Poller::new(shared.clone(), handler.clone(), bell.clone())?;
         let (epoll, on_start) = (poller.epoll.clone(), threads.on_start.clone());
+        let linger =
+            if lane == Lane::Urgent { threads.linger } else { IoThreads::default().linger };
         thread::Builder::new().name(format!("net-{lane:?}").to_lowercase()).spawn(move || {
             on_start(lane);
-            poller.run()
+            poller.run(linger)
         })?;
         io::Result::Ok(epoll)
     };
@@ -127,12 +129,17 @@ impl Poller {
         Ok(Poller { shared, handler, epoll, _bell: bell, inboxes, spare_buffer, delay_line })
     }
 
-    fn run(mut self) {
+    fn run(mut self, linger: Linger) {
         let shared = self.shared.clone();
         let mut events = Vec::with_capacity(EVENTS_AT_ONCE);
         while !shared.is_closed() {
-            retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), None))
-                .expect("the epoll instance is valid");
+            let mut wait = |limit| {
+                retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), limit))
+                    .expect("the epoll instance is valid")
+            };
+            if !linger(&mut || wait(Some(&Timespec { tv_sec: 0, tv_nsec: 0 })) > 0) {
+                wait(None);
+            }
             let events = events.drain(..).map(|event| ({ event.data }.u64(), event.flags));
             for (token, flags) in events.filter(|&(token, _)| token != WAKE) {
                 let channel = &shared.channels[token as u32 as usize];

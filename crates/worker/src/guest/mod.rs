@@ -236,6 +236,7 @@ impl Guest {
     }
 
     fn wait(&self, patience: Patience) -> Result<Mail, Interrupted> {
+        self.mailbox.linger();
         self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
     }
 

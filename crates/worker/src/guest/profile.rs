@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_policy::placement::{Spinning, Spot, has_pause, stood_still};
-use tessellate_sys::CpuTicker;
+use tessellate_sys::{CpuTicker, idle};
 use tessellate_types::{Addr, Registers};
 
 use super::Guest;
@@ -76,7 +76,8 @@ impl Guest {
     pub fn book_cpu_time(&mut self) {
         if let (Some(profile), Some(meter)) = (&mut self.profile, &self.node.placer.meter) {
             let before = std::mem::replace(&mut profile.booked, self.attention.cpu_time());
-            meter.on_cpu(profile.booked - before, profile.was_useful);
+            let used = (profile.booked - before).saturating_sub(idle::take_time_polled());
+            meter.on_cpu(used, profile.was_useful);
         }
     }
 }
