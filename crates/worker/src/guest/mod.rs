@@ -4,6 +4,7 @@
 //! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
 
 mod ahead;
+mod arrival;
 mod copy;
 mod fault;
 mod fork;
@@ -142,6 +143,8 @@ impl Guest {
         let node = self.node;
         node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
         self.check_lease();
+        // A stop waits for this thread, and then for its transfers, so they cannot cross a cut.
+        self.fetch_belongings(&thread.registers);
         loop {
             if self.attention.must_stop() {
                 node.roster.park(node, &self.attention, self.capture(thread.clone()));
