@@ -130,6 +130,9 @@ pub struct RunArguments {
     /// Never use idle cores to wait for messages, which is faster but costs CPU time
     #[arg(long)]
     pub no_polling: bool,
+    /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
+    #[arg(long)]
+    pub no_room_to_grow: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

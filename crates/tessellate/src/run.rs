@@ -96,6 +96,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             vdso: !arguments.no_vdso,
             huge_pages: !arguments.no_huge_pages,
             polling: !arguments.no_polling,
+            room_to_grow: !arguments.no_room_to_grow,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

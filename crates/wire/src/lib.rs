@@ -112,6 +112,8 @@ pub struct Shortcuts {
     pub huge_pages: bool,
     /// While there are idle cores, threads that expect a message look for it before they sleep.
     pub polling: bool,
+    /// A mapping that had to move in order to grow goes where it can grow again.
+    pub room_to_grow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

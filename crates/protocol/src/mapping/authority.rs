@@ -1,11 +1,11 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use tessellate_types::{Addr, Extent, Mapping, NodeId, Prot, Region, Span, WINDOW};
+use tessellate_types::{Addr, Extent, Mapping, NodeId, PAGE_SIZE, Prot, Region, Span, WINDOW};
 
 use super::regions::{Regions, range, span};
 use super::zones::{COMMONS_SPAN, zones};
-use super::{Asker, Reply, Request};
+use super::{Area, Asker, Reply, Request};
 
 /// Mappings in the commons start here, which leaves the `brk` heap 16 TiB to grow in.
 const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
@@ -97,7 +97,7 @@ impl Authority {
         let reply = match request {
             Request::Rights(addr) => Reply::Rights(self.lend(asker.node, addr)),
             Request::Regions(span) => Reply::Regions(self.regions.within(span).collect()),
-            Request::MapAnywhere { len, mapping, commons } => match self.find_room(len, commons) {
+            Request::MapAnywhere { len, mapping, area } => match self.find_room(len, area) {
                 Some(span) => self.map_vacant(Region { span, mapping }),
                 None => Reply::Refused,
             },
@@ -137,14 +137,17 @@ impl Authority {
     }
 
     /// First fit. A mapping of an extent or more starts on one, so that fewer homes share it.
-    fn find_room(&self, len: u64, commons: bool) -> Option<Span> {
-        let area = match commons {
-            true => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
-            false => Span { start: COMMONS_SPAN.end, ..WINDOW },
+    fn find_room(&self, len: u64, area: Area) -> Option<Span> {
+        let bounds = match area {
+            Area::Commons => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
+            Area::Own | Area::Roomy => Span { start: COMMONS_SPAN.end, ..WINDOW },
         };
-        let align = if len >= Extent::SIZE { Extent::SIZE } else { 1 };
-        self.vacant.overlapping(range(area)).find_map(|gap| {
-            let gap = span(gap).intersect(area);
+        let gaps = || self.vacant.overlapping(range(bounds)).map(|gap| span(gap).intersect(bounds));
+        // First fit fills a gap from below, so it is long in reaching the middle of the largest.
+        let largest = (area == Area::Roomy).then(|| gaps().max_by_key(|gap| gap.len())).flatten();
+        let upper_half = largest.map(|gap| Span { start: gap.start + gap.len() / 2, ..gap });
+        let align = if len >= Extent::SIZE { Extent::SIZE } else { PAGE_SIZE };
+        upper_half.into_iter().chain(gaps()).find_map(|gap| {
             let room = Span::at(Addr(gap.start.0.next_multiple_of(align)), len);
             gap.covers(room).then_some(room)
         })

@@ -35,17 +35,26 @@ pub struct Asker {
     pub ticket: Ticket,
 }
 
+/// Where an authority looks for room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Area {
+    /// Its own zones.
+    Own,
+    /// The same, but far from whatever comes next, if it can.
+    Roomy,
+    Commons,
+}
+
 /// A request about a span concerns only the part of it that the authority answers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
     /// The region around an address, which the asker will cache.
     Rights(Addr),
     Regions(Span),
-    /// In the authority's own zones, or in the commons if `commons` is set.
     MapAnywhere {
         len: u64,
         mapping: Mapping,
-        commons: bool,
+        area: Area,
     },
     MapVacant(Region),
     /// Unmaps the span, and puts this mapping there if there is one.

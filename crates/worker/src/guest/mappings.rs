@@ -2,7 +2,7 @@
 
 use tessellate_linux::{Errno, Place};
 use tessellate_protocol::coherence::{Goal, Need, Outcome};
-use tessellate_protocol::mapping::{COMMONS, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
 use tessellate_types::{Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span, WINDOW};
 
 use super::Guest;
@@ -23,15 +23,10 @@ impl Guest {
     pub fn map_region(&self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let span_at = |start| Some(Span::at(start, len)).filter(|span| WINDOW.covers(*span));
         match place {
-            Place::Anywhere => [(self.node.id, false), (COMMONS, true)]
-                .into_iter()
-                .find_map(|(node, commons)| {
-                    match self.ask(node, Request::MapAnywhere { len, mapping, commons }) {
-                        Reply::Mapped(start) => Some(start),
-                        _ => None,
-                    }
-                })
-                .ok_or(Errno::ENOMEM),
+            Place::Roomy if self.node.plan.shortcuts.room_to_grow => {
+                self.map_anywhere(Area::Roomy, len, mapping)
+            }
+            Place::Anywhere | Place::Roomy => self.map_anywhere(Area::Own, len, mapping),
             Place::Vacant(start) => {
                 self.map_vacant(Region { span: span_at(start).ok_or(Errno::ENOMEM)?, mapping })?;
                 Ok(start)
@@ -41,6 +36,18 @@ impl Guest {
                 Ok(start)
             }
         }
+    }
+
+    fn map_anywhere(&self, area: Area, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+        let try_in =
+            |(node, area)| match self.ask(node, Request::MapAnywhere { len, mapping, area }) {
+                Reply::Mapped(start) => Some(start),
+                _ => None,
+            };
+        [(self.node.id, area), (COMMONS, Area::Commons)]
+            .into_iter()
+            .find_map(try_in)
+            .ok_or(Errno::ENOMEM)
     }
 
     fn map_vacant(&self, region: Region) -> Result<(), Errno> {
@@ -116,9 +123,9 @@ impl Guest {
             for &extent in batch {
                 let pages = extent.pages_in(span);
                 let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
-                self.node
-                    .shard(extent)
-                    .step(extent, |shard, host| shard.acquire(host, ticket, need));
+                let mut shard = self.node.shard(extent);
+                shard.cut_holds_short(extent, pages);
+                shard.step(extent, |shard, host| shard.acquire(host, ticket, need));
             }
             for _ in batch {
                 unpack!(self.mailbox.wait(), Mail::Pages(Outcome::Discarded) => ());

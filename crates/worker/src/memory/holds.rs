@@ -67,6 +67,12 @@ impl Locked {
         Some(ticket)
     }
 
+    /// For pages that nobody will want any more. The next step lets go of them.
+    pub fn cut_holds_short(&mut self, extent: Extent, pages: PageSet) {
+        let is_moot = |hold: &&mut Hold| hold.extent == extent && hold.pages.overlaps(pages);
+        self.state.holds.iter_mut().filter(is_moot).for_each(|hold| hold.until = JobTime(0));
+    }
+
     pub(super) fn release_expired_holds(&mut self) {
         if self.state.holds.is_empty() {
             return;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tessellate_protocol::futex::{ANY_BITSET, Requeue};
-use tessellate_protocol::mapping::Request;
+use tessellate_protocol::mapping::{Area, Request};
 use tessellate_types::{
     Access, Addr, Backing, Extent, FanOut, FileId, Mapping, NodeId, PAGE_SIZE, Page, Prot, Region,
     Span,
@@ -250,7 +250,7 @@ impl<'a> Writer<'a> {
             1 | 2 => Request::Replace(span, Some(mapping)),
             3 | 4 => Request::Protect(span, prot),
             5 => Request::MapVacant(Region { span, mapping }),
-            6 => Request::MapAnywhere { len: PAGE_SIZE, mapping, commons: false },
+            6 => Request::MapAnywhere { len: PAGE_SIZE, mapping, area: Area::Own },
             _ => Request::Exposed(span),
         }
     }
