@@ -11,18 +11,29 @@ use tessellate_types::{Addr, Extent, PageSet, Span};
 use crate::node::Node;
 
 /// A block must go this long without gaining a page. Short-lived buffers are not worth a copy.
-const SETTLING: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(100);
+/// Faults wait while a block is copied, so nothing is copied after a tick with more than this.
+const FEW_CHANGES: u32 = 200;
 /// The copying may take one part in this many of the node's cores.
 const CPU_SHARE: f64 = 32.0;
 
-/// Where pages have become writable since the last look, in blocks the size of a huge page.
+/// Where pages have become writable in this tick.
 #[derive(Default)]
-pub struct Unsettled(Mutex<FxHashSet<Addr>>);
+pub struct Unsettled(Mutex<Changes>);
+
+#[derive(Default)]
+struct Changes {
+    count: u32,
+    /// Each is the size of a huge page.
+    blocks: FxHashSet<Addr>,
+}
 
 impl Unsettled {
     pub fn note(&self, node: &Node, extent: Extent) {
         if wants_huge_pages(node) {
-            self.0.lock().insert(Addr(extent.span().start.0 / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE));
+            let mut changes = self.0.lock();
+            changes.count = changes.count.saturating_add(1);
+            changes.blocks.insert(Addr(extent.span().start.0 / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE));
         }
     }
 }
@@ -34,19 +45,24 @@ fn wants_huge_pages(node: &Node) -> bool {
 /// The thread that does it.
 pub fn make_huge_pages(node: &'static Node) {
     tessellate_sys::thread::mark_batch();
-    // Faults wait while a block is copied, so even a large node rests half of the time.
+    // Even a large node leaves half of the time to its faults.
     let rest_per_work = (CPU_SHARE / node.cores.len() as f64 - 1.0).max(1.0);
-    let unsettled = &node.memory.unsettled.0;
+    let mut waiting = FxHashSet::default();
     while wants_huge_pages(node) {
-        let blocks = std::mem::take(&mut *unsettled.lock());
-        thread::sleep(SETTLING);
-        for block in blocks {
-            if !unsettled.lock().contains(&block) && is_whole(node, block) {
-                let began = Instant::now();
-                node.window.collapse(block);
-                thread::sleep(began.elapsed().mul_f64(rest_per_work));
-            }
+        let began = Instant::now();
+        let changes = std::mem::take(&mut *node.memory.unsettled.0.lock());
+        let settled = waiting.extract_if(|block| !changes.blocks.contains(block));
+        let mut settled = settled.filter(|&block| is_whole(node, block));
+        while changes.count <= FEW_CHANGES
+            && began.elapsed() < TICK
+            && let Some(block) = settled.next()
+        {
+            let copying = Instant::now();
+            node.window.collapse(block);
+            thread::sleep(copying.elapsed().mul_f64(rest_per_work));
         }
+        waiting.extend(changes.blocks);
+        thread::sleep(TICK.saturating_sub(began.elapsed()));
     }
 }
 
