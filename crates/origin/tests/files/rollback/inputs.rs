@@ -97,3 +97,13 @@ fn the_loaders_cache_is_saved_and_is_no_input() {
     assert!(job.store.size() >= fs::read("/etc/ld.so.cache").unwrap().len());
     job.resume(Vec::new()).unwrap();
 }
+
+#[test]
+fn going_back_past_a_read_from_a_terminal_halts() {
+    let mut job = Job::start(Vec::new());
+    job.checkpoint();
+    let terminal = job.open("/dev/ptmx", libc::O_RDWR | libc::O_NOCTTY).unwrap();
+    job.put(terminal, b"x");
+    assert_eq!(job.bytes(read(terminal, 1)), b"x", "it is echoed");
+    assert_fails(job.recover(), "has read from a terminal");
+}
