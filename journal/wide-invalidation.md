@@ -97,8 +97,10 @@ sharers, and transfers under way are sorted. What still grows with the crowd is 
 
 ## The barrier is another problem
 
-A `pthread_barrier_wait` of 1,024 threads on 32 nodes takes 87 to 168 ms on the slow link, against a target of 20 round
-trips. It took 87 to 140 ms with both features off (seven runs each; the medians were 95 and 141, and the last four
-pairs went two each way). Wake-ups already go once to each node, and 32 nodes make no tree. The cause is the barrier's
-page, which each thread writes on its way in and out: 63 directory requests a round, or two for each node, one after
-another at 1.5 round trips each. Only running those additions at the page's owner could meet the target.
+A `pthread_barrier_wait` of 1,024 threads on 32 nodes takes about 100 ms on the slow link, against a target of 20 round
+trips. Wake-ups already go once to each node, and 32 nodes make no tree. The cause is the barrier's page, which each
+thread writes on its way in and out: 63 directory requests a round, or two for each node, one after another at 1.5 round
+trips each. Only running those additions at the page's owner could meet the target.
+
+Suppliers seemed to slow it down: 141 ms (87-168) against 95 (87-140), in seven pairs of runs. Five more pairs, on all
+cores when the load had fallen to about 40, gave 98 (77-112) against 104 (82-114), with the same number of requests.
