@@ -62,7 +62,8 @@ choices add (µs a trap, two runs, the same shared machine):
 So a node takes about 350,000 traps a second, whatever its cores; more than eight threads were not measured. Giving up
 both choices would roughly double that, and would bring back `EINTR` in the runtime and a race at each entry. The job that
 we aim at takes about 10,000 faults a second on each node, so I kept them. A guest that reads the clock in a hot loop on
-every thread will meet this ceiling, and the cure for that is a vDSO of our own, which does not trap at all.
+every thread will meet this ceiling, and the cure for that is [a vDSO of our own](one-node-costs.md), which does not
+trap at all.
 
 ## What the kernel and the CPU do behind our back
 
