@@ -45,6 +45,9 @@ wrong offsets. The usual place is glibc's lazy binding, so where layouts differ 
 
 ## What is still open
 
-- Only one Intel machine has run this code. AMD's layout and the mixing of vendors are tested on made-up CPUs.
+- No job has had Intel and AMD nodes at once, since we had no network between the two; that is tested on made-up CPUs.
+  Registers have made the trip, though. A checkpoint taken on an AMD EPYC, of threads spinning with all 32 ZMM registers,
+  four mask registers and the x87 stack in use, was resumed on a Xeon with all of them intact, and TLS and thread ids too.
+  That took a build without the check in `carry_over`, which rightly refuses: the job had been shown AMD's features.
 - Other users of `XSAVE`, such as glibc's slow path for TLS descriptors, are still exposed between unlike nodes.
 - `RDTSC` reads the node's counter, and approximate instructions such as `RCPPS` round differently by vendor.

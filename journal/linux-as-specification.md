@@ -49,4 +49,4 @@ programs use. Our makefile reads glibc's two for the list of tests and their fla
 only the general rules. A first try put the source tree on the include path ahead of the system's,
 and nothing built, since its `bits/` headers are templates. With the tree last (`-idirafter`) and
 five definitions, 347 of 368 tests build, in 11 s with 8 jobs. The rest include internal headers,
-themselves or through a helper.
+themselves or through a function that they call.

@@ -77,3 +77,10 @@ The controller is a pure function of samples, and is tested on made-up programs.
 `crates/tessellate/tests/cli` stays in each of its phases until it sees itself placed rightly, so a busy host makes that
 test slower and not wrong. `--placement restless` gathers and spreads eight times a second, and runs under the memory
 tester and the litmus tests. Eight trials of the fault campaign, edited by hand to use it, passed with 48 faults.
+
+## A long phase behind old debts
+
+On six real machines (8 cores each, 1 ms, about 100 MB/s), two failed trials in the stand-in's first six seconds left a
+debt that took until second 75 to pay, at 4% of the run time. All that while its correction phase, which scales, ran on one
+node. Now a phase that lasts may stake a tenth of what it might have won so far, both on trying and on warming up. At
+depth 60 with 256 threads the job went from over 92 s to 43.4 s, and was spread at second 16. One run each.
