@@ -231,7 +231,7 @@ impl Start {
 fn first_table() -> io::Result<Table> {
     let mut table = Start::of_launcher()?.table();
     for (number, real) in tessellate_sys::descriptor::take_inherited()? {
-        table.put(Fd(number), Description::new(real)?, false);
+        table.put(Fd(number), Description::given(real, number)?, false);
     }
     Ok(table)
 }

@@ -116,6 +116,13 @@ fn held_output_and_the_null_device_are_written_behind() {
 }
 
 #[test]
+fn inherited_descriptors_keep_their_shared_offset() {
+    let job = format!("$RUN --checkpoint-every never -- {} 3<&0", guest("twins").display());
+    let outcome = shell(&format!("seq 100000 > in; {{ {job}; cat; }} < in | cmp - in"));
+    assert!(outcome.succeeded() && outcome.stderr.is_empty(), "{outcome}");
+}
+
+#[test]
 fn a_reader_that_leaves_still_ends_the_program() {
     let outcome = shell("$RUN --checkpoint-every 50ms -- seq 1000000000 | head -1");
     assert_eq!((outcome.status, &*outcome.stdout), (Status::Exited(141), "1\n"), "{outcome}");

@@ -128,9 +128,14 @@ impl Inode {
 }
 
 impl Description {
-    /// Unique while a loan or a call keeps it alive.
+    /// The same for all that may share an offset, as two of the launcher's own descriptors can.
+    /// A chance match costs only a recall.
     fn key(&self) -> usize {
-        std::ptr::from_ref(self).addr()
+        if self.given.is_some() {
+            self.inode.number as usize
+        } else {
+            std::ptr::from_ref(self).addr()
+        }
     }
 }
 

@@ -87,7 +87,7 @@ impl Request<'_> {
             return None;
         }
         let status = fstat(&file).ok()?;
-        let terms = self.terms(&file, &status, purpose)?;
+        let terms = self.terms(fd, &file, &status, purpose)?;
 
         let held = || state.lender.loans().iter().filter(|loan| loan.node == node);
         if held().count() < MOST_LOANS_PER_NODE {
@@ -104,7 +104,7 @@ impl Request<'_> {
         Some(())
     }
 
-    fn terms(&self, file: &Description, status: &Stat, purpose: Use) -> Option<Terms> {
+    fn terms(&self, fd: Fd, file: &Description, status: &Stat, purpose: Use) -> Option<Terms> {
         let (mapped, flags) = (&self.files.mapped, fcntl_getfl(file).ok()?);
         let is_regular = matches!(file.kind, Kind::Regular(_));
         // What the kernel makes up as it is read, as in `/proc`, has no blocks.
@@ -112,7 +112,7 @@ impl Request<'_> {
             return None;
         }
         if purpose == Use::Write {
-            let is_urgent = flags.intersects(OFlags::SYNC) || file.given == Some(2);
+            let is_urgent = flags.intersects(OFlags::SYNC) || fd.0 == libc::STDERR_FILENO;
             let may_lag = !is_urgent && !mapped.includes(file.inode) && self.files.has_room(file);
             return may_lag.then_some(Terms::Writing);
         }
