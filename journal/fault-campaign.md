@@ -51,8 +51,10 @@ only the nodes' segments.
 5. **A launcher that had waited for silent nodes gave up just as they came back**, at the first refused connection, because the
    waiting had used up its attempts. Only the campaign's double failures guard this fix.
 
-Seen and left: if the record cannot be written when the program ends, a later `resume` says that no copy of the manifest is
-left, and not that the job has finished.
+Two more were mended later. If the record could not be written when the program ended, a later `resume` said that no copy of the
+manifest was left. Now the stores' closed ledgers are kept, even local ones, and it says that the job has finished. And a checkpoint's
+format number had to be raised by hand. Now records and manifests carry the hash of the build's sources, and any other build
+refuses them in one line. The price is that a job cannot be carried across an upgrade, however harmless.
 
 ## Where the test was wrong
 
@@ -62,6 +64,19 @@ left, and not that the job has finished.
   come back after at most 95 s, and progress is demanded from then.
 - A stall before the ledger's first line was not measured.
 - The recorder once removed the whole working directory, which the first version of fix 1 had listed, and crashed.
+
+## Were the changed tests still strict?
+
+Six changes to fault tests were reviewed by someone who had not made them.
+
+| Change | Verdict | What was done |
+|---|---|---|
+| The recovery model counts runs apart that are beyond any quorum | **Too wide.** The limit is real and documented, and takes three failures. But any broken promise in such a world was excused, however often | A missing copy is never excused, and the campaign fails above 1 in 50,000. The 4 in a million (seeds 15,012, 557,982, 683,906 and 808,394) all went back to an older checkpoint, as the limit says. A rarer bug in those worlds could still hide |
+| The store's privacy test expects 9 files, not 8 | **As strict.** The ninth is the store's identity, and its mode is checked like the others' | Nothing |
+| Our own library replaced libfaketime | **As strict, but both were weak.** Both left monotonic clocks alone. Both were loaded only into nodes, whereas it is the launcher that reads the time of day | A new test resumes a job under a launcher whose calendar is a year behind, and then ahead. No test stops a real monotonic clock; only the model, which has no clock, covers that |
+| After two failures, progress is demanded only once the machines are back | **Too weak.** It is right when two machines are away. But it also covered a killed worker, launcher or connection beside at most one absent machine, where a recovery that hung until the repair would have passed | In those cases a checkpoint must now be confirmed before anything is mended |
+| The test of `--from-copies` passes `--keep-new-files` | **Too weak.** It went round the very check that bug 1 added | It now makes a stray file, and requires a halt that names it, before it uses the option |
+| The stand-in was dropped from the bounded share | **Too weak.** Nothing else in that share compares an assembler's answer after a failure | Put back as it was |
 
 ## Runs
 

@@ -28,6 +28,9 @@ pub use resume::{Resumption, Source, resume};
 pub use run::run;
 pub use tessellate_linux::loader::Relink;
 
+/// The release, and a hash of the sources. Only the same one can share a job.
+pub const VERSION: &str = env!("TESSELLATE_VERSION");
+
 /// The exit status for Tessellate's own failures.
 pub const OWN_FAILURE: u8 = 125;
 

@@ -48,7 +48,13 @@ pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
         match take_over(resumption, site) {
             Ok(Takeover::Won(keeper, pool, predecessor)) => {
                 return outlets.lead(site, &keeper, *pool, |pool| {
-                    let opened = commit::reopen(&keeper, pool).context("cannot resume")?;
+                    let opened = commit::reopen(&keeper, pool);
+                    let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
+                    ensure!(
+                        !is_over,
+                        "the job has already finished, but could not record its status"
+                    );
+                    let opened = opened.context("cannot resume")?;
                     predecessor.wait_out(opened.are_all_within_reach);
                     Ok(opened)
                 });

@@ -43,6 +43,11 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
 
 /// Clears up after an earlier job, and returns the version that the new record may replace.
 fn make_way(register: &Register, site: &Site) -> Result<Version> {
+    if let Some(entry) = register.read()?
+        && record::was_finished_by_another_build(&entry.bytes)
+    {
+        return Ok(entry.version);
+    }
     let Some(found) = record::read(register)? else { return Ok(Version::NONE) };
     let (version, earlier) = record::await_vacancy(register, found)?
         .context("another job is running with that record")?;

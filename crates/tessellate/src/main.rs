@@ -21,7 +21,7 @@ use tessellate_types::{NodeId, Tid};
 
 use crate::cli::Command;
 
-const VERSION: &str = env!("TESSELLATE_VERSION");
+const VERSION: &str = tessellate_launcher::VERSION;
 
 fn main() -> ExitCode {
     let command = match Command::try_parse() {

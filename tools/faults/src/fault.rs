@@ -69,6 +69,11 @@ impl Fault {
         matches!(self, KillLauncher | LoseRecord | PauseLauncher)
     }
 
+    /// Among the faults that come in pairs: whether a store is out of reach until it is mended.
+    pub fn takes_a_machine_away(self) -> bool {
+        matches!(self, KillNode | PowerLoss | Isolate | LongPause)
+    }
+
     /// Damage that nobody has read stays, and would make a double failure of the next.
     pub fn must_be_last(self) -> bool {
         matches!(self, CorruptOneCopy | CorruptEveryCopy)

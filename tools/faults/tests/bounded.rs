@@ -1,30 +1,40 @@
-//! The share of the fault campaign that needs no root, and takes about half a minute.
+//! The share of the fault campaign that needs no root, and takes about a minute.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
 
 use tessellate_harness::repository;
 
-#[test]
-fn the_ledger_survives_one_fault_after_another() {
-    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let mut make = Command::new("make");
-    make.arg("-sC").arg(repository().join("tests/ledger"));
-    assert!(make.arg(format!("OUT={}", scratch.display())).status().unwrap().success());
+static PROGRAMS: LazyLock<PathBuf> = LazyLock::new(|| {
+    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fault-workloads");
+    for sources in ["workloads", "tests/ledger"] {
+        let mut make = Command::new("make");
+        make.arg("-sC").arg(repository().join(sources)).arg(format!("OUT={}", out.display()));
+        assert!(make.status().unwrap().success());
+    }
+    out
+});
 
+fn passes(arguments: &str) {
     // The files of a trial that fails are left there.
-    let directory = tempfile::tempdir_in(scratch).unwrap().keep();
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
     let mut campaign = Command::new(env!("CARGO_BIN_EXE_tessellate-faults"));
-    let plan = "campaign --no-sandbox --workloads ledger --trials 6 --jobs 6 --faults-per-trial 2";
-    campaign
-        .args(plan.split(' '))
-        .arg("--programs")
-        .arg(scratch)
-        .arg("--directory")
-        .arg(&directory);
+    campaign.args(["campaign", "--no-sandbox"]).args(arguments.split_whitespace());
+    campaign.arg("--programs").arg(&*PROGRAMS).arg("--directory").arg(&directory);
     let output = campaign.output().unwrap();
     let [report, complaint] =
         [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{report}{complaint}");
     std::fs::remove_dir(directory).unwrap();
+}
+
+#[test]
+fn the_ledger_survives_one_fault_after_another() {
+    passes("--workloads ledger --trials 6 --jobs 6 --faults-per-trial 2");
+}
+
+#[test]
+fn the_stand_in_gives_its_native_answer_though_nodes_die() {
+    passes("--workloads standin --trials 1 --faults-per-trial 2 --kinds kill-worker,empty-disk");
 }

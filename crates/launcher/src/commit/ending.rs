@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tessellate_origin::{Host, Origin, Tail};
-use tessellate_store::{Reader, at_each};
+use tessellate_store::{Client, Reader, at_each};
 use tessellate_types::Checkpoint;
 
 use super::opening::{client, try_reopen};
 use super::{Ending, Opened, Stage, Stored};
-use crate::pool::{self, Pool};
-use crate::record::{Deposed, Keeper};
+use crate::pool::{self, Name, Pool};
+use crate::record::{Deposed, JobRecord, Keeper};
 use crate::tell_user;
 
 /// Cleaning a store is worth only a short wait.
@@ -57,18 +57,38 @@ fn commit_tail(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, tail: &Tail) -
 
 /// Closing each store's ledger also keeps the job from being salvaged and run again.
 fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
-    if let Err(error) = unless_deposed(keeper.update(|record| record.exit_status = Some(status)))? {
+    let recorded = unless_deposed(keeper.update(|record| record.exit_status = Some(status)))?;
+    if let Err(error) = &recorded {
         tell_user(format_args!("warning: after the program ended: {error:#}"));
     }
     let record = keeper.record();
     if record.recipe.checkpoint_every.is_some() {
-        let mut client = client(pool, &record);
-        client.patience = PATIENCE;
-        let hosts = record.stores.iter().filter(|name| !pool::is_local(name));
-        at_each(&Vec::from_iter(hosts), |store| client.forget(store));
+        // If the record does not say that the job is over, local stores must stay to say so.
+        let stay = record.stores.iter().filter(|name| recorded.is_err() || !pool::is_local(name));
+        ask_briefly(pool, &record, stay, Client::forget);
     }
-    pool.clean(record.job);
+    if recorded.is_ok() {
+        pool.clean(record.job);
+    }
     Ok(())
+}
+
+/// Whether some store knows that the job is over, though its record may not.
+pub fn is_closed(pool: &Pool, record: &JobRecord) -> bool {
+    let inventories = ask_briefly(pool, record, record.stores.iter(), Client::list);
+    inventories.iter().flatten().any(|inventory| inventory.ledger.closed)
+}
+
+fn ask_briefly<'a, T: Send>(
+    pool: &Pool,
+    record: &JobRecord,
+    stores: impl Iterator<Item = &'a Name>,
+    call: impl Fn(&Client, &str) -> T + Sync,
+) -> Vec<T> {
+    let mut client = client(pool, record);
+    client.patience = PATIENCE;
+    let addresses = Vec::from_iter(stores.map(|name| pool.locate(name).address));
+    at_each(&addresses, |address| call(&client, address))
 }
 
 /// The program's work is done, so its status stands after any other failure.

@@ -20,10 +20,8 @@ pub use keeper::{Deposed, Keeper};
 pub use takeover::{Predecessor, await_vacancy, read};
 
 use crate::pool::Name;
-use crate::{Recipe, Site};
+use crate::{Recipe, Site, VERSION};
 
-/// Raise it with any change to what a record, a manifest or a worker's index holds.
-const FORMAT: u32 = 2;
 const SUBDIRECTORY: &str = "record";
 /// Says where the record is, if it is not in the job's directory.
 const POINTER: &str = "record-location";
@@ -34,6 +32,8 @@ pub type Standing = commit::Record<String, Block>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JobRecord {
+    /// Set when nothing is left to do. It stays first, where any build can read it.
+    pub exit_status: Option<u8>,
     pub job: JobId,
     pub standing: Standing,
     pub recipe: Recipe,
@@ -43,8 +43,6 @@ pub struct JobRecord {
     pub recoveries: u64,
     /// `None` until it is first claimed.
     pub holder: Option<Holder>,
-    /// Set when nothing is left to do.
-    pub exit_status: Option<u8>,
 }
 
 /// `None` if the job has nowhere to keep a record.
@@ -73,11 +71,20 @@ pub fn leave_pointer(site: &Site) -> Result<()> {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(FORMAT, value)).expect("every saved type can be serialized")
+    postcard::to_stdvec(&(VERSION, value)).expect("every saved type can be serialized")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let (format, rest): (u32, _) = postcard::take_from_bytes(bytes)?;
-    ensure!(format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
+    let (build, rest): (&str, _) = postcard::take_from_bytes(bytes)?;
+    ensure!(
+        build == VERSION,
+        "it is from Tessellate {build}, and this is {VERSION}: use that build"
+    );
     Ok(postcard::from_bytes(rest)?)
+}
+
+/// Such a record cannot be read, but it need not stand in a new job's way.
+pub fn was_finished_by_another_build(bytes: &[u8]) -> bool {
+    let start = postcard::from_bytes::<(&str, Option<u8>)>(bytes);
+    start.is_ok_and(|(build, exit_status)| build != VERSION && exit_status.is_some())
 }

@@ -31,7 +31,8 @@ impl Bank {
         let job_dir = format!("{}/job", scratch.path().display());
         let program = guest("accounts").display().to_string();
         let run = format!("run --placement spread --job-dir {job_dir} {options}");
-        let launcher = launch(&scratch, &output, &format!("{run} --stats stats {program} log"));
+        let words = format!("{run} --stats stats {program} log");
+        let launcher = Owned(launcher(&scratch, &output, &words).spawn().unwrap());
         let mut received = File::create(scratch.path().join("received")).unwrap();
         let reader = thread::spawn(move || io::copy(&mut from_job, &mut received).unwrap());
         let mut bank = Bank { launcher, job_dir, output, reader, scratch };
@@ -40,8 +41,12 @@ impl Bank {
     }
 
     pub fn start_resuming(&self, options: &str) -> Owned {
-        let command = format!("resume {} --stats stats {options}", self.job_dir);
-        launch(&self.scratch, &self.output, &command)
+        Owned(self.resumption(options).spawn().unwrap())
+    }
+
+    pub fn resumption(&self, options: &str) -> Command {
+        let words = format!("resume {} --stats stats {options}", self.job_dir);
+        launcher(&self.scratch, &self.output, &words)
     }
 
     pub fn resume(&mut self, options: &str) {
@@ -149,11 +154,12 @@ impl Bank {
     }
 }
 
-fn launch(scratch: &TempDir, output: &PipeWriter, words: &str) -> Owned {
+fn launcher(scratch: &TempDir, output: &PipeWriter, words: &str) -> Command {
     let stderr = File::options().create(true).append(true).open(scratch.path().join("stderr"));
     let mut command = Command::new(TESSELLATE);
     command.args(words.split_whitespace()).current_dir(scratch).stdin(Stdio::null());
-    Owned(command.stdout(output.try_clone().unwrap()).stderr(stderr.unwrap()).spawn().unwrap())
+    command.stdout(output.try_clone().unwrap()).stderr(stderr.unwrap());
+    command
 }
 
 /// Daemons that each count as a machine.

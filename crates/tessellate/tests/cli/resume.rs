@@ -3,13 +3,17 @@
 use std::fs;
 use std::io::Read;
 use std::mem::replace;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tessellate_harness::EtcdCluster;
+use tessellate_harness::{Build, EtcdCluster, repository};
+use tessellate_launcher::VERSION;
+use tessellate_record::{Directory, Record};
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{WORKER, signal};
@@ -73,6 +77,69 @@ fn a_finished_job_is_not_run_again() {
     assert_eq!(first.stdout, "hi\n", "{first}");
     assert!(!scratch.path().join("node-0").exists());
     assert_refused(&tessellate(["resume", job_dir]), 3, &["already finished"]);
+}
+
+#[test]
+fn nor_is_one_that_could_not_record_its_end() {
+    let machines = Machines::start(2);
+    for nodes in ["--nodes 2".into(), machines.hosts(0..2)] {
+        let mut bank = Bank::open(&format!("{nodes} {BY_HAND}"));
+        bank.order("checkpoint");
+        let [record, obstacle] = ["record", "obstacle"].map(|it| format!("{}/{it}", bank.job_dir));
+        let exchange = || renameat_with(CWD, &record, CWD, &obstacle, RenameFlags::EXCHANGE);
+        fs::write(&obstacle, "").unwrap();
+        exchange().unwrap();
+        signal(bank.launcher.0.id(), Signal::USR2);
+        assert!(bank.launcher.0.wait().unwrap().success(), "{}", bank.read("stderr"));
+        exchange().unwrap();
+        assert_refused(&tessellate(["resume", &bank.job_dir]), 125, &["already finished"]);
+    }
+}
+
+#[test]
+fn another_builds_job_is_refused_until_it_has_finished() {
+    let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
+    let (job_dir, other) = (bank.job_dir.clone(), VERSION.replace('+', "-"));
+    let run = ["run", "--job-dir", &job_dir, "true"];
+    bank.order("checkpoint");
+    bank.kill_launcher();
+    relabel_record(&job_dir, &other);
+    assert_refused(&tessellate(["resume", &job_dir]), 125, &[VERSION, &other]);
+    assert_refused(&tessellate(run), 125, &[VERSION, &other]);
+
+    relabel_record(&job_dir, VERSION);
+    bank.resume("");
+    signal(bank.launcher.0.id(), Signal::USR2);
+    assert!(bank.launcher.0.wait().unwrap().success());
+    relabel_record(&job_dir, &other);
+    assert!(tessellate(run).succeeded());
+}
+
+/// A record begins with the length of its build's version, and then that.
+fn relabel_record(job_dir: &str, version: &str) {
+    let record = Directory::new(&Path::new(job_dir).join("record")).unwrap();
+    let mut entry = record.read().unwrap().unwrap();
+    entry.bytes[1..][..VERSION.len()].copy_from_slice(version.as_bytes());
+    record.swap(entry.version, &entry.bytes).unwrap();
+}
+
+/// The guest checks that its own clock never runs backwards.
+#[test]
+fn a_job_is_resumed_by_a_launcher_whose_calendar_is_a_year_out() {
+    let false_clock = Build::new(repository().join("tools/faults/false_clock.c"));
+    let false_clock = false_clock.shared_library().compile().unwrap();
+    let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
+    for days in [-365_i64, 365, 0] {
+        bank.order("checkpoint");
+        bank.kill_launcher();
+        let offset = format!("{}/offset{days}", bank.job_dir);
+        fs::write(&offset, (days * 24 * 3600).to_ne_bytes()).unwrap();
+        let mut resume = bank.resumption("");
+        resume.env("LD_PRELOAD", &false_clock).env("FALSE_CLOCK", offset);
+        bank.launcher = Owned(resume.spawn().unwrap());
+        bank.await_own_epoch();
+    }
+    bank.close();
 }
 
 #[test]
@@ -153,8 +220,11 @@ fn the_nodes_copies_stand_in_for_a_lost_directory() {
 
     fs::rename(&hidden[0], stores[0]).unwrap();
     fs::remove_dir_all(&hidden[1]).unwrap();
-    // The test's own files are in the job's working directory.
-    bank.resume(&format!("{options} --keep-new-files"));
+    // The undo log is gone, so nothing says whether the job made this file, or the test's own.
+    fs::write(format!("{}.stray", bank.job_dir), "").unwrap();
+    bank.launcher = bank.start_resuming(&options);
+    bank.assert_halts("job.stray");
+    bank.resume(&format!("{} --keep-new-files", options.replace("--from-copies", "")));
     assert_eq!(bank.nodes().len(), 2);
     bank.order("checkpoint");
     bank.close();

@@ -144,7 +144,10 @@ impl Trial {
         } else if wounds.iter().any(|wound| wound.fault.ends_launcher()) && !self.plan.has_standby {
             self.job.resume(&[])?;
         }
-        if wounds.len() > 1 {
+        let machines_down = wounds.iter().filter(|it| it.fault.takes_a_machine_away()).count();
+        if wounds.len() > 1 && machines_down < 2 {
+            self.job.must_commit("a checkpoint before anything is mended");
+        } else if wounds.len() > 1 {
             within(LONGEST_OUTAGE_S, || !self.job.has_launcher() || self.runs_after(epoch));
         }
         if wounds.len() > 1 || blow.fault == Fault::Blackout {

@@ -128,6 +128,11 @@ impl Job {
         self.insist(what, PATIENCE_S, || !self.has_launcher() || condition()) && self.has_launcher()
     }
 
+    /// Waits for a checkpoint to be confirmed, or the job to finish. A halt is no excuse.
+    pub fn must_commit(&self, what: &str) {
+        self.insist(what, PATIENCE_S, || self.has_finished() || self.checkpoint());
+    }
+
     fn insist(&self, what: &str, patience_s: f64, condition: impl FnMut() -> bool) -> bool {
         let came = within(patience_s, condition);
         if !came {

@@ -5,6 +5,9 @@ use clap::Parser;
 use rayon::prelude::*;
 use tessellate_sim::recovery::{Bug, SCENARIOS, Verdict, exhaust, simulate};
 
+/// The known limit shows 4 times in a million. A new bug must not hide behind it.
+const SEEDS_PER_EXCUSE: u64 = 50_000;
+
 /// Checks commit, fencing and recovery: in every order, and then by seed.
 ///
 /// Uses every core, unless RAYON_NUM_THREADS says otherwise.
@@ -41,5 +44,6 @@ fn run(Arguments { large, seeds, first, bug }: Arguments) -> Result<(), String> 
         count(Verdict::Confirmed),
         count(Verdict::Excused)
     );
-    Ok(())
+    let is_rare = count(Verdict::Excused) as u64 <= seeds.div_ceil(SEEDS_PER_EXCUSE);
+    is_rare.then_some(()).ok_or("that is too many for the known limit to explain".into())
 }

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use stateright::{Checker, Model, Property};
 
+use super::history::LOST;
 use super::history::state_of;
 use super::world::{Event, World};
 use super::{Budget, Bug};
@@ -124,7 +125,8 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
         trace.push(event.clone());
         world.apply(event.clone());
         if let Some(violation) = world.history.violation {
-            if world.is_beyond_any_quorum() {
+            // The limit is about quorums, and explains no missing copy.
+            if world.is_beyond_any_quorum() && violation != LOST {
                 return Ok(Verdict::Excused);
             }
             return Err(format!("seed {seed}: {}", explain(violation, &trace)));
@@ -184,7 +186,7 @@ fn explain(violation: &str, events: &[Event]) -> String {
 mod tests {
     use rayon::prelude::*;
 
-    use super::super::history::{FORKED, LOST, WENT_BACK};
+    use super::super::history::{FORKED, WENT_BACK};
     use super::*;
 
     #[test]
