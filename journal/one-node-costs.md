@@ -106,6 +106,10 @@ write-protected, so they stay small.
   wtdbg2. A `syscall` instruction is two bytes, so a jump must overwrite a neighbour, which another thread may be stopped
   at, on any node or in a checkpoint, or which may be a branch's target. It could be made sound by patching only whole,
   decoded sequences while every thread is stopped, but not cheaply. That was only reasoned about.
-- **Threads.** Making one asks the origin once and starts a host thread, and ending one asks twice. Ids could be dealt out
-  ahead, and host threads kept. An arriving thread does ask for its stack top and TLS at once; that was not measured alone.
+- **Threads.** Making one asks the origin once and starts a host thread, and ending one asks twice. With every core busy
+  (and the machine shared), `clone` took 0.6-1.7 ms: 0.5-1.4 s of kmc's 2.4-3.7, and 1.5 s of skesa's 10. I guessed that
+  the launcher was waiting for a core, but marking its I/O threads latency-critical changed nothing (kmc: 3.3-3.7 s
+  against 3.4-3.7). More likely the caller waits for its own core after it has slept, so the next thing to try is not to
+  sleep: deal ids out ahead, and keep host threads.
+  An arriving thread does ask for its stack top and TLS at once; that was not measured alone.
 - **Names.** `open`, `stat` and `unlink` still go to the origin, and are most of what bcalm loses.

@@ -239,3 +239,30 @@ fn subject(request: Request) -> Span {
 fn parts(set: &RangeSet<Addr>, within: Span) -> Vec<Span> {
     set.overlapping(range(within)).map(|part| span(part).intersect(within)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roomy_mapping_can_still_grow_after_others_are_made() {
+        const LEN: u64 = 1 << 20;
+        let mapping = Mapping::anonymous(Prot::READ_WRITE);
+        for nodes in [1, 4, 1024] {
+            let mut authority = Authority::new(NodeId(0), nodes);
+            let mut map = |area| {
+                let span = authority.find_room(LEN, area).unwrap();
+                assert_eq!(
+                    authority.map_vacant(Region { span, mapping }),
+                    Reply::Mapped(span.start)
+                );
+                span
+            };
+            let spans = [Area::Roomy, Area::Own, Area::Roomy, Area::Own].map(&mut map);
+            for roomy in [spans[0], spans[2]] {
+                let more = Region { span: Span::at(roomy.end, 1000 * LEN), mapping };
+                assert_eq!(authority.map_vacant(more), Reply::Mapped(roomy.end));
+            }
+        }
+    }
+}
