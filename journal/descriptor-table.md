@@ -82,8 +82,8 @@ only after `msync`, `fsync`, `munmap` or exit.
 
 ## What could bypass it later
 
-- A lease on an offset and a window of read-ahead, for a read-only file that one node is using. That removes the round
-  trip from `lseek` and from small reads.
+Runs of small calls have since been moved to the node that makes them: see [lending-files.md](lending-files.md). That leaves:
+
 - Asking for the next chunk while the last is being copied.
 - Where nodes do share a file system, reading a claimed range directly, after checking the inode. The claim is already
   separate from the data.
