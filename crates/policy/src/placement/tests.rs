@@ -55,7 +55,7 @@ impl Job {
     /// Returns how long the phase took.
     fn run(&mut self, phase: Phase) -> f64 {
         let (tick, mut work) = (TICK.as_secs_f64(), phase.seconds * phase.threads.min(8.0));
-        let (mut took, mut spread_for) = (0.0, 0.0);
+        let (mut took, mut spread_for) = (0.0, if self.width > 1 { tick } else { 0.0 });
         while work > 0.0 {
             spread_for = if self.width > 1 { spread_for + tick } else { 0.0 };
             let mut samples = vec![self.sample(phase, spread_for); self.width];
@@ -74,6 +74,8 @@ impl Job {
         let threads = phase.threads / self.width as f64;
         let efficiency = match self.width {
             1 => phase.paging_efficiency,
+            // Threads take a moment to leave.
+            _ if spread_for <= TICK.as_secs_f64() => phase.paging_efficiency,
             _ if spread_for < phase.warm_up => 0.0,
             _ => phase.efficiency,
         };
@@ -119,6 +121,13 @@ fn failed_trials_cost_a_bounded_share() {
             assert!(took < seconds * most, "{took} for {seconds}");
         }
     }
+}
+
+#[test]
+fn each_failure_doubles_the_wait() {
+    let mut job = Job::on(4);
+    job.run(THRASH);
+    assert!(job.widths.len() <= 2 * 6, "{:?}", job.widths);
 }
 
 #[test]

@@ -16,6 +16,10 @@ const THRASH_WEIGHT: f64 = 8.0;
 /// Other losses count for less the nearer the job is to breaking even, down to this.
 const LEAST_WEIGHT: f64 = 0.25;
 
+/// The first ticks of any trial look good, since the threads have yet to leave. Winning this much
+/// is no such accident.
+const PROOF: f64 = 0.3;
+
 /// The latest run of losses.
 #[derive(Default)]
 pub struct Trial {
@@ -26,6 +30,8 @@ pub struct Trial {
     behind: f64,
     /// The same again, weighted by how little hope there is that it will end.
     strain: f64,
+    /// What has been won beyond that.
+    ahead: f64,
     pub suspects: BTreeSet<Spot>,
 }
 
@@ -34,15 +40,16 @@ impl Trial {
         Trial { potential, suspects, ..Trial::default() }
     }
 
-    /// Returns whether the losses have been made good.
+    /// Returns whether the losses have been made good, and the gain is more than a lucky tick.
     pub fn win(&mut self, won: f64) -> bool {
-        self.strain -= won;
-        self.behind -= won;
-        let is_even = self.behind <= 0.0;
-        if is_even {
-            *self = Trial::new(self.potential, BTreeSet::new());
+        self.strain = (self.strain - won).max(0.0);
+        self.ahead += (won - self.behind).max(0.0);
+        self.behind = (self.behind - won).max(0.0);
+        let is_proven = self.ahead >= PROOF;
+        if is_proven {
+            *self = Trial { ahead: PROOF, ..Trial::new(self.potential, BTreeSet::new()) };
         }
-        is_even
+        is_proven
     }
 
     /// Returns how much time was lost.
@@ -50,6 +57,7 @@ impl Trial {
         let (lost, behind) = (seconds * (1.0 - speed).max(0.0), seconds * (WORTHWHILE - speed));
         self.lost += lost;
         self.behind += behind;
+        self.ahead = (self.ahead - behind).max(0.0);
         // Squared, because a few repeats are part of any warm-up.
         let thrash = (THRASH_WEIGHT - 1.0) * all.repeat_share().powi(2);
         self.strain += behind - lost + lost * ((1.0 - speed).max(LEAST_WEIGHT) + thrash);
