@@ -5,6 +5,8 @@ use tessellate_types::{Capacity, NodeId};
 
 /// Between nodes with no idle core, a smaller difference in load is not worth a thread's pages.
 pub const TOLERATED_RATIO: f64 = 1.25;
+/// A node with this many threads for each core stays busy, so more would gain nothing yet.
+const SATURATED: f64 = 1.5;
 /// An imbalance is left alone until it has lasted this long.
 const LASTING: f64 = 0.06;
 /// Samples take this long to show the effect of a move.
@@ -57,7 +59,8 @@ impl Balancer {
 }
 
 /// The moves that even out `busy` threads. None leaves a node where it has a core to itself,
-/// or joins a full node unless its own is `tolerance` times as loaded.
+/// or joins a full node unless its own is `tolerance` times as loaded. With any tolerance, none
+/// joins a saturated node.
 pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], tolerance: f64) -> Vec<Move> {
     let load = |node: usize, threads: u32| f64::from(threads) / f64::from(nodes[node].cores);
     let mut moves: Vec<Move> = Vec::new();
@@ -72,7 +75,7 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], tolerance: f64) -> Vec<Mo
         let to = (0..nodes.len()).min_by(by_load(1)).expect("there is a node");
         let (here, there) = (load(from, busy[from]), load(to, busy[to] + 1));
         let margin = if there > 1.0 { tolerance } else { 1.0 };
-        if here <= 1.0 || here <= there * margin {
+        if here <= 1.0 || here <= there * margin || (margin > 1.0 && there > SATURATED) {
             return moves;
         }
         busy[from] -= 1;

@@ -214,7 +214,7 @@ fn threads_are_shared_by_cores() {
 
 #[test]
 fn threads_are_not_moved_for_little() {
-    for busy in [[8, 0], [9, 8], [33, 30]] {
+    for busy in [[8, 0], [9, 8], [33, 30], [40, 16]] {
         assert_eq!(balance::balance(busy.into(), &with_cores([8, 8]), TOLERATED_RATIO), []);
     }
 }
