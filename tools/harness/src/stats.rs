@@ -12,6 +12,8 @@ pub struct Stats {
     pub migrations: u64,
     pub checkpoints_committed: u64,
     pub recoveries: u64,
+    /// Older versions, which the benchmark compares with, have none.
+    #[serde(default)]
     pub placements: Vec<Placement>,
     pub nodes: Vec<NodeStats>,
 }
