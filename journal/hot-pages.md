@@ -62,6 +62,13 @@ stores in [reading-ahead.md](reading-ahead.md).
 It was every 128th when that was measured. An extent's words share the count, so of two that are woken in turn, one
 never had a fair wake. That was found by reading, and a prime cures it for any short cycle.
 
+## What it cost elsewhere
+
+Two threads on two local nodes that pass a semaphore back and forth took 1.1 to 1.2 ms a round, against 0.39 ms with
+`--no-long-holds`. The waker kept the page for a hand-over although the thread that it had woken was on the other node, and
+then slept with the page still held. Now only a wake on the same node stretches a hold, and a thread lets go when it sleeps:
+0.31 and 0.38 ms, alternated with the old on a busy host.
+
 ## What did not help: running guest threads nicer
 
 On 32 busy machines a fault took about 10 ms, against 2 ms on idle ones, so I ran guest threads at nice 10, to let the

@@ -24,6 +24,7 @@ impl Guest {
             let ticket = self.mailbox.ticket();
             self.send_futex(ticket, word, Op::Wait { expected, bitset });
             drop(pins);
+            self.let_go();
             match self.sleep_in_queue(ticket, deadline) {
                 (End::Woken, _) => {
                     self.take_over(word);
@@ -72,13 +73,20 @@ impl Guest {
 
     pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
         let _stalled = self.attention.activity.stall();
-        let wake = Op::Wake { count, bitset, neighbours_first: self.may_favour_neighbours(word) };
-        self.send_futex(self.mailbox.ticket(), word, wake);
-        let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
-        if woken > 0 {
-            self.hand_over(word);
+        let (ticket, extent) = (self.mailbox.ticket(), word.page().extent());
+        let mut shard = self.node.shard(extent);
+        let wake = Op::Wake {
+            count,
+            bitset,
+            neighbours_first: self.may_favour_neighbours(&mut shard, extent),
+        };
+        let before = shard.wakes();
+        shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
+        if shard.wakes() > before {
+            self.hand_over(&mut shard, word);
         }
-        woken
+        drop(shard);
+        unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
     }
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.

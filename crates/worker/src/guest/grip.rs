@@ -10,10 +10,11 @@ use std::time::Duration;
 use tessellate_policy::SHORTEST_HOLD;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Addr, Extent, Page};
+use tessellate_types::{Addr, Extent};
 
 use super::Guest;
 use super::pins::Pins;
+use crate::memory::Locked;
 
 /// Time for a thread that has been woken to get a core.
 const HAND_OVER: Duration = Duration::from_micros(300);
@@ -60,28 +61,33 @@ impl Guest {
     }
 
     /// A lock that is handed round one node before it leaves costs one visit, not one for each thread.
-    pub fn may_favour_neighbours(&self, word: Addr) -> bool {
-        let extent = word.page().extent();
-        self.has_long_holds() && self.node.shard(extent).heat_mut(extent).may_favour_neighbours()
+    pub fn may_favour_neighbours(&self, shard: &mut Locked, extent: Extent) -> bool {
+        self.has_long_holds() && shard.heat_mut(extent).may_favour_neighbours()
     }
 
-    /// This thread has woken others, who may well be on this node and want the word next.
-    pub fn hand_over(&self, word: Addr) {
-        self.stretch(word.page(), HAND_OVER);
+    /// This thread has woken others on its own node, who will want the word next.
+    pub fn hand_over(&self, shard: &mut Locked, word: Addr) {
+        if self.has_long_holds() {
+            shard.stretch_hold(word.page(), HAND_OVER);
+        }
     }
 
     /// This thread has been woken.
     pub fn take_over(&mut self, word: Addr) {
-        let extent = word.page().extent();
-        let ticket = self.stretch(word.page(), SECTION);
-        self.grip = ticket.map(|ticket| Grip { extent, ticket, hold: SECTION });
+        if self.has_long_holds() {
+            let extent = word.page().extent();
+            let ticket = self.node.shard(extent).stretch_hold(word.page(), SECTION);
+            self.grip = ticket.map(|ticket| Grip { extent, ticket, hold: SECTION });
+        }
+    }
+
+    /// This thread is going to sleep, perhaps until another node has had the page.
+    pub fn let_go(&mut self) {
+        self.reset_grip(|_| SHORTEST_HOLD);
+        self.grip = None;
     }
 
     fn has_long_holds(&self) -> bool {
         self.node.plan.long_holds && self.node.plan.nodes > 1
-    }
-
-    fn stretch(&self, page: Page, time: Duration) -> Option<Ticket> {
-        self.has_long_holds().then(|| self.node.shard(page.extent()).stretch_hold(page, time))?
     }
 }

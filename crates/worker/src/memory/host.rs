@@ -18,6 +18,7 @@ pub struct Driver<'a> {
     pub(super) node: &'static Node,
     pub(super) heat: &'a mut FxHashMap<Extent, Heat>,
     pub(super) last_taken: Option<(Extent, PageSet)>,
+    pub(super) wakes: &'a mut u64,
     /// Delivered when the step is over.
     pub(super) to_self: VecDeque<Message<Content>>,
 }
@@ -54,6 +55,7 @@ impl Host for Driver<'_> {
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        *self.wakes += u64::from(answer == Answer::Woken);
         self.node.post.deliver(ticket, Mail::Futex(answer));
     }
 

@@ -56,13 +56,20 @@ struct ShardState {
     /// Pins that no thread needs any more, kept a little longer by policy.
     holds: Vec<Hold>,
     heat: FxHashMap<Extent, Heat>,
+    /// How many of this node's threads it has woken from a futex wait.
+    wakes: u64,
 }
 
 impl Memory {
     pub fn new(me: NodeId, nodes: u16, fan_out: FanOut, budget_frames: u64) -> Memory {
         let shard = |_| {
             let protocol = Shard::new(me, nodes, fan_out);
-            Mutex::new(ShardState { protocol, holds: Vec::new(), heat: FxHashMap::default() })
+            Mutex::new(ShardState {
+                protocol,
+                holds: Vec::new(),
+                heat: FxHashMap::default(),
+                wakes: 0,
+            })
         };
         Memory {
             shards: (0..SHARDS).map(shard).collect(),
@@ -147,9 +154,9 @@ impl Locked {
     }
 
     fn drive<T>(&mut self, step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T) -> T {
-        let ShardState { protocol, heat, .. } = &mut *self.state;
+        let ShardState { protocol, heat, wakes, .. } = &mut *self.state;
         let mut driver =
-            Driver { node: self.node, heat, last_taken: None, to_self: VecDeque::new() };
+            Driver { node: self.node, heat, wakes, last_taken: None, to_self: VecDeque::new() };
         let result = step(protocol, &mut driver);
         while let Some(message) = driver.to_self.pop_front() {
             protocol.receive(&mut driver, self.node.id, message);
@@ -159,6 +166,10 @@ impl Locked {
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
         self.state.protocol.holdings(extent)
+    }
+
+    pub fn wakes(&self) -> u64 {
+        self.state.wakes
     }
 
     pub fn heat(&self, extent: Extent) -> Heat {
