@@ -42,6 +42,8 @@ Wrong guesses, in order:
   up 1.1 s into its warm-up, and then ran gathered for 28 s of the job's 41. A misjudged good phase costs far more than a
   retried bad one. Retries may now run into debt, a few repeats count for little, and both the patience and the debt grow
   with how much faster the job might run.
+- **That any gain could clear a record.** A trial's first tick always looks good, since no thread has left yet. So `pigz`
+  was forgiven every time, and tried once a second. A gain must now add up to 0.3 s.
 - **That the stand-in's correction was a safe example of a good phase.** The controller kept gathering it, and was right:
   spread, it took 114 s against the whole job's 27. See cause 2 in [hot-pages.md](hot-pages.md).
 
@@ -70,6 +72,35 @@ Small, with `--memory-per-node` at about half of the heap. The first two ran sid
 
 I expected the first to win. But a phase that thrashes on four nodes thrashes on two, while paging moves only cold pages.
 The weak case is a heap many times one node's memory that is written at random, which I did not measure.
+
+## Where it stands
+
+Quiet box, 32 threads, seconds, just before that last fix about first ticks. The one-node runs of real programs ran four
+at a time, each on its own 8 cores.
+
+| | One node | `auto` | `auto`, slow link | `spread` | What it did |
+|---|--:|--:|--:|--:|---|
+| Stand-in, `larkspur`, 60 kb | | 11.2 | 12.7 | 10.9 | Spread at 0.3 s. Natively on all 32 cores, 8.0 |
+| The same, 1,024 threads | | 23.8 | 33.9 | 27.3 | Spread at 0.8 s; 10 to 17 cores useful, the rest on pages that bounce |
+| Stand-in, `lean` | 3.4 | 5.0 | 7.1 | | Three or four trials, none worth its cost |
+| `xz` | 33.9 | 13.0 | | | Spread at 1.2 s |
+| `zstd` | 25.9 | 19.4 | | | Spread; this input has only ten jobs |
+| `bwa mem` | 7.3 | 7.2 | | | Gathered, because its pages bounce. An earlier `spread` run passed 45 s |
+| `pigz` | 8.0 | 8.7 | | | Gathered |
+| `wtpoa-cns` | 14.7 | 16.4 | | | Gathered after seven trials |
+| `minimap2` | 10.6 | 12.1 | 12.4 | | Mapping ended while the index was still being copied |
+| `bcalm` | 30.1 | 33.2 | over 35 | | Gathered |
+| SKESA | 19.6 | 26.7 | 33.2 | | Gathered after six trials, which lost 1.3 s |
+
+So the aim of at most 1.15 times one node is **missed** by SKESA and by runs of a few seconds. It is not shown for the
+rest: these inputs are small, each is one run, and in a small sweep of all seventeen workloads several more were over it.
+
+- Trials may lose about 2.5 s, and one trial more, before the 4% share limits them. That suits a run of a minute.
+- Most of SKESA's loss is not in its trials. A gathered job still asks homes on other nodes about every discard and first
+  touch, and the allocator's arenas that were made during a trial keep their authority there. I did not measure how the
+  loss divides. The next idea is to let a node blank pages that it alone holds, with no message.
+- Gathering is all or nothing. Nothing yet keeps threads that share pages together while a job is spread, or uses only
+  some of the nodes.
 
 ## Testing
 
