@@ -201,6 +201,22 @@ fn a_paused_launcher_is_replaced_and_halts_when_it_wakes() {
 
 #[test]
 fn the_nodes_copies_stand_in_for_a_lost_directory() {
+    resume_from_copies(|bank, options| bank.resume(&format!("{options} --keep-new-files")));
+}
+
+#[test]
+fn resuming_from_copies_halts_at_a_file_that_it_cannot_account_for() {
+    resume_from_copies(|bank, options| {
+        // The undo log is gone, so nothing says whether the job made this file, or the test's own.
+        fs::write(format!("{}.stray", bank.job_dir), "").unwrap();
+        bank.launcher = bank.start_resuming(options);
+        bank.assert_halts("job.stray");
+        bank.resume(&format!("{} --keep-new-files", options.replace("--from-copies", "")));
+    });
+}
+
+/// Loses a job's directory, and calls `resume` once enough of the stores are back.
+fn resume_from_copies(resume: impl FnOnce(&mut Bank, &str)) {
     let machines = Machines::start(4);
     let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..3)));
     bank.order("checkpoint");
@@ -220,11 +236,7 @@ fn the_nodes_copies_stand_in_for_a_lost_directory() {
 
     fs::rename(&hidden[0], stores[0]).unwrap();
     fs::remove_dir_all(&hidden[1]).unwrap();
-    // The undo log is gone, so nothing says whether the job made this file, or the test's own.
-    fs::write(format!("{}.stray", bank.job_dir), "").unwrap();
-    bank.launcher = bank.start_resuming(&options);
-    bank.assert_halts("job.stray");
-    bank.resume(&format!("{} --keep-new-files", options.replace("--from-copies", "")));
+    resume(&mut bank, &options);
     assert_eq!(bank.nodes().len(), 2);
     bank.order("checkpoint");
     bank.close();
