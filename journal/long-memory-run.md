@@ -26,3 +26,8 @@ little more than that nothing hangs.
 
 Its very first run on a cluster, before this one, read zeroes from a page that had been written. The simulator had found the same bug a
 few minutes earlier: see [checking-the-protocols.md](checking-the-protocols.md).
+
+## Again, after the speed work
+
+The same campaign at `3d48032`: a million trials on one host, and 40,000 with 18 runs of the memory tester on four machines,
+without added delay. No failure.
