@@ -22,7 +22,8 @@ against Larkspur's 13. We did not try other native thread counts.
 | `3d48032` | 32 | every 20 s | **133.9** | **12.8** | 196 | 4 |
 | `c5156a6` | 16 | defaults | 195.6 | 8.7 | 216 | 2 |
 | `c5156a6` | 8 | defaults; and `--placement spread` | both stopped at 500 | | | 7; 8 |
-| `3d48032` | 8 | defaults, with 256 threads | 289.1 by its own clock | 5.9 | | |
+| `3d48032` | 8 | defaults | 371.8 | 4.6 | 141 | 5 |
+| `3d48032` | 8 | defaults, with 256 threads | 289.3 | 5.9 | 84 | 4 |
 
 We did not run `baseline` on 32 machines. On one host it had not finished after 55 minutes ([baseline.md](baseline.md)).
 
@@ -47,6 +48,13 @@ A trace at depth 300 showed:
 Automatic placement costs some 10 s more than `spread` here. It is right to gather the short phases, but finding that
 out takes 2 to 5 s each time. Until `42770be` it also moved threads between nodes that were all saturated: 19,804 moves,
 and 11,796 after.
+
+With 16 threads for each core, on 8 machines, the cores are only half busy. The two runs that were stopped were still slow
+rather than stuck, as far as we can tell: they had used 12,000 and 16,000 CPU-seconds and went on committing checkpoints, and the
+next run finished. We suspect that woken threads keep their pages while they wait for a core. Giving waiting threads a short
+scheduler slice, so that they might run sooner, made it worse: after 482 s its first node had used 1,210 of the 1,900 or so CPU-seconds that were its share.
+
+At `3d48032`, all fifteen real commands also gave their native answers at the listed sizes on two nodes with default options.
 
 ## Next ideas, none tried
 
