@@ -20,7 +20,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Thread;
 use tessellate_store::Catalog;
-use tessellate_types::{Block, Checkpoint, Region, Segment, Span, VectorState};
+use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
@@ -33,6 +33,8 @@ pub enum Step {
     /// committed in this epoch: if it is also the last that was cut, only changes are saved.
     Cut {
         replica: String,
+        /// The node beside that store.
+        partner: NodeId,
         base: Option<Checkpoint>,
     },
     Resume,

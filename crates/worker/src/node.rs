@@ -132,6 +132,10 @@ impl Node {
         self.mesh.send(to, lane, &message);
     }
 
+    pub fn probe(&self, peer: NodeId) {
+        self.mesh.probe(peer);
+    }
+
     pub fn respond(&'static self, asker: Asker, response: Response) {
         self.tell(asker.node, Peer::Response(asker.ticket, response));
     }

@@ -18,6 +18,7 @@ use tessellate_wire::{NodeImage, Part, Progress, Step, ToWorker};
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
 use crate::commit::{Manifest, SavedNode, Scribe, Stage, is_refusal};
+use crate::pool::Member;
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -227,8 +228,7 @@ impl Rounds {
         ensure!(has_two_machines, "all of the job's nodes are on one machine");
         self.attempt.0 += 1;
         let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
-        let replicas: Vec<_> =
-            replicas.map(|it| it.expect("it was checked").address.clone()).collect();
+        let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
         let started = Instant::now();
         let snapshot = self.cut(&replicas);
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
@@ -243,7 +243,7 @@ impl Rounds {
         saved
     }
 
-    fn cut(&self, replicas: &[String]) -> Result<Snapshot> {
+    fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
         let sent = self.ask(
             |_| Step::Stop(self.attempt),
             |progress| match progress {
@@ -258,8 +258,12 @@ impl Rounds {
         self.job.origin().recall_loans().map_err(|_| Over)?;
         let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
         let origin = origin.map_err(Delayed)?;
-        let cut =
-            |node: NodeId| Step::Cut { replica: replicas[node.index()].clone(), base: self.base };
+        let cut = |node: NodeId| {
+            let Member { name, address, .. } = replicas[node.index()];
+            let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
+            let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
+            Step::Cut { replica: address.clone(), partner, base: self.base }
+        };
         let images = self.ask(cut, |progress| match progress {
             Progress::Cut(image) => Some(image),
             _ => None,

@@ -219,6 +219,14 @@ impl Mesh {
         shared.demand(route, &mut outbox);
     }
 
+    /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.
+    pub fn probe(&self, peer: NodeId) {
+        let Channel { route, outbox, tally } = self.0.channel(Route { peer, lane: Lane::Urgent });
+        let mut outbox = outbox.lock();
+        outbox.signal(tally, Kind::Ping);
+        self.0.demand(*route, &mut outbox);
+    }
+
     /// Waits until every living peer has what was sent to it, and says whether that was in time.
     pub fn flush(&self, patience: Duration) -> bool {
         let deadline = Instant::now() + patience;

@@ -115,3 +115,13 @@ fn a_port_where_nothing_listens_is_reported_at_once() {
     let launcher = Member::of(Mesh::for_launcher(membership, credentials(), monotonic_now()));
     assert!(matches!(launcher.news(), Err((NodeId(0), Loss::Deserted(_)))));
 }
+
+#[test]
+fn a_probe_finds_out_a_peer_that_nothing_was_sent_to() {
+    let (members, proxies) = behind_proxies(3);
+    proxies[2].hold_replies(true);
+    members[0].mesh.probe(NodeId(1));
+    members[0].mesh.probe(NodeId(2));
+    let loss = Loss::Unreachable(Duration::from_secs(8));
+    assert_eq!(members[0].news().err(), Some((NodeId(2), loss)));
+}

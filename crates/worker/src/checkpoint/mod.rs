@@ -55,7 +55,11 @@ impl Keeper {
                 }
                 report(node, Progress::Settled);
             }
-            Step::Cut { replica, base } => self.cut(replica, base),
+            Step::Cut { replica, partner, base } => {
+                // Otherwise a split between two idle nodes would fail every checkpoint for ever.
+                node.probe(partner);
+                self.cut(replica, base);
+            }
             Step::Resume => {
                 self.round = None;
                 node.memory.refuse_offers(false);
