@@ -123,3 +123,46 @@ and watched 221 changes of epoch. Stalls are the ledger's (about 20 MB), after f
 | pause-launcher | 9 | 0 | 16.3 | 16.5 |
 | short-pause-launcher | 8 | 0 | 1.6 | 2.0 |
 | drain | 9 | 0 | 0.6 | 2.1 |
+
+## The check repeated, after loans, huge pages and automatic placement
+
+At commit 3d48032, by someone who wrote none of the code, at a load average of up to 70. All with seed 1. The campaign always says
+`--placement spread`, whereas the default is `auto`, so it was also run from a copy with that one word changed.
+
+| Build | Placement | Faults | Checkpoints traced | Failed trials |
+|---|---|--:|--:|---|
+| 3d48032 | spread | 252 | 278 | 0 of 56 |
+| 3d48032 | auto | 233 | 273 | 3 of 56: bug 6 in one; two were spoilt from outside |
+| With bug 6 mended | spread | 256 | 270 | 0 of 56 |
+| With bug 6 mended | auto | 235 | 279 | 0 of 56 |
+
+In the two that were spoilt, paused launchers woke with `SIGHUP` at the same instant, when the shell that had started the campaign ended.
+
+**Bug 6: a split between two idle nodes failed every checkpoint, and was never noticed.** Silence was only measured on a route
+with something to send. With all threads gathered on one node the others send each other nothing, but their stores still must. On three
+nodes every choice of replicas crosses the split, so the job ran on unprotected, with only warnings, until trial 43 gave up after 90 s.
+Now each node pings its replica's node at every cut. Pinging all pairs was rejected unmeasured, since it needs a connection for each.
+
+| Longest stall, s, in the three clean runs | |
+|---|--:|
+| A killed worker, daemon or launcher | 1.0 |
+| A node that is paused, cut off or without power | 11.1 |
+| A paused launcher | 16.6 |
+| A blackout | 19.5 |
+| A frozen disk | 10.6 |
+
+The last is new. In trial 43, which freezes a disk for about 10 s during a checkpoint, the threads stood still throughout in both runs
+after the fix, which ran side by side, and in neither before it. Three more runs of that trial with the fix gave 0.1, 0.1, 0.1 s. The likely cause is
+that a page which is about to change is first written to the store, but that was read in the code and not traced.
+
+`scripts/campaign-protocol` at 3d48032 found no violation in 100,000 seeds or in any scenario. In the recovery model 1 of 100,000 met the
+documented exception.
+
+**The campaign hardly tests loans:** in 100 rounds the ledger made 16 calls on loan and 7,541 at the origin. So a guest was written
+for the occasion, and not kept. Five threads write chains of random records in small pieces, to four files and standard output, read
+an input, and exit without closing. It gave the right answer in 32 of 32 jobs, through 110 killed workers, 30 killed launchers, 30 pauses
+and 20 drains. The 24 that were counted each served over 200,000 calls on loan, and nine were seen to have huge pages. A job whose
+borrower was frozen did not end, and finished rightly once that was killed.
+
+One claim was false. A store by another process through a shared mapping need not change the file's times, and a reader got the old
+byte 1.5 s later. That is now documented. [promises.md](../docs/promises.md) lists what else no kept test covers.
