@@ -126,7 +126,7 @@ and watched 221 changes of epoch. Stalls are the ledger's (about 20 MB), after f
 
 ## The check repeated, after loans, huge pages and automatic placement
 
-At commit 3d48032, by someone who wrote none of the code, at a load average of up to 70. All with seed 1. The campaign always says
+At commit 3d48032, by someone who wrote none of the code, at a load average of up to 72. All with seed 1. The campaign always says
 `--placement spread`, whereas the default is `auto`, so it was also run from a copy with that one word changed.
 
 | Build | Placement | Faults | Checkpoints traced | Failed trials |
@@ -161,7 +161,7 @@ documented exception.
 **The campaign hardly tests loans:** in 100 rounds the ledger made 16 calls on loan and 7,541 at the origin. So a guest was written
 for the occasion, and not kept. Five threads write chains of random records in small pieces, to four files and standard output, read
 an input, and exit without closing. It gave the right answer in 32 of 32 jobs, through 110 killed workers, 30 killed launchers, 30 pauses
-and 20 drains. The 24 that were counted each served over 200,000 calls on loan, and nine were seen to have huge pages. A job whose
+and 20 drains. The 24 that were counted each served over 200,000 calls on loan, and ten were seen to have huge pages. A job whose
 borrower was frozen did not end, and finished rightly once that was killed.
 
 One claim was false. A store by another process through a shared mapping need not change the file's times, and a reader got the old
