@@ -89,6 +89,7 @@ impl Node {
         match message {
             Peer::Coherence(message) => {
                 let extent = message.extent;
+                self.stats.note_arrival(&message);
                 self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
             }
 

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
+use tessellate_protocol::coherence::{Body, Message};
 use tessellate_types::Usage;
 use tessellate_wire::{Decision, NodeStats};
 
@@ -32,6 +33,12 @@ impl Counter {
 }
 
 impl Stats {
+    pub fn note_arrival<C>(&self, message: &Message<C>) {
+        if matches!(message.body, Body::Request(_)) {
+            self.directory_requests.add(1);
+        }
+    }
+
     pub fn remote_fault(&self, waited: Duration) {
         let new = || Histogram::new(2).expect("two significant figures are allowed");
         let recorded =

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tessellate_policy::Heat;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Body, Host, Message, NoRoom, Outcome};
+use tessellate_protocol::coherence::{Host, Message, NoRoom, Outcome};
 use tessellate_protocol::futex::Answer;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
@@ -40,10 +40,8 @@ impl Host for Driver<'_> {
     type Content = Content;
 
     fn send(&mut self, to: NodeId, message: Message<Content>) {
-        if matches!(message.body, Body::Request(_)) {
-            self.node.stats.directory_requests.add(1);
-        }
         if to == self.node.id {
+            self.node.stats.note_arrival(&message);
             return self.to_self.push_back(message);
         }
         self.node.stats.page_transfers.add(message.content_pages());
