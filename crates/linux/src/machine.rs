@@ -93,6 +93,12 @@ pub trait Machine {
     fn heap(&mut self) -> Span;
     fn set_heap(&mut self, heap: Span);
 
+    /// Wrappers for glibc's allocator, after a table of what they wrap and where they are.
+    /// Only asked for if `cluster().relink` says to pad.
+    fn padding_code(&self) -> &'static [u8] {
+        panic!("this machine cannot pad allocations")
+    }
+
     // Futexes. Words are aligned. Private and shared futexes are the same thing.
 
     /// `EAGAIN` if the word is not `expected`. Can be interrupted.

@@ -20,6 +20,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 pub mod idle;
+pub mod padding;
 mod self_test;
 mod signals;
 pub mod thread;

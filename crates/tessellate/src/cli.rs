@@ -151,7 +151,7 @@ pub struct RunArguments {
     /// Leave the program's table of library calls beside its global variables
     #[arg(long)]
     pub no_jump_slot_move: bool,
-    /// Do not add a page to the program's large allocations to keep them apart
+    /// Do not leave a page on each side of the program's large allocations
     #[arg(long)]
     pub no_padding: bool,
     /// Keep the job's record and control socket here

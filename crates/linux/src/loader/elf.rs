@@ -99,6 +99,12 @@ impl Elf {
                 .any(|entry| entry.p_flags & abi::PF_X != 0),
         })
     }
+
+    /// Where the byte at this address is in the file.
+    pub fn in_file(&self, addr: Addr) -> Option<u64> {
+        let segment = self.segments.iter().find(|segment| segment.memory.contains(addr))?;
+        Some(segment.file.start + (addr - segment.memory.start))
+    }
 }
 
 impl Segment {

@@ -13,6 +13,7 @@ mod stack;
 
 pub use check::{HEAD_LEN, Unloadable, check};
 pub use relink::Relink;
+pub(crate) use relink::wrap_allocator;
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
 use crate::calls::{self, Caller, Description, Limit, ProcessCall};
@@ -81,7 +82,7 @@ impl Executable {
     pub fn load(self, machine: &mut dyn Machine, caller: Caller) -> Result<Registers, Errno> {
         let elf = &self.program.elf;
         let bias = self.program.map(machine, Place::Vacant(PIE_BASE + elf.extent.start.0))?;
-        let end = machine.cluster().relink.for_environment(&self.env).apply(machine, elf, bias)?;
+        let end = machine.cluster().relink.apply(machine, elf, bias)?;
         machine.set_heap(Span::at(end, 0));
         let (entry, interpreter_bias) = match &self.interpreter {
             Some(image) => {

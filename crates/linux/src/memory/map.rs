@@ -7,7 +7,7 @@ use super::layout::{LOW_AREA, STACK_AREA};
 use super::{Contents, commit, pages, shared_files};
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
-use crate::{Errno, Machine, Place, files};
+use crate::{Errno, Machine, Place, files, loader};
 
 pub fn mmap(
     cx: &mut Context,
@@ -37,6 +37,11 @@ pub fn mmap(
 
     let start = shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?;
     shared_files::warn_of_children(cx, mapping)?;
+    // The kernel ignores this flag, and only the dynamic linker still gives it.
+    let is_library = has(libc::MAP_DENYWRITE) && offset == 0 && mapping.sharing == Sharing::Private;
+    if is_library && cx.machine.cluster().relink.pad_allocations {
+        loader::wrap_allocator(cx.machine, Span::at(Addr(start), len))?;
+    }
     Ok(start)
 }
 

@@ -110,6 +110,10 @@ impl Machine for Guest {
         self.node.now()
     }
 
+    fn padding_code(&self) -> &'static [u8] {
+        tessellate_sys::padding::code()
+    }
+
     fn vdso(&self) -> Option<&'static [u8]> {
         self.node.plan.shortcuts.vdso.then(tessellate_sys::vdso::image)
     }

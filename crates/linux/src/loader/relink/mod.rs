@@ -5,7 +5,7 @@
 //!   first global variables. If one of those is a lock or a counter, each store to it stops every
 //!   library call on every other node. So the slots move to a page of their own.
 //! - `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
-//!   a table that everybody reads. So large requests are padded by a page.
+//!   a table that everybody reads. So large blocks are padded: see [`padding`].
 //!
 //! A slot is reached through its stub and its relocation, so those are rewritten. A program that
 //! discards its own code gets the old stubs back from the file, so each old slot leads to the new.
@@ -13,7 +13,8 @@
 mod imports;
 mod padding;
 
-use imports::{Import, JUMP_LEN, jump_to, jump_via};
+use imports::{Import, JUMP_LEN, jump_via};
+pub(crate) use padding::wrap_allocator;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
 
@@ -31,12 +32,6 @@ pub struct Relink {
 impl Relink {
     pub const ALL: Relink = Relink { move_jump_slots: true, pad_allocations: true };
 
-    /// A preloaded library may replace `malloc`. See [`padding`] for why that matters.
-    pub(super) fn for_environment(self, env: &[Vec<u8>]) -> Relink {
-        let preloads = env.iter().any(|variable| variable.starts_with(b"LD_PRELOAD="));
-        Relink { pad_allocations: self.pad_allocations && !preloads, ..self }
-    }
-
     /// Changes a program that has just been mapped, and returns where it now ends.
     pub(super) fn apply(
         self,
@@ -46,7 +41,7 @@ impl Relink {
     ) -> Result<Addr, Errno> {
         let end = elf.extent.end + bias;
         let is_in_reach = elf.extent.len() < i32::MAX as u64 / 2;
-        if !(self.move_jump_slots || self.pad_allocations) || !is_in_reach {
+        if !self.move_jump_slots || !is_in_reach {
             return Ok(end);
         }
         // A file that cannot be read this way is for the dynamic linker to complain about.
@@ -56,10 +51,9 @@ impl Relink {
         }
 
         // After a gap, so that running off the end of the variables cannot reach them.
-        let thunks = Span::at(end + PAGE_SIZE, PAGE_SIZE);
-        let detours = Span::at(thunks.end, imports.len() as u64 * JUMP_LEN).page_aligned();
+        let detours = Span::at(end + PAGE_SIZE, imports.len() as u64 * JUMP_LEN).page_aligned();
         let slots = Span::at(detours.end, imports.len() as u64 * WORD).page_aligned();
-        let added = Span { start: thunks.start, end: slots.end };
+        let added = Span { start: detours.start, end: slots.end };
         machine.map(
             Place::Vacant(added.start),
             added.len(),
@@ -67,40 +61,24 @@ impl Relink {
         )?;
 
         let mut edits = Vec::new();
-        let mut next_thunk = thunks.start;
         for (index, import) in (0..).zip(&imports) {
-            let mut slot = import.slot;
-            if self.move_jump_slots && !import.is_read_only {
-                slot = slots.start + index * WORD;
-                edits.extend(move_slot(import, slot, detours.start + index * JUMP_LEN, bias));
-            }
-            if self.pad_allocations
-                && import.is_from_glibc
-                && let Some(mut thunk) = padding::code_for(&import.name)
-                && thunks.covers(Span::at(next_thunk, thunk.len() as u64 + JUMP_LEN))
-            {
-                thunk.extend(jump_via(next_thunk + thunk.len() as u64, slot));
-                edits.push((import.stub, jump_to(import.stub, next_thunk).into()));
-                let len = thunk.len() as u64;
-                edits.push((next_thunk, thunk));
-                next_thunk = next_thunk + len;
-            } else if slot != import.slot {
-                edits.push((import.stub, jump_via(import.stub, slot).into()));
-            }
+            let (slot, detour) = (slots.start + index * WORD, detours.start + index * JUMP_LEN);
+            edits.extend(move_slot(import, slot, detour, bias));
         }
         overwrite(machine, Span { start: elf.extent.start + bias, end }, &edits)?;
-        machine.protect(Span { end: detours.end, ..thunks }, Prot(Prot::READ.0 | Prot::EXEC.0))?;
+        machine.protect(detours, Prot(Prot::READ.0 | Prot::EXEC.0))?;
         Ok(added.end)
     }
 }
 
 type Edit = (Addr, Vec<u8>);
 
-fn move_slot(import: &Import, to: Addr, detour: Addr, bias: u64) -> [Edit; 4] {
+fn move_slot(import: &Import, to: Addr, detour: Addr, bias: u64) -> [Edit; 5] {
     [
         (to, import.unbound.to_le_bytes().into()),
         (import.relocation, (to - bias).0.to_le_bytes().into()),
         (import.slot, detour.0.to_le_bytes().into()),
+        (import.stub, jump_via(import.stub, to).into()),
         (detour, jump_via(detour, to).into()),
     ]
 }

@@ -1,48 +1,98 @@
-//! Machine code that adds a page to the size in a call of `malloc`, `calloc` or `realloc`.
+//! Leaves an unused page on each side of the large blocks that glibc's allocator gives out.
 //!
-//! Only glibc's allocator is padded. Others may be told a block's size when it is freed, and are
-//! corrupted if that is not the size that they were asked for. The code changes only registers
-//! that the function may change, and leaves sizes that could overflow alone.
+//! When the dynamic linker maps glibc, the allocator's symbols are changed to name our wrappers.
+//! So they are reached from every library, however it was linked, and never by a program that has
+//! an allocator of its own.
 
-use tessellate_types::PAGE_SIZE;
+use elf::abi;
+use elf::endian::LittleEndian;
+use elf::file::Class;
+use elf::hash::GnuHashTable;
+use elf::string_table::StringTable;
+use elf::symbol::SymbolTable;
+use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
 
-/// The padding is at most an eighth.
-const SMALLEST: u32 = 32 << 10;
-const RANGE: [u8; 4] = (1_u32 << 30).to_le_bytes();
-const PADDING: u32 = PAGE_SIZE as u32;
+use super::imports::{Dynamic, ENTRY_LEN};
+use super::{Edit, WORD, overwrite};
+use crate::loader::elf::{Elf, Header};
+use crate::{Errno, Machine, Place};
 
-/// What must run before the jump to the function with this name.
-pub fn code_for(name: &[u8; 8]) -> Option<Vec<u8>> {
-    const RDI: u8 = 7;
-    const RSI: u8 = 6;
-    match name {
-        [b'm', b'a', b'l', b'l', b'o', b'c', 0, _] => Some(pad_register(RDI)),
-        b"realloc\0" => Some(pad_register(RSI)),
-        [b'c', b'a', b'l', b'l', b'o', b'c', 0, _] => Some(pad_product()),
-        _ => None,
+/// In the wrappers' order. What takes a block is wrapped under each name that it may have.
+const FUNCTIONS: [&[&str]; 5] = [
+    &["malloc"],
+    &["calloc"],
+    &["realloc", "__libc_realloc"],
+    &["free", "__libc_free", "cfree", "free_sized", "free_aligned_sized"],
+    &["malloc_usable_size"],
+];
+const GLIBC: &[u8; 10] = b"libc.so.6\0";
+/// Of the tables of symbols and names.
+const LARGEST_TABLES: u64 = 1 << 20;
+const VALUE_IN_SYMBOL: u64 = 8;
+
+/// One of the [`FUNCTIONS`].
+struct Function {
+    addr: Addr,
+    /// Where its symbols are.
+    symbols: Vec<Addr>,
+}
+
+/// `library` has just been mapped from the start of its file. Any but glibc is left alone.
+pub fn wrap_allocator(machine: &mut dyn Machine, library: Span) -> Result<(), Errno> {
+    let Some(functions) = find_allocator(machine, library) else { return Ok(()) };
+    let code = machine.padding_code();
+    let at = machine.map(Place::Anywhere, PAGE_SIZE, Mapping::anonymous(Prot::READ_WRITE))?;
+    machine.write(at, code)?;
+
+    let offsets = code.as_chunks().0[FUNCTIONS.len()..].iter().copied().map(u64::from_le_bytes);
+    let mut edits: Vec<Edit> = Vec::new();
+    for ((index, function), offset) in (0..).zip(functions).zip(offsets) {
+        machine.write(at + index * WORD, &function.addr.0.to_le_bytes())?;
+        let value = (at + offset).0.wrapping_sub(library.start.0).to_le_bytes();
+        edits.extend(function.symbols.iter().map(|&it| (it + VALUE_IN_SYMBOL, value.into())));
     }
+    machine.protect(Span::at(at, PAGE_SIZE), Prot(Prot::READ.0 | Prot::EXEC.0))?;
+    overwrite(machine, library, &edits)
 }
 
-#[rustfmt::skip]
-fn pad_register(size: u8) -> Vec<u8> {
-    [
-        &[0x48, 0x8d, 0x80 | size][..], &SMALLEST.wrapping_neg().to_le_bytes(), // lea rax, [size - SMALLEST]
-        &[0x48, 0x3d], &RANGE,                                                  // cmp rax, RANGE
-        &[0x73, 7],                                                             // jae done
-        &[0x48, 0x81, 0xc0 | size], &PADDING.to_le_bytes(),                     // add size, PADDING
-    ].concat()
+fn find_allocator(machine: &mut dyn Machine, library: Span) -> Option<Vec<Function>> {
+    let head = read(machine, library, 0, PAGE_SIZE)?;
+    let header = Header::parse(&head, library.len()).ok()?;
+    let table = head.get(header.table.start as usize..header.table.end as usize)?;
+    let elf = Elf::parse(&header, table, u64::MAX).ok()?;
+
+    // Only the first segment is where it belongs yet.
+    let first = elf.segments.first().filter(|it| it.file.start == 0 && it.memory.start.0 == 0)?;
+    let dynamic = elf.in_file(elf.dynamic?).filter(|&offset| offset < library.len())?;
+    let dynamic = Dynamic::read(machine, library.start + dynamic).ok()?;
+    let name = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_SONAME))?;
+    if read(machine, library, name, GLIBC.len() as u64)? != GLIBC {
+        return None;
+    }
+
+    let end = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_STRSZ))?;
+    let tables = read(machine, library, 0, end.min(first.file.end).min(LARGEST_TABLES))?;
+    let from = |tag| tables.get(dynamic.value(tag) as usize..);
+    let hash = GnuHashTable::new(LittleEndian, Class::ELF64, from(abi::DT_GNU_HASH)?).ok()?;
+    let symbols = SymbolTable::new(LittleEndian, Class::ELF64, from(abi::DT_SYMTAB)?);
+    let names = StringTable::new(from(abi::DT_STRTAB)?);
+    let first_symbol = library.start + dynamic.value(abi::DT_SYMTAB);
+
+    let find_function = |aliases: &&[&str]| {
+        let found = aliases.iter().map(|name| hash.find(name.as_bytes(), &symbols, &names));
+        let found = found.collect::<Result<Vec<_>, _>>().ok()?;
+        let (_, main) = found[0].as_ref().filter(|(_, it)| it.st_symtype() == abi::STT_FUNC)?;
+        let indexes = found.iter().flatten().map(|(index, _)| *index as u64);
+        Some(Function {
+            addr: library.start + main.st_value,
+            symbols: indexes.map(|index| first_symbol + index * ENTRY_LEN).collect(),
+        })
+    };
+    FUNCTIONS.iter().map(find_function).collect()
 }
 
-#[rustfmt::skip]
-fn pad_product() -> Vec<u8> {
-    [
-        &[0x48, 0x89, 0xf8][..],                                  // mov rax, rdi
-        &[0x48, 0xf7, 0xe6],                                      // mul rsi
-        &[0x70, 26],                                              // jo done
-        &[0x48, 0x2d], &SMALLEST.to_le_bytes(),                   // sub rax, SMALLEST
-        &[0x48, 0x3d], &RANGE,                                    // cmp rax, RANGE
-        &[0x73, 12],                                              // jae done
-        &[0x48, 0x8d, 0xb0], &(SMALLEST + PADDING).to_le_bytes(), // lea rsi, [rax + SMALLEST + PADDING]
-        &[0xbf, 1, 0, 0, 0],                                      // mov edi, 1
-    ].concat()
+fn read(machine: &mut dyn Machine, library: Span, offset: u64, len: u64) -> Option<Vec<u8>> {
+    offset.checked_add(len).filter(|&end| end <= library.len())?;
+    let mut bytes = vec![0; len as usize];
+    machine.read(library.start + offset, &mut bytes).ok().map(|()| bytes)
 }

@@ -1,0 +1,19 @@
+//! Guest code that wraps glibc's allocator, and leaves an unused page on each side of a large block.
+
+use std::arch::global_asm;
+use std::slice;
+
+global_asm!(include_str!("wrappers.s"));
+
+unsafe extern "C" {
+    static tessellate_padding: u8;
+    static tessellate_padding_end: u8;
+}
+
+/// It runs at any address. It starts with room for the addresses of `malloc`, `calloc`, `realloc`,
+/// `free` and `malloc_usable_size`, which are followed by the offsets of their wrappers.
+pub fn code() -> &'static [u8] {
+    let (start, end) = (&raw const tessellate_padding, &raw const tessellate_padding_end);
+    // SAFETY: the assembly put read-only bytes between the two.
+    unsafe { slice::from_raw_parts(start, end.addr() - start.addr()) }
+}
