@@ -82,9 +82,8 @@ impl Guest {
         };
         let before = shard.wakes();
         shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
-        if shard.wakes() > before {
-            self.hand_over(&mut shard, word);
-        }
+        let woken_here = shard.wakes() - before;
+        self.hand_over(&mut shard, word, woken_here);
         drop(shard);
         unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
     }

@@ -16,8 +16,6 @@ use super::Guest;
 use super::pins::Pins;
 use crate::memory::Locked;
 
-/// Time for a thread that has been woken to get a core.
-const HAND_OVER: Duration = Duration::from_micros(300);
 /// Time for a short critical section.
 const SECTION: Duration = Duration::from_micros(100);
 
@@ -66,9 +64,9 @@ impl Guest {
     }
 
     /// This thread has woken others on its own node, who will want the word next.
-    pub fn hand_over(&self, shard: &mut Locked, word: Addr) {
+    pub fn hand_over(&self, shard: &mut Locked, word: Addr, woken: u64) {
         if self.has_long_holds() {
-            shard.stretch_hold(word.page(), HAND_OVER);
+            shard.bequeath_hold(word.page(), woken);
         }
     }
 
@@ -76,7 +74,7 @@ impl Guest {
     pub fn take_over(&mut self, word: Addr) {
         if self.has_long_holds() {
             let extent = word.page().extent();
-            let ticket = self.node.shard(extent).stretch_hold(word.page(), SECTION);
+            let ticket = self.node.shard(extent).inherit_hold(word.page(), SECTION);
             self.grip = ticket.map(|ticket| Grip { extent, ticket, hold: SECTION });
         }
     }

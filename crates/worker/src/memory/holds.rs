@@ -23,6 +23,18 @@ pub(super) struct Hold {
     until: JobTime,
     limit: JobTime,
     alarm: Option<JobTime>,
+    /// Threads that were woken to use the page, and are still waiting for a core.
+    heirs: u64,
+}
+
+impl Hold {
+    fn end(&self) -> JobTime {
+        if self.heirs > 0 { self.until.max(self.limit) } else { self.until }
+    }
+
+    fn is_of(&self, page: Page) -> bool {
+        (self.extent, self.pages) == (page.extent(), page.as_set())
+    }
 }
 
 /// When to look at the holds that another node is waiting for.
@@ -37,7 +49,7 @@ impl Locked {
     pub fn hold(&mut self, extent: Extent, pages: PageSet, ticket: Ticket, time: Duration) {
         let now = self.node.now();
         let (until, limit) = (now + time, now + LONGEST_VISIT);
-        self.state.holds.push(Hold { extent, pages, ticket, until, limit, alarm: None });
+        self.state.holds.push(Hold { extent, pages, ticket, until, limit, alarm: None, heirs: 0 });
         self.watch_holds(extent);
     }
 
@@ -45,7 +57,7 @@ impl Locked {
     pub fn reset_hold(&mut self, ticket: Ticket, time: Duration, grace: Duration) -> bool {
         let now = self.node.now();
         let mut holds = self.state.holds.iter_mut();
-        let Some(hold) = holds.find(|hold| hold.ticket == ticket && hold.until > now) else {
+        let Some(hold) = holds.find(|hold| hold.ticket == ticket && hold.end() > now) else {
             return false;
         };
         hold.until = (hold.limit + grace).min(now + time);
@@ -54,13 +66,23 @@ impl Locked {
         true
     }
 
+    /// If the page is being held, keeps it until `heirs` more threads have inherited the hold, or
+    /// its limit comes.
+    pub fn bequeath_hold(&mut self, page: Page, heirs: u64) {
+        let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
+        if let Some(hold) = holds.min_by_key(|hold| hold.until) {
+            hold.heirs += heirs;
+        }
+    }
+
     /// If the page is being held, makes that last at least `time` longer, within its limit.
-    /// Returns the hold that it chose: the one nearest its end, which no other thread needs.
-    pub fn stretch_hold(&mut self, page: Page, time: Duration) -> Option<Ticket> {
+    /// Returns the hold that it chose: one that was bequeathed, or else the one nearest its end,
+    /// which no other thread needs.
+    pub fn inherit_hold(&mut self, page: Page, time: Duration) -> Option<Ticket> {
         let until = self.node.now() + time;
-        let holds = self.state.holds.iter_mut();
-        let holds = holds.filter(|it| (it.extent, it.pages) == (page.extent(), page.as_set()));
-        let hold = holds.min_by_key(|hold| hold.until)?;
+        let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
+        let hold = holds.min_by_key(|hold| (hold.heirs == 0, hold.until))?;
+        hold.heirs = hold.heirs.saturating_sub(1);
         hold.until = hold.until.max(until.min(hold.limit));
         let ticket = hold.ticket;
         self.watch_holds(page.extent());
@@ -70,7 +92,9 @@ impl Locked {
     /// For pages that nobody will want any more. The next step lets go of them.
     pub fn cut_holds_short(&mut self, extent: Extent, pages: PageSet) {
         let is_moot = |hold: &&mut Hold| hold.extent == extent && hold.pages.overlaps(pages);
-        self.state.holds.iter_mut().filter(is_moot).for_each(|hold| hold.until = JobTime(0));
+        for hold in self.state.holds.iter_mut().filter(is_moot) {
+            (hold.until, hold.heirs) = (JobTime(0), 0);
+        }
     }
 
     pub(super) fn release_expired_holds(&mut self) {
@@ -78,7 +102,7 @@ impl Locked {
             return;
         }
         let now = self.node.now();
-        while let Some(index) = self.state.holds.iter().position(|hold| hold.until <= now) {
+        while let Some(index) = self.state.holds.iter().position(|hold| hold.end() <= now) {
             let Hold { extent, ticket, .. } = self.state.holds.swap_remove(index);
             self.drive(|shard, host| shard.release(host, extent, ticket));
         }
@@ -91,9 +115,9 @@ impl Locked {
         let now = self.node.now();
         for hold in self.state.holds.iter_mut().filter(|hold| hold.extent == extent) {
             // An alarm that rings early sets the next.
-            if hold.alarm.is_none_or(|alarm| alarm <= now || alarm > hold.until) {
-                hold.alarm = Some(hold.until);
-                self.node.memory.alarms.set(hold.until, extent);
+            if hold.alarm.is_none_or(|alarm| alarm <= now || alarm > hold.end()) {
+                hold.alarm = Some(hold.end());
+                self.node.memory.alarms.set(hold.end(), extent);
             }
         }
     }
