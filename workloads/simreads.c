@@ -10,6 +10,8 @@
  * the long reads each have their own random stream: changing the coverage of
  * one kind of read leaves the other files as they were. With -p the short reads
  * go to standard output instead, mates in turn, for data larger than the disk.
+ * Each -b batch has other short reads of the same genome, so that many can be
+ * made at once.
  */
 #include <stdint.h>
 #include <stdio.h>
@@ -22,7 +24,7 @@ static const char BASE[] = "ACGT";
 
 static uint64_t seed = 1, genome_len = 1000000, short_cov = 30, long_cov = 0;
 static uint64_t read_len = 100, insert = 400, long_len = 10000;
-static uint64_t short_err_ppm = 5000, long_err_ppm = 80000, repeat_pct = 5;
+static uint64_t short_err_ppm = 5000, long_err_ppm = 80000, repeat_pct = 5, batch = 0;
 static uint8_t *genome; /* one base, 0 to 3, per byte */
 static uint8_t *knots;  /* relative depth, 40 to 160, every KNOT bases */
 static uint64_t state;
@@ -136,7 +138,7 @@ static void write_short(const char *prefix) {
     uint64_t threshold[MAX_READ];
     for (uint64_t i = 0; i < read_len; i++)
         threshold[i] = (short_err_ppm << 32) / 1000000 * (read_len + 2 * i) / (2 * read_len);
-    start_stream(1);
+    start_stream(1 + (batch << 40));
     for (uint64_t n = 0; n < genome_len * short_cov / (2 * read_len); n++) {
         uint64_t len = around(insert, insert / 4);
         if (len < read_len) len = read_len;
@@ -188,7 +190,7 @@ static void usage(void) {
           "  -c short coverage (30; 0: none)  -l read length, at most 1000 (100)\n"
           "  -i insert size (400)             -e short errors per million bases (5000)\n"
           "  -C long coverage (0: none)       -L mean length, at most half the genome (10k)\n"
-          "  -E long errors per million bases (80000)\n", stderr);
+          "  -E long errors per million bases (80000)          -b batch of short reads (0)\n", stderr);
     exit(2);
 }
 
@@ -204,9 +206,10 @@ static uint64_t number(const char *s) {
 
 int main(int argc, char **argv) {
     const char *prefix = NULL;
-    for (int c; (c = getopt(argc, argv, "po:s:g:r:c:l:i:e:C:L:E:")) != -1;) {
+    for (int c; (c = getopt(argc, argv, "pb:o:s:g:r:c:l:i:e:C:L:E:")) != -1;) {
         switch (c) {
         case 'p': piped = 1; break;
+        case 'b': batch = number(optarg); break;
         case 'o': prefix = optarg; break;
         case 's': seed = number(optarg); break;
         case 'g': genome_len = number(optarg); break;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use tessellate_types::Usage;
 use tessellate_wire::{Decision, NodeStats};
 
 use crate::board::Board;
@@ -94,14 +95,18 @@ fn placement(decision: &Decision) -> Value {
 
 /// The same figures describe one node or all.
 fn counters(nodes: &[&[NodeStats]]) -> Value {
-    let peak = |epochs: &&[NodeStats]| epochs.iter().map(|it| it.usage.peak_resident_bytes).max();
-    let (peak_bytes, nodes) = (nodes.iter().filter_map(peak).sum::<u64>(), nodes.concat());
+    let peak = |gauge: fn(&Usage) -> u64| -> u64 {
+        nodes.iter().filter_map(|epochs| epochs.iter().map(|it| gauge(&it.usage)).max()).sum()
+    };
+    let nodes = nodes.concat();
     let total = |counter: fn(&NodeStats) -> u64| nodes.iter().map(counter).sum::<u64>();
     let mut waits: Vec<_> = nodes.iter().flat_map(|node| &node.fault_us).copied().collect();
     waits.sort_unstable();
     json!({
         "guest_cpu_s": nodes.iter().map(|node| node.usage.cpu).sum::<Duration>().as_secs_f64(),
-        "peak_guest_bytes": peak_bytes,
+        "peak_guest_bytes": peak(|usage| usage.peak_resident_bytes),
+        "peak_runtime_bytes": peak(|usage| usage.peak_overhead.runtime_bytes),
+        "peak_page_table_bytes": peak(|usage| usage.peak_overhead.page_table_bytes),
         "remote_faults": total(|node| node.remote_faults),
         "fault_us": {
             "p50": percentile(&waits, 50),

@@ -12,6 +12,7 @@ mod error;
 pub mod fuzz;
 mod hatch;
 mod mesh;
+mod packing;
 mod secure;
 
 pub use error::Error;
@@ -19,6 +20,7 @@ pub use hatch::Hatch;
 pub use mesh::{
     Handler, Introduction, IoThreads, Lane, Loss, Membership, Mesh, Seat, SlowLink, monotonic_now,
 };
+pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};
 
 /// Reads a message that was sent with [`Mesh::send`]. It may borrow from `bytes`.
@@ -27,6 +29,11 @@ pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error
         Ok((message, [])) => Ok(message),
         _ => Err(Error::Malformed),
     }
+}
+
+/// The opposite of [`decode`].
+pub fn encode(message: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("every message type can be serialized")
 }
 
 fn encode_onto(buffer: &mut Vec<u8>, message: &impl serde::Serialize) {

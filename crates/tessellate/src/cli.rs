@@ -133,6 +133,9 @@ pub struct RunArguments {
     /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
     #[arg(long)]
     pub no_room_to_grow: bool,
+    /// Compress neither large checkpoints nor input that waits for the network
+    #[arg(long)]
+    pub no_compression: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -97,6 +97,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             huge_pages: !arguments.no_huge_pages,
             polling: !arguments.no_polling,
             room_to_grow: !arguments.no_room_to_grow,
+            compression: !arguments.no_compression,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

@@ -18,4 +18,4 @@ pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use segment::{Author, Block, Segment};
 pub use time::JobTime;
-pub use usage::{Capacity, Usage};
+pub use usage::{Capacity, Overhead, Usage};

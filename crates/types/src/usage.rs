@@ -9,6 +9,26 @@ pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
     pub peak_resident_bytes: u64,
+    /// The most that was seen at a heartbeat.
+    pub peak_overhead: Overhead,
+}
+
+/// The memory that running the guest takes, besides its pages.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Overhead {
+    /// The worker's code, stacks, buffers and directory.
+    pub runtime_bytes: u64,
+    /// The kernel's, for the worker. A native run has them too, but only once.
+    pub page_table_bytes: u64,
+}
+
+impl Overhead {
+    pub fn combine(self, other: Overhead, how: fn(u64, u64) -> u64) -> Overhead {
+        Overhead {
+            runtime_bytes: how(self.runtime_bytes, other.runtime_bytes),
+            page_table_bytes: how(self.page_table_bytes, other.page_table_bytes),
+        }
+    }
 }
 
 /// What the guest may use of one node.
@@ -24,6 +44,7 @@ impl Sum for Usage {
             cpu: total.cpu + node.cpu,
             resident_bytes: total.resident_bytes + node.resident_bytes,
             peak_resident_bytes: total.peak_resident_bytes + node.peak_resident_bytes,
+            peak_overhead: total.peak_overhead.combine(node.peak_overhead, u64::saturating_add),
         })
     }
 }

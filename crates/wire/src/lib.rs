@@ -12,7 +12,7 @@ pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
-use tessellate_net::Loss;
+use tessellate_net::{Loss, Packing};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{Capacity, CpuModel, FanOut, NodeId, Tid, Usage};
 
@@ -26,6 +26,13 @@ pub enum ToWorker {
     Launch(Program),
     Reply(CallId, Result<Reply, Interrupted>),
     Loan(Descriptor, ToBorrower),
+    /// Another of these messages, which was `len` bytes long.
+    Packed {
+        packing: Packing,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+        len: usize,
+    },
     /// A signal may be pending for this thread. Ignored if it has left: it is poked again when it
     /// arrives.
     Poke(Tid),
@@ -103,7 +110,7 @@ pub struct Plan {
     pub long_holds: bool,
 }
 
-/// Ways to save time inside one node, which can be turned off to measure them.
+/// Ways to save time, which can be turned off to measure them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Shortcuts {
     /// The guest reads the clock without a trap.
@@ -114,6 +121,8 @@ pub struct Shortcuts {
     pub polling: bool,
     /// A mapping that had to move in order to grow goes where it can grow again.
     pub room_to_grow: bool,
+    /// Large checkpoints are compressed, and so are files that are read faster than the link goes.
+    pub compression: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

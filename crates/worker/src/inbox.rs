@@ -37,6 +37,10 @@ impl Handler for Inbox {
                 self.node().post.deliver(Ticket(call.0), Mail::Origin(reply));
             }
             ToWorker::Loan(file, message) => self.node().on_lender(file, message),
+            ToWorker::Packed { packing, bytes, len } => {
+                let bytes = tessellate_net::unpack(packing, bytes, len);
+                self.on_message(from, &bytes.expect("the same build packed it"));
+            }
             ToWorker::Poke(tid) => self.node().roster.poke(tid),
             ToWorker::Migrate(tid, to) => {
                 if to != self.node().id {
@@ -50,6 +54,7 @@ impl Handler for Inbox {
             ToWorker::Finish => {
                 let node = self.node();
                 node.roster.halt();
+                node.note_overhead();
                 let decisions = node.placer.decisions.lock().clone();
                 node.tell_launcher(&ToLauncher::Finished(
                     node.stats.report(node.usage(), decisions),

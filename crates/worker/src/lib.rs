@@ -21,6 +21,7 @@ mod loans;
 mod mailbox;
 mod memory;
 mod node;
+mod overhead;
 mod peer;
 mod placement;
 mod stats;
@@ -28,7 +29,7 @@ mod threads;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use std::{fs, panic, process, thread};
+use std::{panic, process, thread};
 
 use tessellate_net::{IoThreads, Lane, Mesh};
 use tessellate_store::Home;
@@ -46,6 +47,7 @@ pub fn run(mesh: Mesh, store: Home) -> ! {
     report_panics(mesh.clone());
     let inbox = start(&mesh, store).unwrap_or_else(|reason| fail(&mesh, reason));
     loop {
+        inbox.node.get().inspect(|node| node.note_overhead());
         let usage = inbox.node.get().map(|node| node.usage()).unwrap_or_default();
         let heartbeat = ToLauncher::Heartbeat { usage, at: sys::uptime() };
         mesh.send(NodeId::LAUNCHER, Lane::Urgent, &heartbeat);
@@ -60,7 +62,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     let report = NodeReport {
         worker_pid: process::id(),
         cores: cores.len() as u32,
-        available_memory_bytes: available_memory().ok_or("cannot read /proc/meminfo")?,
+        available_memory_bytes: overhead::available_memory().ok_or("cannot read /proc/meminfo")?,
         cpu_model: sys::cpu::detect(),
     };
 
@@ -82,12 +84,6 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     mesh.start(inbox.clone(), io_threads).map_err(|error| format!("cannot listen: {error}"))?;
     mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Hello(report));
     Ok(inbox)
-}
-
-fn available_memory() -> Option<u64> {
-    let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
-    let line = meminfo.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
 }
 
 /// A broken invariant stops the job, and the user hears why even if this node is far away.

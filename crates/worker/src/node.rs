@@ -20,6 +20,7 @@ use crate::lease::Lease;
 use crate::loans::Loans;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
+use crate::overhead;
 use crate::peer::{Peer, Response};
 use crate::placement::{self, Placer};
 use crate::stats::Stats;
@@ -172,6 +173,13 @@ impl Node {
             cpu: self.roster.cpu_time(),
             resident_bytes: resident * PAGE_SIZE,
             peak_resident_bytes: peak * PAGE_SIZE,
+            peak_overhead: *self.stats.peak_overhead.lock(),
         }
+    }
+
+    pub fn note_overhead(&self) {
+        let now = overhead::measure(|| self.memory.frames.resident_and_peak().0 * PAGE_SIZE);
+        let mut peak = self.stats.peak_overhead.lock();
+        *peak = peak.combine(now.unwrap_or_default(), u64::max);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use tessellate_protocol::coherence::{Body, Message};
-use tessellate_types::Usage;
+use tessellate_types::{Overhead, Usage};
 use tessellate_wire::{Decision, NodeStats};
 
 /// See [`NodeStats`] for what each of these counts.
@@ -16,6 +16,7 @@ pub struct Stats {
     pub origin_calls: Counter,
     pub calls_on_loan: Counter,
     pub migrations: Counter,
+    pub peak_overhead: Mutex<Overhead>,
     fault_us: Mutex<Option<Histogram<u64>>>,
 }
 

@@ -19,6 +19,7 @@ use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{NodeId, Segment, Tid, Usage};
 use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, ToLauncher, ToWorker};
 
+use super::bulk::BulkSender;
 use super::leases::Leases;
 use super::roster::Roster;
 use crate::board::Order;
@@ -73,6 +74,7 @@ pub struct Job {
     pub post: Mutex<Option<Post>>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
     is_current: Mutex<bool>,
+    bulk: Arc<BulkSender>,
     leases: Mutex<Leases>,
     warnings: Mutex<HashSet<String>>,
     events: Sender<Event>,
@@ -80,7 +82,9 @@ pub struct Job {
 
 impl Job {
     pub fn new(mesh: Mesh, keeper: Arc<Keeper>, events: Sender<Event>) -> Job {
+        let compresses = keeper.record().recipe.shortcuts.compression;
         Job {
+            bulk: Arc::new(BulkSender::new(mesh.clone(), compresses)),
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
             leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,
@@ -183,11 +187,13 @@ impl Job {
     fn on_call(&self, from: NodeId, id: CallId, caller: Caller, call: Call) {
         // We may have been paused, and replaced, since the call was made.
         self.keeper.await_lease();
-        let mesh = self.mesh.clone();
+        let (mesh, bulk) = (self.mesh.clone(), self.bulk.clone());
         self.origin().submit(CallKey(from, id.0), caller, call, move |result| {
             let reply = ToWorker::Reply(id, result);
-            let is_large = encoded_size(&reply) > LARGEST_URGENT_REPLY;
-            mesh.send(from, if is_large { Lane::Bulk } else { Lane::Urgent }, &reply);
+            match encoded_size(&reply) > LARGEST_URGENT_REPLY {
+                true => bulk.send(from, &reply),
+                false => mesh.send(from, Lane::Urgent, &reply),
+            }
         });
     }
 

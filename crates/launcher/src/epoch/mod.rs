@@ -1,5 +1,6 @@
 //! One epoch: a fixed set of fresh workers, from their start to their end.
 
+mod bulk;
 mod deal;
 mod fleet;
 mod job;

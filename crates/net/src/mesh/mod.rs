@@ -219,6 +219,13 @@ impl Mesh {
         shared.demand(route, &mut outbox);
     }
 
+    /// How many bytes of the bulk lane are waiting for the link, to all peers together.
+    pub fn backlog(&self) -> u64 {
+        let bulk = self.0.channels.iter().filter(|channel| channel.route.lane == Lane::Bulk);
+        let unwritten: u64 = bulk.map(|channel| channel.outbox.lock().unwritten()).sum();
+        unwritten + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
+    }
+
     /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.
     pub fn probe(&self, peer: NodeId) {
         let Channel { route, outbox, tally } = self.0.channel(Route { peer, lane: Lane::Urgent });

@@ -66,6 +66,12 @@ impl Shaper {
         self.outward.lock().pass(lane, monotonic_now(), self.cost(bytes + OVERHEAD_BYTES))
     }
 
+    /// How many bytes have yet to leave.
+    pub fn backlog(&self) -> u64 {
+        let wait = self.outward.lock().bulk_free.since(monotonic_now());
+        (wait.as_secs_f64() * self.link.bytes_per_second.map_or(0, u64::from) as f64) as u64
+    }
+
     /// When a frame is in, whose last byte reaches the card at `arrival`. The two cards work at
     /// the same time, so it is later only if other senders were in the way.
     fn land(&self, lane: Lane, arrival: JobTime, bytes: usize) -> JobTime {

@@ -32,6 +32,10 @@ const JOURNEY: f64 = 0.001;
 const PACE_MEMORY: f64 = 0.5;
 const SLOWEST_PACE: f64 = 0.05;
 
+/// With this many times the memory that the first node has, a job is spread whatever else is seen:
+/// gathered, all its pages would have to pass through that node's one link.
+const FAR_TOO_LARGE: u64 = 2;
+
 pub struct Controller {
     /// Threads are gathered on the first, which is the nearest to the launcher.
     nodes: Vec<Capacity>,
@@ -105,6 +109,12 @@ impl Controller {
             match std::mem::replace(&mut self.mode, Mode::Spread(Trial::default())) {
                 Mode::Gathered(_) if was_restored => {
                     (Mode::Spread(Trial::default()), Some("threads were restored there".into()))
+                }
+                Mode::Gathered(_) if self.is_far_too_large(&tick.all) => {
+                    (Mode::Spread(Trial::default()), Some("the heap needs many nodes".into()))
+                }
+                Mode::Spread(_) if self.is_far_too_large(&tick.all) => {
+                    (Mode::Spread(Trial::default()), None)
                 }
                 Mode::Gathered(crowd) => self.while_gathered(crowd, &tick),
                 Mode::Spread(trial) => self.while_spread(trial, &tick),
@@ -226,6 +236,10 @@ impl Controller {
 
     fn overflows(&self, all: &Sample) -> bool {
         all.owned_bytes > self.home_room()
+    }
+
+    fn is_far_too_large(&self, all: &Sample) -> bool {
+        all.owned_bytes / FAR_TOO_LARGE > self.home_room()
     }
 
     fn home_cores(&self) -> f64 {

@@ -213,6 +213,13 @@ fn threads_are_shared_by_cores() {
 }
 
 #[test]
+fn a_heap_of_many_nodes_is_never_gathered() {
+    let mut job = Job::on(32);
+    job.run(Phase { heap_bytes: 240 * GIB, seconds: 5.0, ..THRASH });
+    assert_eq!((job.width, job.widths.len()), (32, 1), "{:?}", job.widths);
+}
+
+#[test]
 fn threads_are_not_moved_for_little() {
     for busy in [[8, 0], [9, 8], [33, 30], [40, 16]] {
         assert_eq!(balance::balance(busy.into(), &with_cores([8, 8]), TOLERATED_RATIO), []);

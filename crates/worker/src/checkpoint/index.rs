@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tessellate_net::Packing;
 use tessellate_types::{Block, Extent, PAGE_SIZE, PageSet, Segment};
 
 /// Where one node's pages are, as of one checkpoint. Unchanged extents stay in older segments.
@@ -17,6 +18,7 @@ pub struct Chunk {
     pub pages: PageSet,
     /// The pages that are in the block. The others are all zeroes.
     pub stored: PageSet,
+    pub packing: Packing,
     pub block: Block,
 }
 

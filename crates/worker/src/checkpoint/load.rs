@@ -8,7 +8,7 @@ use std::thread;
 
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_store::Home;
-use tessellate_types::{Extent, NodeId, PageSet, Segment};
+use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
 use tessellate_wire::Load;
 
 use super::in_parallel;
@@ -45,8 +45,10 @@ pub fn load(
     chunks.sort_unstable_by_key(|(_, chunk)| chunk.block);
 
     in_parallel(node.cores.len() * LOADERS_PER_CORE, &chunks, |(extent, chunk)| {
-        let content = Content::from_parts(chunk.stored, read(&chunk.block)?);
-        install(node, *extent, chunk.pages, &content);
+        let len = chunk.stored.count() as usize * PAGE_SIZE as usize;
+        let bytes = tessellate_net::unpack(chunk.packing, read(&chunk.block)?, len)
+            .map_err(|error| format!("cannot understand {}: {error}", chunk.block.segment))?;
+        install(node, *extent, chunk.pages, &Content::from_parts(chunk.stored, bytes));
         Ok(())
     })?;
     Ok(reader.damaged())

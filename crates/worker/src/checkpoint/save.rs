@@ -1,7 +1,10 @@
+use std::sync::OnceLock;
+
 use parking_lot::Mutex;
+use tessellate_net::{Packing, pack};
 use tessellate_protocol::coherence::Piece;
 use tessellate_store::Writer;
-use tessellate_types::{Extent, PageSet};
+use tessellate_types::{Extent, PAGE_SIZE, PageSet};
 use tessellate_wire::Part;
 
 use super::in_parallel;
@@ -11,34 +14,87 @@ use crate::node::Node;
 
 /// Saving takes one core in this many from the guest.
 const CORES_PER_SAVER: usize = 4;
+/// Copies that wait for a saver: 16 MiB at most.
+const MOST_WAITING: usize = 64;
+/// A smaller part takes neither the link nor the disk for long enough to be worth packing.
+const LEAST_PACKED_BYTES: u64 = 128 << 20;
 
 /// A cut on its way to disk.
 ///
-/// Pages that are about to change go straight to the page cache, so however fast the guest writes,
-/// no copies pile up outside the node's budget.
+/// Pages are copied under their shard's lock, and a few copies may wait to be written outside it.
+/// Beyond that, whoever forces a copy writes it, so however fast the guest stores, copies never
+/// pile up outside the node's budget.
 pub struct Saving {
     writer: Writer,
+    /// Known once the cut is made.
+    packs: OnceLock<bool>,
+    waiting: Mutex<Vec<Copied>>,
     /// The first error spoils the checkpoint, but never disturbs the job.
     chunks: Mutex<Result<Vec<(Extent, Chunk)>, String>>,
 }
 
+struct Copied {
+    extent: Extent,
+    pages: PageSet,
+    content: Content,
+}
+
 impl Saving {
     pub(super) fn new(writer: Writer) -> Saving {
-        Saving { writer, chunks: Mutex::new(Ok(Vec::new())) }
+        let (packs, waiting) = Default::default();
+        Saving { writer, packs, waiting, chunks: Mutex::new(Ok(Vec::new())) }
     }
 
-    pub fn add(&self, extent: Extent, pages: PageSet, content: &Content) {
-        let appended = self.writer.append(content.bytes());
+    pub fn add(&self, extent: Extent, pages: PageSet, content: Content) {
+        let (copied, mut waiting) = (Copied { extent, pages, content }, self.waiting.lock());
+        if waiting.len() < MOST_WAITING {
+            return waiting.push(copied);
+        }
+        drop(waiting);
+        self.write(copied);
+    }
+
+    fn write_waiting(&self) {
+        std::iter::from_fn(|| self.waiting.lock().pop()).for_each(|copied| self.write(copied));
+    }
+
+    fn write(&self, Copied { extent, pages, content }: Copied) {
+        if self.chunks.lock().is_err() {
+            return;
+        }
+        let packed = if self.packs.get() == Some(&true) { pack(content.bytes()) } else { None };
+        let (packing, bytes) = match &packed {
+            Some((packing, bytes)) => (*packing, &bytes[..]),
+            None => (Packing::None, content.bytes()),
+        };
+        let appended = self.writer.append(bytes);
         match (&mut *self.chunks.lock(), appended) {
             (Ok(chunks), Ok(block)) => {
-                chunks.push((extent, Chunk { pages, stored: content.stored(), block }));
+                chunks.push((extent, Chunk { pages, stored: content.stored(), packing, block }));
             }
             (chunks @ Ok(_), Err(error)) => *chunks = Err(error.to_string()),
             (Err(_), _) => {}
         }
     }
 
-    /// Saves whatever the guest has not already forced out, and returns once it is on two machines.
+    /// Saves whatever the guest has not already forced out.
+    fn save_changed(&self, node: &'static Node, pieces: &[Piece]) -> Result<(), String> {
+        let changed: Vec<_> = pieces.iter().filter(|piece| !piece.unchanged).collect();
+        let pages: u64 = changed.iter().map(|piece| u64::from(piece.pages.count())).sum();
+        let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
+        self.packs.get_or_init(|| node.plan.shortcuts.compression && is_large);
+
+        // Each extent is last copied before its own turn here ends, so none is left waiting.
+        in_parallel(node.cores.len().div_ceil(CORES_PER_SAVER), &changed, |piece| {
+            let extent = piece.extent;
+            node.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
+            self.write_waiting();
+            self.writer.pace();
+            Ok(())
+        })
+    }
+
+    /// Returns once the node's part is on two machines.
     pub(super) fn finish(
         &self,
         node: &'static Node,
@@ -47,13 +103,7 @@ impl Saving {
         replica: &str,
     ) -> Result<(Index, Part), String> {
         tessellate_sys::thread::mark_batch();
-        let changed: Vec<_> = pieces.iter().filter(|piece| !piece.unchanged).collect();
-        in_parallel(node.cores.len().div_ceil(CORES_PER_SAVER), &changed, |piece| {
-            let extent = piece.extent;
-            node.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
-            self.writer.pace();
-            Ok(())
-        })?;
+        self.save_changed(node, pieces)?;
         node.memory.end_saving();
 
         let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;

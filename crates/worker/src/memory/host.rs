@@ -105,7 +105,7 @@ impl Host for Driver<'_> {
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
         let saving = self.node.memory.saving.lock().clone().expect("a cut is being saved");
-        saving.add(extent, pages, &self.copy(extent, pages));
+        saving.add(extent, pages, self.copy(extent, pages));
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
