@@ -136,6 +136,9 @@ pub struct RunArguments {
     /// Compress neither large checkpoints nor input that waits for the network
     #[arg(long)]
     pub no_compression: bool,
+    /// Leave the directory on all nodes while threads are gathered, to measure what moving it gains
+    #[arg(long)]
+    pub no_custody: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -98,6 +98,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             polling: !arguments.no_polling,
             room_to_grow: !arguments.no_room_to_grow,
             compression: !arguments.no_compression,
+            custody: !arguments.no_custody,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

@@ -123,6 +123,8 @@ pub struct Shortcuts {
     pub room_to_grow: bool,
     /// Large checkpoints are compressed, and so are files that are read faster than the link goes.
     pub compression: bool,
+    /// While threads are gathered on one node, the whole directory is kept there too.
+    pub custody: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -109,9 +109,7 @@ impl Node {
                 self.respond(asker, Response::Ack);
             }
 
-            Peer::ListTouched(asker, span) => {
-                self.respond(asker, Response::Touched(self.memory.touched(span)));
-            }
+            Peer::Custody(message) => self.on_custody(message),
             Peer::Offer { asker, pages, stuck } => {
                 self.respond(asker, Response::Adopting(memory::adopt(self, pages, stuck)));
             }

@@ -72,7 +72,7 @@ impl Node {
             window,
             authority: Mutex::new(Authority::new(id, plan.nodes)),
             view: View::new(window),
-            memory: Memory::new(id, plan.nodes, plan.fan_out, plan.memory_budget_bytes / PAGE_SIZE),
+            memory: Memory::new(id, &plan),
             roster: Roster::new(plan.nodes),
             placer: Placer::new(&plan),
             post: PostOffice::default(),

@@ -6,7 +6,7 @@ use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, PageSet, Span, Tid, Usage};
 use tessellate_wire::Traveller;
 
-use crate::memory::Content;
+use crate::memory::{Content, custody};
 use crate::placement;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,8 +19,7 @@ pub enum Peer {
     /// From a zone's authority. Answered by `Ack`.
     Revoke(Asker, Span),
 
-    /// Which extents of the span, of those that have their home here, have been touched?
-    ListTouched(Asker, Span),
+    Custody(custody::Message),
     /// Please adopt these pages, as far as there is room.
     Offer {
         asker: Asker,
@@ -44,7 +43,11 @@ pub enum Peer {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
     Mapping(mapping::Reply),
-    Touched(Vec<Extent>),
+    /// And how many shards of how many homes that covers, all told.
+    Touched {
+        extents: Vec<Extent>,
+        searched: u32,
+    },
     Adopting(Vec<(Extent, PageSet)>),
     Usage(Usage),
     Ack,

@@ -39,6 +39,9 @@ pub enum Mark {
     Prefetched,
     Discarded,
     DiscardSkipped,
+    LedgerMovedInTransfer,
+    ForwardedToSeat,
+    ForwardedToHome,
 
     MigratedInFault,
     MigratedHoldingPins,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
@@ -11,7 +12,7 @@ use super::supply::Supply;
 use super::{Host, Site, tree};
 use crate::futex::Visit;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Entry {
     holders: Holders,
     /// Granted, and not yet done. In order of requester.
@@ -26,7 +27,7 @@ pub(super) struct Entry {
     visits: Vec<Visit>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Turn {
     grant: Grant,
     /// The pages of the grant whose content the requester must be sent.
@@ -34,7 +35,7 @@ struct Turn {
     supply: Option<Supply>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Awaited {
     to_read: PageSet,
     to_take: PageSet,

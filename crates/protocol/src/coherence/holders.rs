@@ -1,12 +1,13 @@
 //! The home's list of who has copies of an extent's pages.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
 use super::message::{Done, Goal};
 
 /// Owners are listed apart, so that a read need not look through a thousand sharers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Holders {
     /// In order of node, owners included.
     all: SmallVec<[Holder; 1]>,
@@ -14,7 +15,7 @@ pub(super) struct Holders {
     owners: SmallVec<[(NodeId, PageSet); 1]>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Holder {
     pub node: NodeId,
     /// It may have dropped those that it does not own.

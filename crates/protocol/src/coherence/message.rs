@@ -61,6 +61,8 @@ pub enum Body<C> {
     Done(Done),
     /// To the home: pass this on to the page's owner.
     Route(Visit),
+    /// Between a home and the seat: one of the three messages for a home, and who sent it.
+    Forwarded(NodeId, Box<Body<C>>),
     /// To the owner. If the page has moved on, it is routed again.
     Visit(Visit),
     /// To the node where these futex operations started.

@@ -26,12 +26,15 @@
 //! No node deals with every sharer of a widely read page: they are recalled over a `tree`, and they
 //! `supply` further readers. [`FanOut`] sets the limits.
 //!
+//! A job that runs on one node has that node do every home's work: see `custody`.
+//!
 //! # Progress
 //!
 //! Pages are handed to a waiter *pinned*, and recalls wait for the pin's release. That cannot
 //! deadlock as long as whoever waits in an extent holds pins only in lower extents: every wait in
 //! the highest extent depends only on pins whose holders are not waiting at all.
 
+mod custody;
 mod cut;
 mod directory;
 mod holder;
@@ -46,6 +49,8 @@ mod visit;
 
 use std::collections::BTreeMap;
 
+use custody::Custody;
+pub use custody::{Ledger, SEAT, towards};
 pub use cut::Piece;
 use directory::Entry;
 pub use host::{Host, NoRoom, Outcome};
@@ -68,12 +73,14 @@ pub struct Shard<C> {
     fan_out: FanOut,
     lines: BTreeMap<Extent, Line<C>>,
     directory: BTreeMap<Extent, Entry>,
+    custody: Custody,
 }
 
 /// A host, and what each step of the protocol needs to know about where it is.
 struct Site<'a, H> {
     host: &'a mut H,
     me: NodeId,
+    /// This node, if it keeps the extent's entry.
     home: NodeId,
     fan_out: FanOut,
     extent: Extent,
@@ -87,7 +94,8 @@ impl<H: Host> Site<'_, H> {
 
 impl<C> Shard<C> {
     pub fn new(me: NodeId, nodes: u16, fan_out: FanOut) -> Self {
-        Shard { me, nodes, fan_out, lines: BTreeMap::new(), directory: BTreeMap::new() }
+        let custody = Custody::of_own(me);
+        Shard { me, nodes, fan_out, lines: BTreeMap::new(), directory: BTreeMap::new(), custody }
     }
 
     /// Asks for pages. The host's `resolve` tells when they are here, perhaps before this returns.
@@ -182,7 +190,15 @@ impl<C> Shard<C> {
         message: Message<C>,
     ) {
         let extent = message.extent;
+        let home = extent.home(self.nodes);
         match message.body {
+            Body::Forwarded(from, body) => {
+                self.receive(host, from, Message { extent, body: *body })
+            }
+            body @ (Body::Request(_) | Body::Done(_) | Body::Route(_)) if !self.keeps(home) => {
+                let body = Body::Forwarded(from, Box::new(body));
+                host.send(towards(home, self.me), Message { extent, body });
+            }
             Body::Request(request) => {
                 self.with_entry(host, extent, |entry| entry.on_request(from, request));
             }
@@ -223,7 +239,7 @@ impl<C> Shard<C> {
         self.lines.get(&extent).is_some_and(|line| !line.recalls.is_empty())
     }
 
-    /// The extents from `first` to `last` that have their home here and have been touched.
+    /// The extents from `first` to `last` that have been touched, and whose entries are here.
     pub fn touched(&self, first: Extent, last: Extent) -> impl Iterator<Item = Extent> {
         self.directory.range(first..=last).map(|(extent, _)| *extent)
     }
@@ -234,7 +250,9 @@ impl<C> Shard<C> {
     }
 
     fn site<'a, H>(&self, host: &'a mut H, extent: Extent) -> Site<'a, H> {
-        Site { host, me: self.me, home: extent.home(self.nodes), fan_out: self.fan_out, extent }
+        let home = extent.home(self.nodes);
+        let home = if self.keeps(home) { self.me } else { home };
+        Site { host, me: self.me, home, fan_out: self.fan_out, extent }
     }
 
     /// Makes a change to a line, and then does whatever that has made possible.
@@ -264,7 +282,6 @@ impl<C> Shard<C> {
         change: impl FnOnce(&mut Entry),
     ) {
         let site = &mut self.site(host, extent);
-        assert_eq!(site.home, site.me, "{extent:?} has its home elsewhere");
         let entry = self.directory.entry(extent).or_default();
         change(entry);
         // Visits go first, or they would chase a page that is always about to leave.

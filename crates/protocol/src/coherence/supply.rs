@@ -9,6 +9,7 @@
 //! reads of an extent at once. The others wait at the home, and each read that ends adds a
 //! supplier, so a crowd that arrives together is served in a few waves.
 
+use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, PageSet};
 
 use super::holders::{Holder, Holders};
@@ -24,7 +25,7 @@ const BULK_PAGES: u32 = 16;
 const NEIGHBOURHOOD: u16 = 32;
 
 /// A node's job of sending some of one owner's pages to a reader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Supply {
     pub supplier: NodeId,
     pub owner: NodeId,

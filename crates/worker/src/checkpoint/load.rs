@@ -29,6 +29,8 @@ pub fn load(
     node.authority.lock().restore(&load.regions, load.heap);
     if node.id == NodeId(0) {
         *node.earlier_cpu_time.lock() = load.cpu_time;
+        // Every node is about to touch pages.
+        node.keep_directory(false);
     }
     let reader = store.reader(load.catalog);
     let read = |block: &_| reader.read(block).map_err(|error| error.to_string());

@@ -69,7 +69,7 @@ impl Guest {
 
         let is_new = || node.shard(extent).holdings(extent).held.is_empty();
         let may_claim = node.plan.read_ahead && region.mapping.backing == Backing::Zeroes;
-        let claims = match may_claim && node.plan.nodes > 1 && goal == Goal::Write && is_new() {
+        let claims = match may_claim && goal == Goal::Write && is_new() && !node.keeps_directory() {
             true => self.read_ahead.on_first_touch(extent).collect(),
             false => Vec::new(),
         };

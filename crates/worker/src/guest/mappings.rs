@@ -7,6 +7,7 @@ use tessellate_types::{Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Spa
 
 use super::Guest;
 use crate::mailbox::{Mail, unpack};
+use crate::memory::custody::Search;
 use crate::peer::{Peer, Response};
 
 /// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
@@ -146,11 +147,17 @@ impl Guest {
         homes.sort_unstable();
         homes.dedup();
 
-        let asker = node.asker(self.mailbox.ticket());
-        homes.iter().for_each(|&home| node.tell(home, Peer::ListTouched(asker, span)));
-        let answer = |_| unpack!(self.mailbox.response(), Response::Touched(extents) => extents);
-        let mut touched: Vec<Extent> = homes.iter().flat_map(answer).collect();
+        let searches: Vec<Search> = homes.into_iter().map(Search::of).collect();
+        let (mut left, mut touched) = (Search::size(&searches), Vec::new());
+        node.list_touched(node.asker(self.mailbox.ticket()), span, searches);
+        while left > 0 {
+            unpack!(self.mailbox.response(), Response::Touched { extents, searched } => {
+                touched.extend(extents);
+                left -= searched;
+            });
+        }
         touched.sort_unstable();
+        touched.dedup();
         touched
     }
 }

@@ -1,6 +1,7 @@
 //! The node's pages: the coherence protocol, driven against the window and the network.
 
 mod content;
+pub mod custody;
 mod evictor;
 mod frames;
 mod holds;
@@ -27,7 +28,8 @@ pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::{Heat, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Extent, FanOut, NodeId, Span, WINDOW};
+use tessellate_types::{Extent, NodeId, PAGE_SIZE, WINDOW};
+use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
 use crate::checkpoint::Saving;
@@ -49,6 +51,8 @@ pub struct Memory {
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
     saving: Mutex<Option<Arc<Saving>>>,
+    /// On the seat: whether it wants the other homes' entries.
+    keeping_directory: Mutex<bool>,
 }
 
 struct ShardState {
@@ -61,9 +65,11 @@ struct ShardState {
 }
 
 impl Memory {
-    pub fn new(me: NodeId, nodes: u16, fan_out: FanOut, budget_frames: u64) -> Memory {
+    pub fn new(me: NodeId, plan: &Plan) -> Memory {
+        let seated = plan.shortcuts.custody && plan.placement != Placement::Spread;
         let shard = |_| {
-            let protocol = Shard::new(me, nodes, fan_out);
+            let protocol = Shard::new(me, plan.nodes, plan.fan_out);
+            let protocol = if seated { protocol.seated() } else { protocol };
             Mutex::new(ShardState {
                 protocol,
                 holds: Vec::new(),
@@ -73,12 +79,13 @@ impl Memory {
         };
         Memory {
             shards: (0..SHARDS).map(shard).collect(),
-            frames: Frames::new(budget_frames),
+            frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
             updates: Mutex::default(),
             alarms: Alarms::default(),
             unsettled: Unsettled::default(),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
+            keeping_directory: Mutex::new(seated),
         }
     }
 
@@ -93,16 +100,6 @@ impl Memory {
     /// Every piece of the cut has been preserved.
     pub fn end_saving(&self) {
         *self.saving.lock() = None;
-    }
-
-    /// The extents of `span` that have their home here and have been touched.
-    pub fn touched(&self, span: Span) -> Vec<Extent> {
-        let (first, last) = (span.start.page().extent(), (span.end - 1).page().extent());
-        let mut touched = Vec::new();
-        for shard in &self.shards {
-            touched.extend(shard.lock().protocol.touched(first, last));
-        }
-        touched
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Director {
     policy: Policy,
     latest: Vec<Sample>,
     began: Instant,
+    width: u16,
 }
 
 impl Director {
@@ -46,6 +47,7 @@ impl Director {
             policy,
             latest: vec![Sample::default(); node.plan.nodes.into()],
             began: Instant::now(),
+            width: 1,
         }
     }
 
@@ -58,6 +60,8 @@ impl Director {
             Policy::Measured(it) => it.on_tick(elapsed.min(LONGEST_TICK), &self.latest),
             Policy::Restless(it) => it.on_tick(&self.latest),
         };
+        self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
+        self.place_directory();
         if let Some(Layout { width, reason }) = layout {
             node.all().for_each(|peer| node.tell_placer(peer, Message::Width(width)));
             node.placer.decisions.lock().push(Decision {
@@ -67,5 +71,15 @@ impl Director {
             });
         }
         moves.into_iter().for_each(|it| node.tell_placer(it.from, Message::Move(it)));
+    }
+
+    /// The directory is with the threads if they are all here, and their pages fit too.
+    fn place_directory(&self) {
+        let (plan, nodes) = (&self.node.plan, &self.latest);
+        let heap: u64 = nodes.iter().map(|node| node.owned_bytes).sum();
+        let has_begun = nodes.iter().any(|node| node.movable > 0);
+        if plan.shortcuts.custody && has_begun {
+            self.node.keep_directory(self.width == 1 && heap <= plan.memory_budget_bytes);
+        }
     }
 }

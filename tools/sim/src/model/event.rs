@@ -1,5 +1,5 @@
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Goal, Message};
+use tessellate_protocol::coherence::{Goal, Ledger, Message};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
@@ -17,6 +17,11 @@ pub enum Event {
         from: NodeId,
         to: NodeId,
         message: Message<Content>,
+    },
+    Ledger {
+        from: NodeId,
+        to: NodeId,
+        ledger: Ledger,
     },
     /// These keep their order between each pair of nodes.
     Mapping {
@@ -51,6 +56,8 @@ pub enum Disturbance {
     Prefetch(NodeId, Goal, Extent, PageSet),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
+    /// A node sends its directory entries to the seat, or the seat sends them back.
+    HandOver(NodeId),
     /// The plan's next round begins.
     Checkpoint,
     /// The plan's next restart.

@@ -1,6 +1,6 @@
 //! Fetching rights, and changing mappings.
 
-use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_protocol::coherence::{Goal, Need, towards};
 use tessellate_protocol::mapping::{Asker, Effect, Reply, Request, authorities};
 use tessellate_types::{Access, Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span};
 
@@ -105,6 +105,10 @@ impl Step<'_> {
             }
             Note::Revoked(ticket) => self.on_acknowledged(owner_of(ticket)),
             Note::IsTouched(asker, extent, pages) => {
+                let home = extent.home(count);
+                if !node.shard.keeps(home) {
+                    return self.tell(me, towards(home, me), Note::IsTouched(asker, extent, pages));
+                }
                 let touched = node.shard.touched(extent, extent).next().is_some();
                 self.driver.note_if(!touched, Mark::DiscardSkipped);
                 self.tell(me, asker.node, Note::Touched(asker.ticket, extent, pages, touched));

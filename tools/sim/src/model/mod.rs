@@ -25,7 +25,7 @@ use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
-use tessellate_protocol::coherence::{Body, Goal, Message, Shard};
+use tessellate_protocol::coherence::{Body, Goal, Message, SEAT, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
@@ -109,15 +109,20 @@ impl Cluster {
 
     /// The node on which this would happen now.
     pub fn scene(&self, event: &Event) -> NodeId {
-        use Disturbance::{Checkpoint, Crash, DropSpares, ForgetRights, Migrate, Prefetch};
+        use Disturbance::{
+            Checkpoint, Crash, DropSpares, ForgetRights, HandOver, Migrate, Prefetch,
+        };
         match *event {
-            Event::Coherence { to, .. } | Event::Mapping { to, .. } | Event::Adopt { to, .. } => to,
+            Event::Coherence { to, .. }
+            | Event::Ledger { to, .. }
+            | Event::Mapping { to, .. }
+            | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
             | Event::Order(node)
             | Event::Preserve(node, _)
-            | Event::Disturb(Prefetch(node, ..) | DropSpares(node, ..) | ForgetRights(node)) => {
-                node
-            }
+            | Event::Disturb(
+                Prefetch(node, ..) | DropSpares(node, ..) | ForgetRights(node) | HandOver(node),
+            ) => node,
             Event::Run(id) | Event::Disturb(Migrate(id, _)) => self.threads[id].node,
             Event::TimeOut(ticket) => self.threads[owner_of(ticket)].node,
             Event::Load(index) => self.loaders[index].node,
@@ -130,6 +135,7 @@ impl Step<'_> {
     fn apply(&mut self, event: Event) {
         match event {
             Event::Coherence { from, to, message } => self.receive(from, to, message),
+            Event::Ledger { to, ledger, .. } => self.nodes[to.index()].shard.take_over(ledger),
             Event::Mapping { to, note, .. } => self.on_note(to, note),
             Event::Adopt { to, extent, pages, .. } => self.prefetch(to, Goal::Adopt, extent, pages),
             Event::Run(id) => self.run(id),
@@ -147,6 +153,7 @@ impl Step<'_> {
             Event::Disturb(Disturbance::DropSpares(node, extent, pages)) => {
                 self.drop_spares(node, extent, pages);
             }
+            Event::Disturb(Disturbance::HandOver(node)) => self.hand_over(node),
             Event::Disturb(Disturbance::ForgetRights(node)) => {
                 self.nodes[node.index()].memory.rights.remove(WINDOW);
             }
@@ -162,6 +169,13 @@ impl Step<'_> {
             let parts = part.grant.parts.into();
             require!(self.oracle, most >= parts, "{to} must hear from {parts} nodes");
         }
+        if let Body::Forwarded(..) = message.body {
+            self.driver.note(if to == SEAT {
+                Mark::ForwardedToSeat
+            } else {
+                Mark::ForwardedToHome
+            });
+        }
         let is_recall = matches!(message.body, Body::Recall(_));
 
         self.call(to, &[extent], |shard, host| shard.receive(host, from, message));
@@ -174,6 +188,13 @@ impl Step<'_> {
             waiting.any(|claim| claim.need.extent == extent && claim.need.pages.overlaps(lost));
         self.driver.note_if(upgrading, Mark::UpgradeLostItsCopy);
         self.driver.note_if(is_recall && shard.is_contended(extent), Mark::RecallHeldUpByPin);
+    }
+
+    fn hand_over(&mut self, from: NodeId) {
+        for (to, ledger) in self.nodes[from.index()].shard.hand_over() {
+            self.driver.note_if(!ledger.is_settled(), Mark::LedgerMovedInTransfer);
+            self.driver.post(Event::Ledger { from, to, ledger });
+        }
     }
 
     fn prefetch(&mut self, node: NodeId, goal: Goal, extent: Extent, pages: PageSet) {

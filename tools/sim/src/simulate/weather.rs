@@ -5,7 +5,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tessellate_protocol::coherence::Goal;
+use tessellate_protocol::coherence::{Goal, SEAT};
 use tessellate_types::{NodeId, Page, PageSet};
 
 use super::Random;
@@ -44,6 +44,7 @@ struct Climate {
     prefetch: f64,
     evict: f64,
     outage: f64,
+    hand_over: f64,
 }
 
 /// The transport delivers exactly once, so a broken link only makes its messages late.
@@ -75,6 +76,7 @@ impl Climate {
             prefetch: chance(0.1),
             evict: chance(0.1),
             outage: chance(0.01),
+            hand_over: chance(0.05),
         }
     }
 }
@@ -118,9 +120,11 @@ impl Weather {
     fn obstacle(&mut self, cluster: &Cluster, entry: &Entry) -> Option<(Time, Mark)> {
         let (from, to) = match entry {
             &(Entry::Lane(from, to)
-            | Entry::Event(Event::Coherence { from, to, .. } | Event::Adopt { from, to, .. })) => {
-                (from, to)
-            }
+            | Entry::Event(
+                Event::Coherence { from, to, .. }
+                | Event::Ledger { from, to, .. }
+                | Event::Adopt { from, to, .. },
+            )) => (from, to),
             Entry::Event(event) => (cluster.scene(event), cluster.scene(event)),
         };
         self.outages.retain(|(_, end)| *end > self.schedule.now);
@@ -152,6 +156,11 @@ impl Weather {
         if self.random.random_bool(self.climate.evict / 10.0) {
             let node = self.any_node();
             self.post(Event::Disturb(Disturbance::ForgetRights(node)));
+        }
+        if self.random.random_bool(self.climate.hand_over) {
+            let home = self.any_page().extent().home(self.nodes);
+            let node = [home, SEAT][self.pick(2)];
+            self.post(Event::Disturb(Disturbance::HandOver(node)));
         }
         if self.outages.len() < 4 && self.random.random_bool(self.climate.outage) {
             let (a, b) = (self.any_node(), self.any_node());

@@ -5,7 +5,7 @@
 mod checkpoints;
 mod crowds;
 
-use tessellate_protocol::coherence::Goal;
+use tessellate_protocol::coherence::{Goal, SEAT};
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::Request::{Exposed, Protect, Replace};
 use tessellate_types::Access::{Read, Write};
@@ -13,7 +13,7 @@ use tessellate_types::{Addr, Backing, Extent, FileId, Mapping, NodeId, PageSet, 
 
 use super::Scenario;
 use crate::coverage::Mark::*;
-use crate::model::Disturbance::{self, DropSpares, Prefetch};
+use crate::model::Disturbance::{self, DropSpares, HandOver, Prefetch};
 use crate::model::page::zone_boundary;
 use crate::model::program::Op::{self, Change, Increment, Load, Swap, Wide};
 use crate::model::program::{announce, barrier, join, locked_increment, timed_wait, wait, wake};
@@ -31,6 +31,7 @@ pub fn scenarios() -> Vec<Scenario> {
         instructions(),
         mappings(),
         futexes(),
+        custody(),
         crowds::all(),
         checkpoints::all(),
     ]
@@ -204,6 +205,26 @@ fn mappings() -> Vec<Scenario> {
             .thread(1, [timed_wait(P, 0)])
             .thread(2, [wake(P, 1)])
             .reaching([WokenByDiscard, WaitFoundBlankPage]),
+    ]
+}
+
+/// The directory goes to the seat and comes back, at any moment.
+fn custody() -> Vec<Scenario> {
+    let away = |word: &Addr| word.page().extent().home(3) != SEAT;
+    let word = (0..).map(|n| P + n * Extent::SIZE).find(away).expect("homes are well mixed");
+    let moving = |name| {
+        Scenario::new(name, 3, &[word])
+            .disturbed(HandOver(word.page().extent().home(3)))
+            .disturbed(HandOver(SEAT))
+            .reaching([LedgerMovedInTransfer, ForwardedToSeat, ForwardedToHome])
+    };
+    vec![
+        moving("directory-moves-in-transfers")
+            .thread(0, [Increment(word)])
+            .thread(1, [Increment(word)])
+            .thread(2, [Load(word)])
+            .total(word, 2),
+        moving("directory-moves-in-wait").thread(0, announce(word)).thread(2, [wait(word, 0)]),
     ]
 }
 

@@ -1,0 +1,130 @@
+//! Keeping the directory on the node of a gathered job, so that its first touches and discards need
+//! no message: see [`tessellate_protocol::coherence::SEAT`].
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_protocol::coherence::{Ledger, SEAT, towards};
+use tessellate_protocol::mapping::Asker;
+use tessellate_types::{Extent, NodeId, Span};
+
+use super::{Memory, SHARDS};
+use crate::node::Node;
+use crate::peer::{Peer, Response};
+
+/// Once a message has this many, the next shard's go in another.
+const ENTRIES_PER_MESSAGE: usize = 4096;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From the seat: send me your entries.
+    Summons,
+    /// Each with the number of its shard.
+    Ledgers(Vec<(u8, Ledger)>),
+    /// Which extents of the span have been touched? Each keeper of a part of it answers for that.
+    ListTouched(Asker, Span, Search),
+}
+
+/// The shards in which one home's entries have yet to be looked through, a bit for each.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Search {
+    home: NodeId,
+    shards: u128,
+}
+
+impl Search {
+    pub fn of(home: NodeId) -> Search {
+        Search { home, shards: u128::MAX >> (u128::BITS as usize - SHARDS) }
+    }
+
+    /// How many shards are left.
+    pub fn size(searches: &[Search]) -> u32 {
+        searches.iter().map(|search| search.shards.count_ones()).sum()
+    }
+}
+
+impl Node {
+    /// On the seat: sends for the whole directory, or sends it home.
+    pub fn keep_directory(&'static self, keep: bool) {
+        assert_eq!(self.id, SEAT);
+        // Held while sending, so that a summons cannot overtake the ledgers that it asks for.
+        let mut keeping = self.memory.keeping_directory.lock();
+        match (std::mem::replace(&mut *keeping, keep), keep) {
+            (false, true) => (self.all().filter(|home| *home != SEAT))
+                .for_each(|home| self.tell(home, Peer::Custody(Message::Summons))),
+            (true, false) => self.hand_over(),
+            _ => {}
+        }
+    }
+
+    /// Whether a first touch here is likely to need no message.
+    pub fn keeps_directory(&self) -> bool {
+        self.plan.nodes == 1 || (self.id == SEAT && *self.memory.keeping_directory.lock())
+    }
+
+    pub fn on_custody(&'static self, message: Message) {
+        match message {
+            Message::Summons => self.hand_over(),
+            Message::Ledgers(ledgers) => {
+                let keeping = self.memory.keeping_directory.lock();
+                for (shard, ledger) in ledgers {
+                    self.memory.shards[usize::from(shard)].lock().protocol.take_over(ledger);
+                }
+                if self.id == SEAT && !*keeping {
+                    self.hand_over();
+                }
+            }
+            Message::ListTouched(asker, span, search) => {
+                self.list_touched(asker, span, vec![search]);
+            }
+        }
+    }
+
+    /// Answers for the entries that are here, and passes the question on for the rest.
+    pub fn list_touched(&'static self, asker: Asker, span: Span, mut searches: Vec<Search>) {
+        let size = Search::size(&searches);
+        let extents = self.memory.touched(span, &mut searches);
+        let searched = size - Search::size(&searches);
+        for search in searches.into_iter().filter(|search| search.shards != 0) {
+            let question = Message::ListTouched(asker, span, search);
+            self.tell(towards(search.home, self.id), Peer::Custody(question));
+        }
+        if searched > 0 {
+            self.respond(asker, Response::Touched { extents, searched });
+        }
+    }
+
+    fn hand_over(&'static self) {
+        let send = |to, ledgers| self.tell(to, Peer::Custody(Message::Ledgers(ledgers)));
+        let mut parcels = BTreeMap::<NodeId, (usize, Vec<_>)>::new();
+        for (index, shard) in (0..).zip(&self.memory.shards) {
+            let leaving = shard.lock().protocol.hand_over();
+            for (to, ledger) in leaving {
+                let (entries, ledgers) = parcels.entry(to).or_default();
+                if *entries >= ENTRIES_PER_MESSAGE {
+                    send(to, std::mem::take(ledgers));
+                    *entries = 0;
+                }
+                *entries += ledger.entries();
+                ledgers.push((index, ledger));
+            }
+        }
+        parcels.into_iter().for_each(|(to, (_, ledgers))| send(to, ledgers));
+    }
+}
+
+impl Memory {
+    /// The touched extents of `span` whose entries are here. Strikes off what it has looked through.
+    fn touched(&self, span: Span, searches: &mut [Search]) -> Vec<Extent> {
+        let (first, last) = (span.start.page().extent(), (span.end - 1).page().extent());
+        let mut touched = Vec::new();
+        for (index, shard) in self.shards.iter().enumerate() {
+            let protocol = &shard.lock().protocol;
+            touched.extend(protocol.touched(first, last));
+            for search in searches.iter_mut().filter(|search| protocol.keeps(search.home)) {
+                search.shards &= !(1 << index);
+            }
+        }
+        touched
+    }
+}
