@@ -1,10 +1,10 @@
 // Times single faults that nobody contends for, and checks what each one reads.
 //
-//   fault SECONDS BUSY_THREADS WORK_US
+//   fault SECONDS BUSY_THREADS
 //
 // Two threads take turns with some scattered pages. In its turn a thread loads from half of them and
-// swaps a word in the rest, and each page has just been written by the other. It computes for WORK_US
-// before each access. The busy threads compute throughout, and keep changing memory of their own.
+// swaps a word in the rest, and each page has just been written by the other.
+// The busy threads compute throughout, and keep changing memory of their own.
 
 #include "paths.h"
 
@@ -13,7 +13,7 @@ enum { PAGES = 256, STRIDE_WORDS = 131 * PAGE_WORDS, BUSY_WORDS = 1 << 18, MOST_
 
 static _Atomic uint64_t *pages;
 static atomic_uint *turn, *is_over;
-static double end_us, work_us;
+static double end_us;
 
 struct times {
     size_t count;
@@ -26,7 +26,6 @@ static _Atomic uint64_t *word(unsigned index) { return pages + (PAGES - index) *
 static uint64_t value(unsigned round, unsigned index) { return mix((round + 1ul) * PAGES + index); }
 
 static double time_access(unsigned round, unsigned index, int is_swap) {
-    for (double until = now_us() + work_us; now_us() < until;) {}
     _Atomic uint64_t *at = word(index);
     double began = now_us();
     uint64_t seen = is_swap ? atomic_exchange(at, 1) : *at;
@@ -66,8 +65,8 @@ static void *keep_busy(void *seed) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 4) error(2, 0, "usage: fault SECONDS BUSY_THREADS WORK_US");
-    end_us = now_us() + atof(argv[1]) * 1e6, work_us = atof(argv[3]);
+    if (argc != 3) error(2, 0, "usage: fault SECONDS BUSY_THREADS");
+    end_us = now_us() + atof(argv[1]) * 1e6;
     pages = map_apart((PAGES + 1ul) * STRIDE_WORDS * sizeof *pages);
     turn = map_apart(4), is_over = map_apart(4);
 

@@ -1,7 +1,8 @@
 // Random loads and additions over many pages, of which the first are the most popular (Zipf, 0.8).
 //
-//   zipf THREADS PAGES SECONDS PERCENT_STORES
+//   zipf THREADS PAGES SECONDS PERCENT_STORES STEPS
 //
+// Between accesses a thread computes for STEPS, of about 4 ns each.
 // Each page has a name and a count. Every access checks the name, and that the count is no lower than
 // this thread last saw it. At the end the counts must add up to the additions that were made.
 
@@ -20,7 +21,7 @@ struct result {
     uint64_t accesses, added, found;
 };
 
-static size_t threads, page_count, percent_stores;
+static size_t threads, page_count, percent_stores, steps;
 static double seconds;
 static pthread_barrier_t *barrier;
 
@@ -35,6 +36,7 @@ static void access_at_random(uint64_t seed, struct result *result) {
     double low = pow(0.5, 0.2), high = pow(page_count + 0.5, 0.2);
     uint64_t last_seen[REMEMBERED] = {0};
     for (double end = now_us() + seconds * 1e6; now_us() < end; result->accesses++) {
+        for (size_t step = 0; step < steps; step++) seed = mix(seed);
         size_t index = draw(mix(++seed), low, high);
         int is_store = mix(++seed) % 100 < percent_stores;
         uint64_t count = is_store ? ++pages[index].count : pages[index].count;
@@ -60,9 +62,9 @@ static void *work(void *number) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 5) error(2, 0, "usage: zipf THREADS PAGES SECONDS PERCENT_STORES");
+    if (argc != 6) error(2, 0, "usage: zipf THREADS PAGES SECONDS PERCENT_STORES STEPS");
     threads = atoi(argv[1]), page_count = atol(argv[2]);
-    seconds = atof(argv[3]), percent_stores = atoi(argv[4]);
+    seconds = atof(argv[3]), percent_stores = atoi(argv[4]), steps = atol(argv[5]);
     pages = map_apart(page_count * sizeof *pages);
     barrier = map_apart(sizeof *barrier);
     pthread_barrier_init(barrier, 0, threads);

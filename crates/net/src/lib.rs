@@ -18,7 +18,8 @@ mod secure;
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
-    Handler, Introduction, IoThreads, Lane, Loss, Membership, Mesh, Seat, SlowLink, monotonic_now,
+    Batch, Handler, Introduction, IoThreads, Lane, Loss, Membership, Mesh, Seat, SlowLink,
+    monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};

@@ -130,6 +130,15 @@ pub struct RunArguments {
     /// Never use idle cores to wait for messages, which is faster but costs CPU time
     #[arg(long)]
     pub no_polling: bool,
+    /// Send each message by itself, from the thread that made it, to measure what batching gains
+    #[arg(long)]
+    pub no_batching: bool,
+    /// Run the program's threads this much nicer than those that serve pages
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub guest_nice: u8,
+    /// Give threads that wait for pages a shorter scheduler slice
+    #[arg(long)]
+    pub prompt_waiters: bool,
     /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
     #[arg(long)]
     pub no_room_to_grow: bool,

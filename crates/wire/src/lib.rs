@@ -119,6 +119,12 @@ pub struct Shortcuts {
     pub huge_pages: bool,
     /// While there are idle cores, threads that expect a message look for it before they sleep.
     pub polling: bool,
+    /// Messages share system calls, and on a crowded node guest threads leave the sending to another.
+    pub batching: bool,
+    /// Guest threads are this much nicer than those that serve messages.
+    pub guest_nice: u8,
+    /// A thread that has waited for a page gets a core ahead of those that only compute.
+    pub prompt_waiters: bool,
     /// A mapping that had to move in order to grow goes where it can grow again.
     pub room_to_grow: bool,
     /// Large checkpoints are compressed, and so are files that are read faster than the link goes.

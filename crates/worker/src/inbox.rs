@@ -13,7 +13,7 @@ use tessellate_wire::{ToLauncher, ToWorker};
 use crate::mailbox::Mail;
 use crate::node::{Node, Surroundings};
 use crate::peer::{Peer, Response};
-use crate::{guest, memory};
+use crate::{errands, guest, memory};
 
 pub struct Inbox {
     pub surroundings: Surroundings,
@@ -61,6 +61,10 @@ impl Handler for Inbox {
                 ));
             }
         }
+    }
+
+    fn on_lull(&self) {
+        self.node.get().inspect(|node| errands::run(node));
     }
 
     fn on_lost(&self, peer: NodeId, loss: Loss) {

@@ -12,6 +12,7 @@
 //! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
 mod checkpoint;
+mod errands;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod guest;
@@ -68,7 +69,10 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
 
     let io_threads = IoThreads {
         urgent: cores.len().div_ceil(4).min(mesh.nodes().into()),
-        on_start: Arc::new(|_| sys::thread::mark_latency_critical()),
+        on_start: Arc::new(|_| {
+            sys::thread::mark_latency_critical();
+            errands::take_role(errands::Role::Receiver);
+        }),
         linger: sys::idle::poll,
     };
     let inbox = Arc::new(Inbox {

@@ -1,12 +1,12 @@
 //! How a waiting thread hears the answer to what it asked.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use antidote::Mutex;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::Outcome;
@@ -42,6 +42,7 @@ pub(crate) use unpack;
 pub struct PostOffice {
     rows: Vec<OnceLock<Vec<Slot>>>,
     vacant: Mutex<Vec<u16>>,
+    awake: AtomicUsize,
 }
 
 /// Aligned so that two threads' slots share no cache line.
@@ -58,19 +59,14 @@ struct Letters {
     sleeper: Option<Thread>,
     /// Cleared by the sender, so that a thread which only lacks a core counts as awake.
     dozing: Arc<AtomicBool>,
-}
-
-impl Letters {
-    fn rouse(&mut self) -> Option<Thread> {
-        self.dozing.store(false, Ordering::Relaxed);
-        self.sleeper.take()
-    }
+    /// What the owner adds to the count of those awake.
+    weight: usize,
 }
 
 impl Default for PostOffice {
     fn default() -> PostOffice {
         let rows = (0..(1 << SLOT_BITS) / ROW).map(|_| OnceLock::new()).collect();
-        PostOffice { rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()) }
+        PostOffice { rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()), awake: 0.into() }
     }
 }
 
@@ -83,15 +79,41 @@ impl PostOffice {
         mailbox
     }
 
+    /// The same, for a thread that [`PostOffice::awake`] counts.
+    pub fn open_for_guest(&self) -> Mailbox<'_> {
+        let mailbox = self.open();
+        mailbox.letters.lock().weight = 1;
+        self.awake.fetch_add(1, Ordering::Relaxed);
+        mailbox
+    }
+
     /// Mail for a ticket that its thread has moved on from is dropped.
     pub fn deliver(&self, ticket: Ticket, mail: Mail) {
+        self.leave(ticket, mail).inspect(Thread::unpark);
+    }
+
+    /// The same, but it is for the caller to unpark the thread that this returns.
+    #[must_use]
+    pub fn leave(&self, ticket: Ticket, mail: Mail) -> Option<Thread> {
         let mut letters = self.letters(ticket.0 as u16).lock();
-        if letters.serial == ticket.0 >> SLOT_BITS {
-            letters.mail.push_back(mail);
-            let sleeper = letters.rouse();
-            drop(letters);
-            sleeper.inspect(Thread::unpark);
+        if letters.serial != ticket.0 >> SLOT_BITS {
+            return None;
         }
+        letters.mail.push_back(mail);
+        self.rouse(&mut letters)
+    }
+
+    /// How many guest threads are running, or waiting for a core.
+    pub fn awake(&self) -> usize {
+        self.awake.load(Ordering::Relaxed)
+    }
+
+    fn rouse(&self, letters: &mut Letters) -> Option<Thread> {
+        letters.dozing.store(false, Ordering::Relaxed);
+        letters
+            .sleeper
+            .take()
+            .inspect(|_| _ = self.awake.fetch_add(letters.weight, Ordering::Relaxed))
     }
 
     fn letters(&self, index: u16) -> &Mutex<Letters> {
@@ -149,12 +171,13 @@ impl Mailbox<'_> {
         }
         letters.sleeper = Some(thread::current());
         letters.dozing.store(true, Ordering::Relaxed);
+        self.office.awake.fetch_sub(letters.weight, Ordering::Relaxed);
         drop(letters);
         match limit {
             Some(limit) => thread::park_timeout(limit),
             None => thread::park(),
         }
-        self.letters.lock().rouse();
+        self.office.rouse(&mut self.letters.lock());
     }
 
     pub fn dozing(&self) -> Arc<AtomicBool> {
@@ -164,6 +187,8 @@ impl Mailbox<'_> {
 
 impl Drop for Mailbox<'_> {
     fn drop(&mut self) {
+        let weight = std::mem::take(&mut self.letters.lock().weight);
+        self.office.awake.fetch_sub(weight, Ordering::Relaxed);
         self.office.vacant.lock().push(self.index);
     }
 }

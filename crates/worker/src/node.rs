@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tessellate_net::{Lane, Mesh};
+use tessellate_net::{Batch, Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Authority};
 use tessellate_store::Home;
@@ -16,6 +16,7 @@ use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
 use tessellate_wire::{Plan, Step, ToLauncher};
 
 use crate::checkpoint;
+use crate::errands::{self, Courier};
 use crate::lease::Lease;
 use crate::loans::Loans;
 use crate::mailbox::PostOffice;
@@ -28,6 +29,13 @@ use crate::threads::Roster;
 
 /// A message with more pages than this would hold up the faults behind it.
 const MOST_URGENT_PAGES: u32 = 4;
+
+fn lane_for(message: &Peer) -> Lane {
+    match message {
+        Peer::Coherence(part) if part.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
+        _ => Lane::Urgent,
+    }
+}
 
 /// What a worker has before it is given a plan.
 #[derive(Clone)]
@@ -52,6 +60,7 @@ pub struct Node {
     pub roster: Roster,
     pub placer: Placer,
     pub post: PostOffice,
+    pub courier: Courier,
     pub loans: Loans,
     pub stats: Stats,
     pub lease: Arc<Lease>,
@@ -76,6 +85,7 @@ impl Node {
             roster: Roster::new(plan.nodes),
             placer: Placer::new(&plan),
             post: PostOffice::default(),
+            courier: Courier::default(),
             loans: Loans::default(),
             stats: Stats::default(),
             lease,
@@ -95,6 +105,7 @@ impl Node {
         {
             node.fail(format!("cannot watch for idle cores: {error}"));
         }
+        node.spawn("courier", || errands::carry(node));
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("huge-pages", || memory::make_huge_pages(node));
         node.spawn("evictor", || memory::evict(node));
@@ -126,11 +137,20 @@ impl Node {
         if to == self.id {
             return self.on_peer(to, message);
         }
-        let lane = match &message {
-            Peer::Coherence(part) if part.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
-            _ => Lane::Urgent,
-        };
-        self.mesh.send(to, lane, &message);
+        self.mesh.send(to, lane_for(&message), &message);
+    }
+
+    pub fn queue(&self, batch: &mut Batch, to: NodeId, message: &Peer) {
+        self.mesh.queue(batch, to, lane_for(message), message);
+    }
+
+    pub fn send_batch(&self, batch: &mut Batch) {
+        self.mesh.send_batch(batch);
+    }
+
+    /// Whether threads are waiting for a core at this moment.
+    pub fn is_crowded(&self) -> bool {
+        self.post.awake() > self.cores.len()
     }
 
     pub fn probe(&self, peer: NodeId) {

@@ -1,8 +1,8 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use antidote::Mutex;
 use hdrhistogram::Histogram;
-use parking_lot::Mutex;
 use tessellate_protocol::coherence::{Body, Message};
 use tessellate_types::{Overhead, Usage};
 use tessellate_wire::{Decision, NodeStats};

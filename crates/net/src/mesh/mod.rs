@@ -10,6 +10,7 @@
 //!
 //! Lock order: whatever the handler takes, then an [`Outbox`], then the pollers.
 
+mod batch;
 mod clock;
 mod connect;
 pub(crate) mod header;
@@ -26,11 +27,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use parking_lot::Mutex;
+use antidote::{Mutex, MutexGuard};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Epoch, JobId, JobTime, NodeId};
 
+pub use batch::Batch;
 pub use clock::monotonic_now;
 pub use connect::Introduction;
 pub use loss::Loss;
@@ -59,6 +61,8 @@ impl Lane {
 /// Called on the mesh's own threads, several at once. While it runs, other messages wait.
 pub trait Handler: Send + Sync + 'static {
     fn on_message(&self, from: NodeId, bytes: &[u8]);
+    /// Called when this thread has handed over all that it has for now.
+    fn on_lull(&self) {}
     /// Called for each lane that is in use. If the peer is known to be dead, that is once, and
     /// what is sent on the lane is dropped from then on. If it is unreachable, that is after 8 s,
     /// and every 8 s for as long as it stays so.
@@ -132,7 +136,7 @@ struct Shared {
     dial_queue: Mutex<Option<mpsc::Receiver<Option<Route>>>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Route {
     peer: NodeId,
     lane: Lane,
@@ -206,7 +210,11 @@ impl Mesh {
 
     /// Never waits for the network and never calls the handler. `to` is not this process.
     pub fn send(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
-        let (shared, route) = (&*self.0, Route { peer: to, lane });
+        self.append(Route { peer: to, lane }, message).write_if_room();
+    }
+
+    fn append(&self, route: Route, message: &impl Serialize) -> MutexGuard<'_, Outbox> {
+        let (shared, Route { peer: to, lane }) = (&*self.0, route);
         assert_ne!(to, shared.id, "a message to oneself does not belong on the network");
         let Channel { outbox, tally, .. } = shared.channel(route);
         // Times are read under the lock, so that they follow the frames' order.
@@ -217,6 +225,7 @@ impl Mesh {
         };
         outbox.push(tally, shared.clock.now(), kind, message);
         shared.demand(route, &mut outbox);
+        outbox
     }
 
     /// How many bytes of the bulk lane are waiting for the link, to all peers together.

@@ -93,6 +93,9 @@ impl Outbox {
         if kind != Kind::Ack {
             self.awaited = stream.end();
         }
+    }
+
+    pub fn write_if_room(&mut self) {
         if self.connection.as_ref().is_some_and(|connection| !connection.congested) {
             self.write();
         }
@@ -101,6 +104,7 @@ impl Outbox {
     /// Sends a frame with no message.
     pub fn signal(&mut self, tally: &Tally, kind: Kind) {
         self.push(tally, JobTime::default(), kind, &());
+        self.write_if_room();
     }
 
     /// A connection must go on from where it is, even through bytes that an earlier one delivered.

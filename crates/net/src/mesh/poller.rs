@@ -151,6 +151,7 @@ impl Poller {
                 }
             }
             self.release_delayed();
+            self.handler.on_lull();
         }
     }
 

@@ -32,6 +32,7 @@ use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
 use tessellate_wire::{Consistency, ToLauncher, Traveller};
 
+use crate::errands::{self, Role};
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peer::Peer;
@@ -95,6 +96,10 @@ pub fn restore(node: &'static Node, traveller: Traveller) {
 impl Guest {
     fn new(node: &'static Node, caller: Caller, placed_by_hand: bool) -> Guest {
         sys::thread::mark_ordinary();
+        if node.plan.nodes > 1 {
+            sys::thread::step_back(node.plan.shortcuts.guest_nice);
+        }
+        errands::take_role(Role::Guest);
         if node.plan.consistency == Consistency::Sequential
             && let Err(error) = sys::thread::pin(&node.cores[..1])
         {
@@ -103,7 +108,7 @@ impl Guest {
         let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
         let lease_end = Deadline::for_this_thread()
             .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
-        let mailbox = node.post.open();
+        let mailbox = node.post.open_for_guest();
         let activity = Activity::new(mailbox.dozing(), placed_by_hand);
         Guest {
             node,
@@ -240,6 +245,9 @@ impl Guest {
 
     fn wait(&self, patience: Patience) -> Result<Mail, Interrupted> {
         self.mailbox.linger();
+        if self.node.plan.shortcuts.prompt_waiters && self.node.is_crowded() {
+            sys::thread::mark_prompt();
+        }
         self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
     }
 

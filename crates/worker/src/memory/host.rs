@@ -9,6 +9,7 @@ use tessellate_protocol::futex::Answer;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
 use super::Content;
+use crate::errands;
 use crate::mailbox::Mail;
 use crate::node::Node;
 use crate::peer::Peer;
@@ -45,16 +46,16 @@ impl Host for Driver<'_> {
             return self.to_self.push_back(message);
         }
         self.node.stats.page_transfers.add(message.content_pages());
-        self.node.tell(to, Peer::Coherence(message));
+        errands::send(to, Peer::Coherence(message));
     }
 
     fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.node.post.deliver(ticket, Mail::Pages(outcome));
+        errands::wake(self.node.post.leave(ticket, Mail::Pages(outcome)));
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         *self.wakes += u64::from(answer == Answer::Woken);
-        self.node.post.deliver(ticket, Mail::Futex(answer));
+        errands::wake(self.node.post.leave(ticket, Mail::Futex(answer)));
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use antidote::Mutex;
 use rustc_hash::FxHashSet;
 use tessellate_sys::HUGE_PAGE_SIZE;
 use tessellate_types::{Addr, Extent, PageSet, Span};

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use antidote::{Mutex, MutexGuard};
 pub use content::Content;
 pub use evictor::{adopt, evict};
 use frames::Frames;
@@ -23,7 +24,6 @@ use holds::{Alarms, Hold};
 use host::Driver;
 use huge::Unsettled;
 pub use huge::make_huge_pages;
-use parking_lot::{Mutex, MutexGuard};
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::{Heat, Updates};
@@ -33,6 +33,7 @@ use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
 use crate::checkpoint::Saving;
+use crate::errands::Due;
 use crate::node::Node;
 
 /// Page-table calls are made under a shard's lock, so there are many more shards than cores.
@@ -112,11 +113,14 @@ fn shard_index(extent: Extent) -> usize {
 pub struct Locked {
     node: &'static Node,
     state: MutexGuard<'static, ShardState>,
+    /// Dropped after the lock.
+    _errands: Due,
 }
 
 impl Node {
     pub fn shard(&'static self, extent: Extent) -> Locked {
-        Locked { node: self, state: self.memory.shards[shard_index(extent)].lock() }
+        let state = self.memory.shards[shard_index(extent)].lock();
+        Locked { node: self, state, _errands: Due(self) }
     }
 
     /// See [`Shard::cut`].

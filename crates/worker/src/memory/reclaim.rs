@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_micros(250);
 
 impl Memory {
     pub fn owned_frames(&self) -> u64 {
-        let of_shard = |shard: &parking_lot::Mutex<super::ShardState>| -> u64 {
+        let of_shard = |shard: &antidote::Mutex<super::ShardState>| -> u64 {
             let shard = shard.lock();
             let holdings = shard.protocol.all_holdings();
             holdings.map(|(_, has)| u64::from((has.owned & has.resident).count())).sum()

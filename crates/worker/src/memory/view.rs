@@ -1,4 +1,4 @@
-use parking_lot::RwLock;
+use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
 use tessellate_types::{Addr, Page, Prot, Region, Sharing, Span, WINDOW};
@@ -20,7 +20,7 @@ struct State {
 
 impl View {
     pub fn new(window: &'static Window) -> View {
-        View { window, state: RwLock::default() }
+        View { window, state: RwLock::new(State::default()) }
     }
 
     pub fn region(&self, addr: Addr) -> Option<Region> {

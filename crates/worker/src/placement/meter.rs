@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use antidote::Mutex;
 use tessellate_policy::placement::{Sample, Spot};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_types::JobTime;
