@@ -7,12 +7,15 @@
 mod eviction;
 mod heat;
 mod hold;
+pub mod locks;
 pub mod placement;
 mod read_ahead;
+mod readers;
 mod updates;
 
 pub use eviction::Watermarks;
 pub use heat::Heat;
 pub use hold::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD};
 pub use read_ahead::ReadAhead;
+pub use readers::Readers;
 pub use updates::Updates;

@@ -139,6 +139,15 @@ pub struct RunArguments {
     /// Give threads that wait for pages a shorter scheduler slice
     #[arg(long)]
     pub prompt_waiters: bool,
+    /// Let a writer's read-ahead take pages that several nodes are reading
+    #[arg(long)]
+    pub no_spare_tables: bool,
+    /// Let a mutex's page leave in the middle of a critical section
+    #[arg(long)]
+    pub no_lock_holds: bool,
+    /// Wake a hot mutex's waiters strictly one node after another
+    #[arg(long)]
+    pub no_rousing: bool,
     /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
     #[arg(long)]
     pub no_room_to_grow: bool,

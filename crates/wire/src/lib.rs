@@ -125,6 +125,12 @@ pub struct Shortcuts {
     pub guest_nice: u8,
     /// A thread that has waited for a page gets a core ahead of those that only compute.
     pub prompt_waiters: bool,
+    /// A writer's read-ahead stops short of pages that several nodes are reading.
+    pub spare_tables: bool,
+    /// A mutex's page waits for the end of a critical section before it leaves.
+    pub lock_holds: bool,
+    /// When a hot mutex is handed to another node, a waiter on every node is woken.
+    pub rousing: bool,
     /// A mapping that had to move in order to grow goes where it can grow again.
     pub room_to_grow: bool,
     /// Large checkpoints are compressed, and so are files that are read faster than the link goes.

@@ -1,6 +1,6 @@
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet};
 
-use super::Message;
+use super::{Message, Request};
 use crate::Ticket;
 use crate::futex::Answer;
 
@@ -42,6 +42,10 @@ pub trait Host {
     /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;
+    /// Policy, at the home: which of the pages that a request only wants may be granted.
+    fn admit(&mut self, _: Extent, _from: NodeId, request: Request) -> PageSet {
+        request.want
+    }
 }
 
 /// How an `acquire` ended.

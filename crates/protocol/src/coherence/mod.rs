@@ -56,7 +56,7 @@ use directory::Entry;
 pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;
 use line::Line;
-pub use message::{Body, Goal, Message, Need};
+pub use message::{Body, Goal, Message, Need, Request};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -199,7 +199,8 @@ impl<C> Shard<C> {
                 let body = Body::Forwarded(from, Box::new(body));
                 host.send(towards(home, self.me), Message { extent, body });
             }
-            Body::Request(request) => {
+            Body::Request(mut request) => {
+                request.want &= host.admit(extent, from, request);
                 self.with_entry(host, extent, |entry| entry.on_request(from, request));
             }
             Body::Done(done) => self.with_entry(host, extent, |entry| entry.on_done(from, done)),

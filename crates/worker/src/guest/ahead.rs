@@ -8,6 +8,8 @@ use super::Guest;
 
 /// Read-ahead never has more than this share of the node's budget on its way for one thread.
 const BUDGET_SHARE: u64 = 64;
+/// A stream that has earned this much read-ahead gains more from it than its overrun can cost.
+const LONG_STREAM: u64 = 2 * Extent::SIZE;
 
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct Plan {
@@ -77,6 +79,16 @@ impl Guest {
         Plan { need: Need { extent, goal, pages: page.as_set(), want }, further, claims }
     }
 
+    /// The home cannot refuse a request's first page, so a short run of stores does not go on to
+    /// one that is being read: see [`tessellate_policy::Readers`].
+    fn might_overrun_table(&self, plan: &Plan, extent: Extent, pages: PageSet) -> bool {
+        let is_short_write = plan.need.goal == Goal::Write && plan.further.len() < LONG_STREAM;
+        is_short_write && self.node.plan.shortcuts.spare_tables && {
+            let has = self.node.shard(extent).holdings(extent);
+            (has.held - has.writable).overlaps(pages.take(1))
+        }
+    }
+
     /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
     /// to be a first touch.
     pub fn fetch_further(&self, plan: &Plan, was_blank: bool) {
@@ -85,7 +97,11 @@ impl Guest {
             shard.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
         };
         for extent in Extent::covering(plan.further) {
-            fetch(extent, plan.need.goal, extent.pages_in(plan.further));
+            let pages = extent.pages_in(plan.further);
+            if self.might_overrun_table(plan, extent, pages) {
+                break;
+            }
+            fetch(extent, plan.need.goal, pages);
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_blank) {

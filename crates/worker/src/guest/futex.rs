@@ -19,6 +19,7 @@ impl Guest {
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
         self.region_allowing(word, Access::Read, false).or(Err(Errno::EFAULT))?;
+        self.watch_lock(word, expected);
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
@@ -80,11 +81,22 @@ impl Guest {
             bitset,
             neighbours_first: self.may_favour_neighbours(&mut shard, extent),
         };
+        let is_hot_lock = count == 1 && self.releases_hot_lock(&mut shard, word);
         let before = shard.wakes();
         shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
         let woken_here = shard.wakes() - before;
         self.hand_over(&mut shard, word, woken_here);
         drop(shard);
+        let woken = self.count_woken();
+        // The next wake would come only when the page had reached that node, and so on for each.
+        if is_hot_lock && woken > 0 && woken_here == 0 && self.node.plan.shortcuts.rousing {
+            self.send_futex(self.mailbox.ticket(), word, Op::Rouse);
+            self.count_woken();
+        }
+        woken
+    }
+
+    fn count_woken(&self) -> u32 {
         unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
     }
 

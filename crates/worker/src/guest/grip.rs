@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tessellate_policy::SHORTEST_HOLD;
+use tessellate_policy::locks::{CONTENDED, FREE};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_types::{Addr, Extent};
@@ -68,6 +69,26 @@ impl Guest {
         if self.has_long_holds() {
             shard.bequeath_hold(word.page(), woken);
         }
+    }
+
+    /// This thread is about to wait for `word` to change from `value`.
+    pub fn watch_lock(&self, word: Addr, value: u32) {
+        if value == CONTENDED && self.node.plan.shortcuts.lock_holds && self.has_long_holds() {
+            self.node.shard(word.page().extent()).note_lock(word);
+        }
+    }
+
+    /// Whether a wake of `word` is for a lock that has been released, in a page that all nodes want.
+    pub fn releases_hot_lock(&self, shard: &mut Locked, word: Addr) -> bool {
+        let (extent, page) = (word.page().extent(), word.page().as_set());
+        let Some(locks) = shard.locks(extent).filter(|locks| locks.contains(word)) else {
+            return false;
+        };
+        if self.node.window.try_load_u32(word).ok() != Some(FREE) {
+            return false;
+        }
+        locks.on_release(word);
+        shard.heat(extent).bouncing().hot_page() == page
     }
 
     /// This thread has been woken.

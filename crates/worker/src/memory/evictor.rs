@@ -113,7 +113,7 @@ impl Evictor {
             let resident =
                 shard.protocol.all_holdings().filter(|(_, has)| !has.resident.is_empty());
             extents.extend(resident.map(|(extent, _)| {
-                (shard.heat.get(&extent).copied().unwrap_or_default().last_fault(), extent)
+                (shard.notes.heat.get(&extent).copied().unwrap_or_default().last_fault(), extent)
             }));
         }
         extents.sort_unstable();

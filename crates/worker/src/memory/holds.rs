@@ -10,11 +10,17 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tessellate_policy::LONGEST_VISIT;
+use tessellate_policy::locks::{FREE, LONGEST_SECTION};
 use tessellate_protocol::Ticket;
 use tessellate_types::{Extent, JobTime, Page, PageSet};
 
-use super::Locked;
+use super::{Locked, ShardState};
 use crate::node::Node;
+
+/// How often to look at a lock that is keeping its page from another node.
+const LOCK_POLL: Duration = Duration::from_micros(100);
+/// The end of a hold that has been cut short.
+const MOOT: JobTime = JobTime(0);
 
 pub(super) struct Hold {
     extent: Extent,
@@ -93,7 +99,7 @@ impl Locked {
     pub fn cut_holds_short(&mut self, extent: Extent, pages: PageSet) {
         let is_moot = |hold: &&mut Hold| hold.extent == extent && hold.pages.overlaps(pages);
         for hold in self.state.holds.iter_mut().filter(is_moot) {
-            (hold.until, hold.heirs) = (JobTime(0), 0);
+            (hold.until, hold.heirs) = (MOOT, 0);
         }
     }
 
@@ -101,11 +107,50 @@ impl Locked {
         if self.state.holds.is_empty() {
             return;
         }
-        let now = self.node.now();
-        while let Some(index) = self.state.holds.iter().position(|hold| hold.end() <= now) {
-            let Hold { extent, ticket, .. } = self.state.holds.swap_remove(index);
-            self.drive(|shard, host| shard.release(host, extent, ticket));
+        let (now, mut index) = (self.node.now(), 0);
+        while let Some(hold) = self.state.holds.get(index) {
+            if hold.end() > now || self.guards_lock(index, now) {
+                index += 1;
+            } else {
+                let Hold { extent, ticket, .. } = self.state.holds.swap_remove(index);
+                self.drive(|shard, host| shard.release(host, extent, ticket));
+            }
         }
+    }
+
+    /// A lock's page is held until it is asked for, since only then does the lock's state matter.
+    pub(super) fn release_lingering_holds(&mut self, extent: Extent) {
+        if self.locks(extent).is_some() && self.state.protocol.is_contended(extent) {
+            self.release_expired_holds();
+        }
+    }
+
+    /// Whether a hold that has expired should last a little longer, for a lock in its page.
+    fn guards_lock(&mut self, index: usize, now: JobTime) -> bool {
+        let ShardState { holds, notes, protocol, .. } = &mut *self.state;
+        let Hold { extent, pages, until, limit, .. } = holds[index];
+        let Some(locks) = notes.locks.get_mut(&extent).filter(|_| until != MOOT) else {
+            return false;
+        };
+        let is_last =
+            holds.iter().filter(|it| (it.extent, it.pages) == (extent, pages)).count() == 1;
+        if !is_last || locks.ours(pages).next().is_none() {
+            return false;
+        }
+        if !protocol.is_contended(extent) {
+            return now < limit;
+        }
+        let is_taken = |word| self.node.window.try_load_u32(word).is_ok_and(|it| it != FREE);
+        if !locks.ours(pages).any(is_taken) {
+            return false;
+        }
+        if now >= limit + LONGEST_SECTION {
+            locks.give_up(now);
+            return false;
+        }
+        holds[index].until = now + LOCK_POLL;
+        self.watch_holds(extent);
+        true
     }
 
     pub(super) fn watch_holds(&mut self, extent: Extent) {

@@ -1,15 +1,13 @@
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessellate_policy::Heat;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Host, Message, NoRoom, Outcome};
+use tessellate_protocol::coherence::{Goal, Host, Message, NoRoom, Outcome, Request};
 use tessellate_protocol::futex::Answer;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
-use super::Content;
 use crate::errands;
+use super::{Content, Notes};
 use crate::mailbox::Mail;
 use crate::node::Node;
 use crate::peer::Peer;
@@ -17,7 +15,7 @@ use crate::peer::Peer;
 /// Carries out what the protocol asks for during one step.
 pub struct Driver<'a> {
     pub(super) node: &'static Node,
-    pub(super) heat: &'a mut FxHashMap<Extent, Heat>,
+    pub(super) notes: &'a mut Notes,
     pub(super) last_taken: Option<(Extent, PageSet)>,
     pub(super) wakes: &'a mut u64,
     /// Delivered when the step is over.
@@ -32,7 +30,15 @@ impl Driver<'_> {
     /// A page that is protected and then dropped was taken once.
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
-            self.heat.entry(extent).or_default().on_taken(pages, self.node.now());
+            self.notes.heat.entry(extent).or_default().on_taken(pages, self.node.now());
+            self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
+        }
+    }
+
+    fn note_writable(&mut self, extent: Extent, pages: PageSet) {
+        self.node.memory.unsettled.note(self.node, extent);
+        if let Some(locks) = self.notes.locks.get_mut(&extent) {
+            locks.on_arrival(pages, |word| self.node.window.try_load_u32(word).unwrap_or(0));
         }
     }
 }
@@ -70,7 +76,7 @@ impl Host for Driver<'_> {
         self.node.memory.frames.occupy(pages.count());
         content.install(self.node.window, extent, pages, access);
         if access == Access::Write {
-            self.node.memory.unsettled.note(self.node, extent);
+            self.note_writable(extent, pages);
         }
     }
 
@@ -81,7 +87,7 @@ impl Host for Driver<'_> {
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
         spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
-        self.node.memory.unsettled.note(self.node, extent);
+        self.note_writable(extent, pages);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
@@ -109,7 +115,21 @@ impl Host for Driver<'_> {
         saving.add(extent, pages, self.copy(extent, pages));
     }
 
+    fn admit(&mut self, extent: Extent, from: NodeId, request: Request) -> PageSet {
+        let (readers, Request { goal, need, want, .. }) = (&mut self.notes.readers, request);
+        match goal {
+            Goal::Read if self.node.plan.shortcuts.spare_tables => {
+                readers.entry(extent).or_default().on_read(from, need);
+                want
+            }
+            Goal::Write | Goal::Discard => {
+                readers.get_mut(&extent).map_or(want, |readers| readers.on_write(need, want))
+            }
+            _ => want,
+        }
+    }
+
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
-        self.heat.entry(extent).or_default().withhold(wanted, self.node.now())
+        self.notes.heat.entry(extent).or_default().withhold(wanted, self.node.now())
     }
 }

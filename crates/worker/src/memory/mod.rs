@@ -26,9 +26,10 @@ use huge::Unsettled;
 pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
-use tessellate_policy::{Heat, Updates};
+use tessellate_policy::locks::Locks;
+use tessellate_policy::{Heat, Readers, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Extent, NodeId, PAGE_SIZE, WINDOW};
+use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, WINDOW};
 use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
@@ -60,9 +61,18 @@ struct ShardState {
     protocol: Shard<Content>,
     /// Pins that no thread needs any more, kept a little longer by policy.
     holds: Vec<Hold>,
-    heat: FxHashMap<Extent, Heat>,
+    notes: Notes,
     /// How many of this node's threads it has woken from a futex wait.
     wakes: u64,
+}
+
+/// What policy has learnt about the shard's extents.
+#[derive(Default)]
+struct Notes {
+    heat: FxHashMap<Extent, Heat>,
+    locks: FxHashMap<Extent, Locks>,
+    /// Only of those that have their home here.
+    readers: FxHashMap<Extent, Readers>,
 }
 
 impl Memory {
@@ -74,7 +84,7 @@ impl Memory {
             Mutex::new(ShardState {
                 protocol,
                 holds: Vec::new(),
-                heat: FxHashMap::default(),
+                notes: Notes::default(),
                 wakes: 0,
             })
         };
@@ -150,14 +160,15 @@ impl Locked {
     ) -> T {
         self.release_expired_holds();
         let result = self.drive(step);
+        self.release_lingering_holds(extent);
         self.watch_holds(extent);
         result
     }
 
     fn drive<T>(&mut self, step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T) -> T {
-        let ShardState { protocol, heat, wakes, .. } = &mut *self.state;
+        let ShardState { protocol, notes, wakes, .. } = &mut *self.state;
         let mut driver =
-            Driver { node: self.node, heat, wakes, last_taken: None, to_self: VecDeque::new() };
+            Driver { node: self.node, notes, wakes, last_taken: None, to_self: VecDeque::new() };
         let result = step(protocol, &mut driver);
         while let Some(message) = driver.to_self.pop_front() {
             protocol.receive(&mut driver, self.node.id, message);
@@ -174,10 +185,19 @@ impl Locked {
     }
 
     pub fn heat(&self, extent: Extent) -> Heat {
-        self.state.heat.get(&extent).copied().unwrap_or_default()
+        self.state.notes.heat.get(&extent).copied().unwrap_or_default()
     }
 
     pub fn heat_mut(&mut self, extent: Extent) -> &mut Heat {
-        self.state.heat.entry(extent).or_default()
+        self.state.notes.heat.entry(extent).or_default()
+    }
+
+    pub fn locks(&mut self, extent: Extent) -> Option<&mut Locks> {
+        self.state.notes.locks.get_mut(&extent)
+    }
+
+    pub fn note_lock(&mut self, word: Addr) {
+        let locks = self.state.notes.locks.entry(word.page().extent()).or_default();
+        locks.on_wait(word, self.node.now());
     }
 }

@@ -35,7 +35,7 @@ impl Memory {
         for shard in &self.shards {
             let shard = shard.lock();
             held.extend(shard.protocol.all_holdings().map(|(extent, has)| {
-                let heat = shard.heat.get(&extent).copied().unwrap_or_default();
+                let heat = shard.notes.heat.get(&extent).copied().unwrap_or_default();
                 (Reverse(heat.last_fault()), extent, has.held)
             }));
         }
