@@ -6,8 +6,8 @@ use tessellate_protocol::coherence::{Goal, Host, Message, NoRoom, Outcome, Reque
 use tessellate_protocol::futex::Answer;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
-use crate::errands;
 use super::{Content, Notes};
+use crate::errands;
 use crate::mailbox::Mail;
 use crate::node::Node;
 use crate::peer::Peer;
