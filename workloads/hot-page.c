@@ -1,8 +1,11 @@
-/* Two ways in which threads fight over one page.
+/* Ways in which threads fight over one page: hot-page PATTERN THREADS SECONDS [STEPS]
  *
- *   hot-page mutex THREADS SECONDS      one mutex, with the data that it guards beside it
- *   hot-page counters THREADS SECONDS   a counter for each thread, bumped once per 20 us of work
+ *   mutex      one mutex, with the data that it guards beside it
+ *   counters   a counter for each thread, bumped after each STEPS of work
+ *   tickets    one atomic counter for all, bumped likewise
+ *   table      read likewise, and written by the first thread once in a thousand times
  *
+ * A step is a multiply and an add, so the default of 12,000 takes 20 us at 2.4 GHz.
  * Prints the rate and the longest that any thread waited, and fails if an update was lost. */
 #include <pthread.h>
 #include <stdint.h>
@@ -12,7 +15,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MOST_THREADS = 256, STEPS_IN_20_US = 12000 };
+enum { MOST_THREADS = 256 };
 
 static struct {
     pthread_mutex_t lock;
@@ -20,15 +23,17 @@ static struct {
     volatile uint64_t counters[MOST_THREADS];
 } hot __attribute__((aligned(4096))) = {.lock = PTHREAD_MUTEX_INITIALIZER};
 
-static struct {
-    volatile int stop;
-    pthread_barrier_t start;
-} control __attribute__((aligned(4096)));
-
 struct result {
-    uint64_t index, operations, sink;
+    uint64_t index, operations, sink, last_seen, went_back;
     double longest_wait;
 };
+
+static struct {
+    volatile int stop;
+    int steps;
+    void (*touch)(struct result *);
+    pthread_barrier_t start;
+} control __attribute__((aligned(4096)));
 
 static double seconds(void) {
     struct timespec now;
@@ -57,25 +62,45 @@ static void *take_lock(void *argument) {
     return NULL;
 }
 
+static void bump_own(struct result *result) { hot.counters[result->index]++; }
+
+static void take_ticket(struct result *result) {
+    uint64_t ticket = __atomic_add_fetch(&hot.total, 1, __ATOMIC_RELAXED);
+    result->went_back |= ticket <= result->last_seen;
+    result->last_seen = ticket;
+}
+
+static void look_up(struct result *result) {
+    if (result->index == 0 && result->operations % 1000 == 0) hot.counters[0]++;
+    uint64_t version = hot.counters[0];
+    result->went_back |= version < result->last_seen;
+    result->last_seen = version;
+}
+
 static void *count(void *argument) {
     struct result result = *(struct result *)argument;
     pthread_barrier_wait(&control.start);
     for (; !control.stop; result.operations++) {
-        for (int i = 0; i < STEPS_IN_20_US; i++)
+        for (int i = 0; i < control.steps; i++)
             result.sink = result.sink * 6364136223846793005 + 1442695040888963407;
-        hot.counters[result.index]++;
+        control.touch(&result);
     }
     *(struct result *)argument = result;
     return NULL;
 }
 
 int main(int argc, char **argv) {
-    int threads = argc == 4 ? atoi(argv[2]) : 0;
-    if (threads < 1 || threads > MOST_THREADS) {
-        fputs("usage: hot-page mutex|counters THREADS SECONDS\n", stderr);
+    int threads = argc == 4 || argc == 5 ? atoi(argv[2]) : 0;
+    const char *pattern = threads ? argv[1] : "";
+    int is_mutex = strcmp(pattern, "mutex") == 0;
+    if (strcmp(pattern, "counters") == 0) control.touch = bump_own;
+    if (strcmp(pattern, "tickets") == 0) control.touch = take_ticket;
+    if (strcmp(pattern, "table") == 0) control.touch = look_up;
+    if (threads < 1 || threads > MOST_THREADS || !(is_mutex || control.touch)) {
+        fputs("usage: hot-page mutex|counters|tickets|table THREADS SECONDS [STEPS]\n", stderr);
         return 2;
     }
-    int is_mutex = strcmp(argv[1], "mutex") == 0;
+    control.steps = argc == 5 ? atoi(argv[4]) : 12000;
     pthread_t ids[MOST_THREADS];
     struct result results[MOST_THREADS];
     pthread_barrier_init(&control.start, NULL, threads + 1);
@@ -88,11 +113,12 @@ int main(int argc, char **argv) {
     sleep(atoi(argv[3]));
     control.stop = 1;
 
-    uint64_t operations = 0, fewest = UINT64_MAX, counted = 0;
+    uint64_t operations = 0, fewest = UINT64_MAX, counted = 0, went_back = 0;
     double longest_wait = 0;
     for (int i = 0; i < threads; i++) {
         pthread_join(ids[i], NULL);
         operations += results[i].operations;
+        went_back |= results[i].went_back;
         if (results[i].operations < fewest) fewest = results[i].operations;
         if (results[i].longest_wait > longest_wait) longest_wait = results[i].longest_wait;
     }
@@ -101,7 +127,8 @@ int main(int argc, char **argv) {
            100.0 * fewest * threads / operations);
     if (is_mutex) printf(", longest wait %.3f s", longest_wait);
     putchar('\n');
-    if (counted + hot.total == operations) return 0;
+    uint64_t updates = control.touch == look_up ? (results[0].operations + 999) / 1000 : operations;
+    if (counted + hot.total == updates && !went_back) return 0;
     fputs("hot-page: updates were lost\n", stderr);
     return 1;
 }

@@ -101,3 +101,11 @@ fn cluster_gathering_in_little_memory() {
 fn cluster_sequential() {
     passes_on_cluster("--nodes 4 --placement spread --consistency sequential");
 }
+
+#[test]
+fn cluster_with_delegations_at_random() {
+    let churn = "--migrate-every 5ms --memory-per-node 4M --checkpoint-every 100ms";
+    let stats =
+        passes_on_cluster(&format!("--nodes 4 --placement spread --delegation random {churn}"));
+    assert!(stats.delegations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+}

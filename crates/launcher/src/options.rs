@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::loader::Relink;
 use tessellate_net::{Credentials, SlowLink};
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Placement, Shortcuts};
+use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +28,7 @@ pub struct Recipe {
     pub file_loans: bool,
     pub fan_out: FanOut,
     pub long_holds: bool,
+    pub delegating: Delegating,
     pub relink: Relink,
     pub migrate_every: Option<Duration>,
     pub checkpoint_every: Option<Duration>,

@@ -117,6 +117,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "page_transfers": total(|node| node.page_transfers),
         "origin_calls": total(|node| node.origin_calls),
         "calls_on_loan": total(|node| node.calls_on_loan),
+        "delegations": total(|node| node.delegations),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),
     })

@@ -172,6 +172,9 @@ pub struct RunArguments {
     /// Give up every page as soon as its thread has run, however often it comes back
     #[arg(long)]
     pub no_long_holds: bool,
+    /// When to send an access to its page instead of fetching the page
+    #[arg(long = "delegation", value_name = "WHEN", value_enum, default_value = "auto")]
+    pub delegating: Delegating,
     /// Leave the program's table of library calls beside its global variables
     #[arg(long)]
     pub no_jump_slot_move: bool,
@@ -264,4 +267,15 @@ pub enum Consistency {
     Native,
     /// Confine each node to one core, so that all threads see one order
     Sequential,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Delegating {
+    /// For pages that keep bouncing, while it pays; a thread's own words are lent to its node
+    Auto,
+    /// The same, but every access is made by the page's owner
+    AtOwner,
+    Never,
+    /// For testing: whenever chance says so
+    Random,
 }

@@ -11,7 +11,7 @@ use tessellate_launcher::{
 use tessellate_net::{Credentials, Key, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Placement, Shortcuts};
+use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
 
 use crate::cli::{self, ResumeArguments, RunArguments};
 use crate::{credentials, key_file};
@@ -116,6 +116,12 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         read_ahead: !arguments.no_read_ahead,
         fan_out,
         long_holds: !arguments.no_long_holds,
+        delegating: match arguments.delegating {
+            cli::Delegating::Auto => Delegating::Auto,
+            cli::Delegating::AtOwner => Delegating::AtOwner,
+            cli::Delegating::Never => Delegating::Never,
+            cli::Delegating::Random => Delegating::Random,
+        },
         relink: Relink {
             move_jump_slots: !arguments.no_jump_slot_move,
             pad_allocations: !arguments.no_padding,

@@ -9,6 +9,7 @@ mod pages;
 mod segment;
 mod time;
 mod usage;
+mod word;
 
 pub use address::{Addr, PAGE_SIZE, Span};
 pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
@@ -19,3 +20,4 @@ pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use segment::{Author, Block, Segment};
 pub use time::JobTime;
 pub use usage::{Capacity, Overhead, Usage};
+pub use word::{Change, Update, Word};

@@ -108,6 +108,7 @@ pub struct Plan {
     pub fan_out: FanOut,
     /// Whether a page that keeps coming back may be kept for longer.
     pub long_holds: bool,
+    pub delegating: Delegating,
 }
 
 /// Ways to save time, which can be turned off to measure them.
@@ -139,6 +140,18 @@ pub struct Shortcuts {
     pub custody: bool,
 }
 
+/// When an access goes to its page, rather than the page to the access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delegating {
+    /// Where it pays.
+    Auto,
+    /// The same, but no word is ever lent.
+    AtOwner,
+    Never,
+    /// For testing.
+    Random,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
     Auto,
@@ -166,6 +179,8 @@ pub struct NodeStats {
     pub directory_requests: u64,
     /// Pages whose content arrived from another node.
     pub page_transfers: u64,
+    /// Accesses that were made without their page being mapped here.
+    pub delegations: u64,
     pub evicted_pages: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.
     pub origin_calls: u64,

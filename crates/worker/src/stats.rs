@@ -12,6 +12,7 @@ use tessellate_wire::{Decision, NodeStats};
 pub struct Stats {
     pub directory_requests: Counter,
     pub page_transfers: Counter,
+    pub delegations: Counter,
     pub evicted_pages: Counter,
     pub origin_calls: Counter,
     pub calls_on_loan: Counter,
@@ -57,6 +58,7 @@ impl Stats {
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),
             page_transfers: self.page_transfers.get(),
+            delegations: self.delegations.get(),
             evicted_pages: self.evicted_pages.get(),
             origin_calls: self.origin_calls.get(),
             calls_on_loan: self.calls_on_loan.get(),

@@ -15,6 +15,8 @@ pub struct Stats {
     /// Older versions, which the benchmark compares with, have none.
     #[serde(default)]
     pub placements: Vec<Placement>,
+    #[serde(default)]
+    pub delegations: u64,
     pub nodes: Vec<NodeStats>,
 }
 

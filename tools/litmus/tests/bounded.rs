@@ -70,3 +70,9 @@ fn cluster_in_sequential_mode_stays_so_while_it_gathers_and_spreads() {
     let cluster = "--nodes 3 --placement restless --consistency sequential";
     obeys("sequential consistency", &format!("--trials 2000 -- {cluster}"));
 }
+
+#[test]
+fn cluster_with_delegations_at_random_is_sequentially_consistent() {
+    let cluster = "--nodes 3 --placement spread --migrate-every 5ms --consistency sequential";
+    obeys("sequential consistency", &format!("--trials 2000 -- {cluster} --delegation random"));
+}

@@ -60,6 +60,16 @@ pub enum Mark {
     VisitMissedOwner,
     WaitersMovedWithPage,
 
+    DelegationRanElsewhere,
+    DelegationRanOnBorrowedWord,
+    DelegationLoadedFromWholePage,
+    DelegationDeclined,
+    DelegationWithoutRights,
+    WordLent,
+    WordReturned,
+    ReclaimOvertookWord,
+    MendedForCut,
+
     RightsRevoked,
     RightsLostInFault,
     AccessRefused,

@@ -68,6 +68,7 @@ pub fn make(
             read_ahead: recipe.read_ahead,
             fan_out: recipe.fan_out,
             long_holds: recipe.long_holds,
+            delegating: recipe.delegating,
         }
     };
     Ok(reports.iter().zip(budgets).map(plan).collect())

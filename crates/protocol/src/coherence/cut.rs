@@ -31,10 +31,12 @@ pub struct Piece {
 }
 
 impl<C> Shard<C> {
-    /// Whether this node awaits no pages. Once that holds on every node, with nothing left to start
+    /// Whether this node awaits no pages, and has none split. Once that holds on every node, with nothing left to start
     /// a transfer, each page has exactly one owner.
     pub fn awaits_nothing(&self) -> bool {
-        self.lines.values().all(|line| line.transfers.is_empty())
+        self.lines
+            .values()
+            .all(|line| line.transfers.is_empty() && line.parts.split_pages().is_empty())
     }
 
     /// Makes a cut. No thread runs and no transfer is under way on any node until all have done so,
@@ -45,6 +47,7 @@ impl<C> Shard<C> {
         let mut pieces = Vec::new();
         for (&extent, line) in &mut self.lines {
             assert!(line.transfers.is_empty() && !line.last_cut.owed, "a cut out of turn");
+            assert!(line.parts.split_pages().is_empty(), "a cut of a split page");
             let (has, last) = (line.has, line.last_cut);
             let pages = has.owned & has.resident;
             let unchanged = pages == last.pages && !last.changed && can_reuse(extent);

@@ -5,6 +5,7 @@ use tessellate_types::{Access, PageSet};
 use super::cut::LastCut;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
+use super::split::Parts;
 use super::tree::Relay;
 use super::{Host, NoRoom, Site};
 use crate::Ticket;
@@ -60,6 +61,7 @@ pub(super) struct Line<C> {
     pub recalls: Vec<Recall>,
     pub relays: Vec<Relay>,
     pub last_cut: LastCut,
+    pub parts: Parts<C>,
 }
 
 impl<C> Default for Line<C> {
@@ -73,6 +75,7 @@ impl<C> Default for Line<C> {
             recalls: Vec::new(),
             relays: Vec::new(),
             last_cut: LastCut::default(),
+            parts: Parts::default(),
         }
     }
 }
@@ -171,10 +174,11 @@ impl<C> Line<C> {
             && self.transfers.is_empty()
             && self.recalls.is_empty()
             && self.relays.is_empty()
+            && !self.parts.holds_visits()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.is_settled() && self.has.held.is_empty()
+        self.is_settled() && self.has.held.is_empty() && !self.parts.borrows()
     }
 }
 

@@ -27,6 +27,7 @@
 //! `supply` further readers. [`FanOut`] sets the limits.
 //!
 //! A job that runs on one node has that node do every home's work: see `custody`.
+//! An access can also go to the page, which its owner may then `split` into words.
 //!
 //! # Progress
 //!
@@ -43,6 +44,7 @@ mod host;
 mod line;
 mod message;
 mod requester;
+mod split;
 mod supply;
 mod tree;
 mod visit;
@@ -57,6 +59,7 @@ pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;
 use line::Line;
 pub use message::{Body, Goal, Message, Need, Request};
+pub use split::{Delegation, Ran, SplitMessage};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -221,6 +224,9 @@ impl<C> Shard<C> {
             Body::Visit(visit) => {
                 self.with_line(host, extent, |line, site| line.visit(site, visit))
             }
+            Body::Split(news) => {
+                self.with_line(host, extent, |line, site| line.on_split_message(site, from, news));
+            }
             Body::Answer(tickets, answer) => {
                 tickets.into_iter().for_each(|ticket| host.answer(ticket, answer));
             }
@@ -237,7 +243,9 @@ impl<C> Shard<C> {
 
     /// Whether another node is waiting for a pin in this extent to be released.
     pub fn is_contended(&self, extent: Extent) -> bool {
-        self.lines.get(&extent).is_some_and(|line| !line.recalls.is_empty())
+        self.lines
+            .get(&extent)
+            .is_some_and(|line| !line.recalls.is_empty() || line.parts.holds_visits())
     }
 
     /// The extents from `first` to `last` that have been touched, and whose entries are here.
@@ -266,6 +274,7 @@ impl<C> Shard<C> {
         let site = &mut self.site(host, extent);
         let line = self.lines.entry(extent).or_default();
         let result = change(line, site);
+        line.serve_parts(site);
         line.serve_recalls(site);
         line.serve_waiters(site);
         line.check();

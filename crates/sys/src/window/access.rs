@@ -11,12 +11,16 @@ use crate::{PageFault, PartialCopy};
 
 global_asm!(
     ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_access_end",
+    ".globl tessellate_load_wide",
     "tessellate_copy:",
     "    mov rcx, rdx",
     "    rep movsb",
     "    jmp tessellate_access_end",
     "tessellate_load:",
     "    mov ecx, [rdi]",
+    "    jmp tessellate_access_end",
+    "tessellate_load_wide:",
+    "    mov rcx, [rdi]",
     "    jmp tessellate_access_end",
     "tessellate_exchange:",
     "    mov eax, esi",
@@ -35,6 +39,7 @@ unsafe extern "C" {
     /// Returns how many bytes were left.
     fn tessellate_copy(to: u64, from: u64, len: usize, _: u64, fault: &mut Outcome) -> usize;
     fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
+    fn tessellate_load_wide(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u64;
     fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_access_end();
 }
@@ -63,6 +68,11 @@ pub fn read(window: Span, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy
 pub fn load(window: Span, word: Addr) -> Result<u32, PageFault> {
     // SAFETY: it only reads, and a fault is recovered.
     on_word(window, word, Access::Read, |fault| unsafe { tessellate_load(word.0, 0, 0, 0, fault) })
+}
+
+pub fn load_wide(window: Span, word: Addr) -> Result<u64, PageFault> {
+    // SAFETY: it only reads, and a fault is recovered.
+    on_word(window, word, Access::Read, |it| unsafe { tessellate_load_wide(word.0, 0, 0, 0, it) })
 }
 
 /// # Safety
@@ -101,13 +111,13 @@ fn copy_within(
     Err(PartialCopy { done, fault })
 }
 
-fn on_word(
+fn on_word<T>(
     window: Span,
     word: Addr,
     access: Access,
-    operate: impl FnOnce(&mut Outcome) -> u32,
-) -> Result<u32, PageFault> {
-    if !window.covers(Span::at(word, 4)) {
+    operate: impl FnOnce(&mut Outcome) -> T,
+) -> Result<T, PageFault> {
+    if !window.covers(Span::at(word, size_of::<T>() as u64)) {
         let first_outside = if window.contains(word) { window.end } else { word };
         return Err(PageFault::denied(first_outside, access));
     }

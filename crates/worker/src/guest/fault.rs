@@ -67,7 +67,9 @@ impl Guest {
     fn serve(&mut self, instruction: Addr, fault: PageFault) -> Result<(), Miss> {
         let region = self.region_allowing(fault.addr, fault.access, fault.fetch)?;
         let plan = self.plan_fault(instruction, fault, region);
+        let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
+        self.book_fetch(fault.addr.page(), began);
         self.hold(pins, plan.need);
         Ok(())
     }

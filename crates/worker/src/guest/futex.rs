@@ -23,7 +23,10 @@ impl Guest {
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
-            self.send_futex(ticket, word, Op::Wait { expected, bitset });
+            let wait = Op::Wait { expected, bitset };
+            if !self.wait_as_delegation(ticket, word, wait) {
+                self.send_futex(ticket, word, wait);
+            }
             drop(pins);
             self.let_go();
             match self.sleep_in_queue(ticket, deadline) {

@@ -6,6 +6,7 @@
 mod ahead;
 mod arrival;
 mod copy;
+mod delegate;
 mod fault;
 mod fork;
 mod futex;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use delegate::Experience;
 use fault::Miss;
 use fork::UndoLog;
 use grip::Grip;
@@ -58,6 +60,7 @@ struct Guest {
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     is_spinning: bool,
     stall: Stall,
+    experience: Experience,
     /// Present while this thread stands in for a forked child.
     undo: Option<UndoLog>,
 }
@@ -126,6 +129,7 @@ impl Guest {
             latency: Latency::default(),
             is_spinning: false,
             stall: Stall::default(),
+            experience: Experience::default(),
             undo: None,
         }
     }
@@ -187,6 +191,9 @@ impl Guest {
                 Flow::Resume
             }
             Trap::Stepped => Flow::Resume,
+            Trap::Fault(fault) if self.run_delegations(&mut thread.registers, fault) => {
+                Flow::Resume
+            }
             Trap::Fault(fault) => match self.on_fault(&thread.registers, fault) {
                 Ok(()) => {
                     self.stall.on_fault(&thread.registers, fault);

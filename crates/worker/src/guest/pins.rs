@@ -163,10 +163,10 @@ impl Guest {
         };
 
         // Or one mapping's content could turn up in the next one at these addresses.
+        let mut shard = node.shard(extent);
         let filled = node.view.while_mapped(region, || {
             let need = page.as_set();
-            node.shard(extent)
-                .step(extent, |shard, host| shard.fill(host, extent, need, want, &content))
+            shard.step(extent, |shard, host| shard.fill(host, extent, need, want, &content))
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
     }

@@ -6,6 +6,7 @@ mod evictor;
 mod frames;
 mod holds;
 mod host;
+mod hot;
 mod huge;
 mod reclaim;
 mod view;
@@ -22,6 +23,8 @@ use frames::Frames;
 pub use holds::end_holds;
 use holds::{Alarms, Hold};
 use host::Driver;
+use hot::HotPages;
+pub use hot::by_chance;
 use huge::Unsettled;
 pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
@@ -29,7 +32,7 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, Readers, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, WINDOW};
+use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
@@ -47,6 +50,7 @@ pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 pub struct Memory {
     shards: Vec<Mutex<ShardState>>,
     pub frames: Frames,
+    pub hot: HotPages,
     pub updates: Mutex<Updates>,
     alarms: Alarms,
     unsettled: Unsettled,
@@ -91,6 +95,7 @@ impl Memory {
         Memory {
             shards: (0..SHARDS).map(shard).collect(),
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
+            hot: HotPages::default(),
             updates: Mutex::default(),
             alarms: Alarms::default(),
             unsettled: Unsettled::default(),
@@ -167,8 +172,14 @@ impl Locked {
 
     fn drive<T>(&mut self, step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T) -> T {
         let ShardState { protocol, notes, wakes, .. } = &mut *self.state;
-        let mut driver =
-            Driver { node: self.node, notes, wakes, last_taken: None, to_self: VecDeque::new() };
+        let mut driver = Driver {
+            node: self.node,
+            notes,
+            wakes,
+            last_taken: None,
+            diverted: None,
+            to_self: VecDeque::new(),
+        };
         let result = step(protocol, &mut driver);
         while let Some(message) = driver.to_self.pop_front() {
             protocol.receive(&mut driver, self.node.id, message);
@@ -178,6 +189,12 @@ impl Locked {
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
         self.state.protocol.holdings(extent)
+    }
+
+    /// Whether this node has a copy of the page that is not split.
+    pub fn holds_whole(&self, page: Page) -> bool {
+        let split = self.state.protocol.split_pages(page.extent());
+        (self.holdings(page.extent()).held - split).contains(page.slot())
     }
 
     pub fn wakes(&self) -> u64 {

@@ -1,11 +1,12 @@
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
-use tessellate_types::{Addr, Page, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Access, Addr, Page, Prot, Region, Sharing, Span, WINDOW};
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
 /// Everything else in the window is inaccessible, so the first touch of a region traps.
+/// Its lock comes after a shard's.
 pub struct View {
     window: &'static Window,
     state: RwLock<State>,
@@ -25,6 +26,10 @@ impl View {
 
     pub fn region(&self, addr: Addr) -> Option<Region> {
         self.state.read().regions.at(addr)
+    }
+
+    pub fn allows(&self, addr: Addr, access: Access) -> bool {
+        self.region(addr).is_some_and(|region| region.mapping.prot.allows(access))
     }
 
     /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.

@@ -91,6 +91,7 @@ impl Node {
             Message::Width(width) => {
                 let era = placer.era.fetch_add(1, SeqCst) + 1;
                 placer.meter.iter().for_each(Meter::forget_fetches);
+                self.memory.hot.forget();
                 self.roster.forget_hands();
                 if width < placer.width.swap(width, SeqCst) {
                     placer.gathered_in.store(era, SeqCst);

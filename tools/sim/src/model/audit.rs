@@ -19,9 +19,10 @@ impl Step<'_> {
             let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
             frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
         };
-        let (modified, exposed) = (has.resident & has.writable, allowing(Access::Write));
+        let mapped = has.resident - node.shard.split_pages(extent);
+        let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
         // A cut leaves Modified pages protected.
-        let agree = allowing(Access::Read) == has.resident
+        let agree = allowing(Access::Read) == mapped
             && (exposed == modified || node.keeper.has_cut && modified.covers(exposed));
         require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
 
@@ -30,6 +31,7 @@ impl Step<'_> {
             require!(self.oracle, met || !claim.pinned, "{me} lost a pinned page");
         }
 
+        self.check_keepers(me, extent);
         if had.held.covers(has.held)
             && had.owned.covers(has.owned)
             && had.writable.covers(has.writable)
@@ -72,7 +74,8 @@ impl Cluster {
             if !node.shard.is_settled() || !node.claims.is_empty() {
                 return Err(format!("a request at node {index} never finishes"));
             }
-            if node.memory.reserved as usize != node.memory.frames.len() {
+            let split = self.plan.pages.iter().filter(|page| node.has_split(**page)).count();
+            if node.memory.reserved as usize != node.memory.frames.len() + split {
                 return Err(format!("node {index} has leaked frames"));
             }
         }
@@ -94,6 +97,9 @@ impl Cluster {
         let mut nodes = self.nodes.iter();
         let owner =
             nodes.find(|node| node.shard.holdings(page.extent()).owned.contains(page.slot()));
-        Some(owner?.memory.frames.get(&page)?.words)
+        match owner? {
+            owner if owner.has_split(page) => self.gather_words(page),
+            owner => Some(owner.memory.frames.get(&page)?.words),
+        }
     }
 }

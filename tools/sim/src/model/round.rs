@@ -103,7 +103,7 @@ impl Step<'_> {
         keeper.refusing_offers = matches!(order, Order::Settle | Order::Cut);
         match order {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
-            Order::Settle => {}
+            Order::Settle => self.mend_all(me),
             Order::Cut => self.cut(me),
             Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
         }

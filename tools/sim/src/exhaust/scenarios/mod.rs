@@ -4,6 +4,7 @@
 
 mod checkpoints;
 mod crowds;
+mod splits;
 
 use tessellate_protocol::coherence::{Goal, SEAT};
 use tessellate_protocol::futex::Requeue;
@@ -33,6 +34,7 @@ pub fn scenarios() -> Vec<Scenario> {
         futexes(),
         custody(),
         crowds::all(),
+        splits::all(),
         checkpoints::all(),
     ]
     .concat()

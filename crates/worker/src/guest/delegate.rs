@@ -1,0 +1,215 @@
+//! Serving a fault by sending the access to its page, and doing the rest of the instruction here.
+//!
+//! The thread waits for each answer, whoever wants it. So when it stops or moves, an instruction
+//! has either been done or not been begun.
+
+use std::time::Duration;
+
+use tessellate_emulator::Step;
+use tessellate_policy::delegation::{Habits, TrapCost};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Delegation, Ran};
+use tessellate_protocol::futex::Op;
+use tessellate_sys::{Cause, PageFault, Window};
+use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, Page, Registers, Update};
+use tessellate_wire::Delegating;
+
+use super::Guest;
+use crate::mailbox::{Mail, unpack};
+use crate::memory::by_chance;
+
+/// Further accesses to the page are reached without a trap if they come within this many
+/// instructions, and this many bytes of the first.
+const NEARBY_INSTRUCTIONS: usize = 6;
+const NEARBY_BYTES: usize = 96;
+const MOST_DELEGATIONS_IN_A_TRAP: u32 = 8;
+
+/// What a thread remembers from one delegation to the next.
+#[derive(Default)]
+pub struct Experience {
+    habits: Habits,
+    trap_cost: TrapCost,
+}
+
+/// The code from a faulting instruction on. Only that instruction's page is known to be executable.
+struct Nearby {
+    start: u64,
+    bytes: [u8; NEARBY_BYTES],
+    len: usize,
+}
+
+impl Nearby {
+    fn read(window: &Window, start: Addr) -> Option<Nearby> {
+        let mut bytes = [0; NEARBY_BYTES];
+        let len = NEARBY_BYTES.min((PAGE_SIZE - start.offset_in_page()) as usize);
+        window.try_read(start, &mut bytes[..len]).ok()?;
+        Some(Nearby { start: start.0, bytes, len })
+    }
+
+    fn decode(&self, registers: &Registers) -> Option<Step> {
+        let offset = registers.rip.checked_sub(self.start)?;
+        Step::decode(self.bytes[..self.len].get(offset as usize..)?, registers)
+    }
+
+    /// The next instruction that accesses memory, and the registers when it is reached.
+    fn next_access(&self, mut registers: Registers) -> Option<(Step, Registers)> {
+        for _ in 0..NEARBY_INSTRUCTIONS {
+            let step = self.decode(&registers)?;
+            if step.access.is_some() {
+                return Some((step, registers));
+            }
+            step.finish(&mut registers, 0);
+        }
+        None
+    }
+}
+
+impl Guest {
+    /// Returns false, with nothing changed, if the thread must have the page after all.
+    pub fn run_delegations(&mut self, registers: &mut Registers, fault: PageFault) -> bool {
+        let (node, page) = (self.node, fault.addr.page());
+        let is_hot =
+            node.plan.delegating == Delegating::Random || node.memory.hot.get(page).is_some();
+        // A forked child's stores must go through its undo log.
+        let is_plain = fault.cause == Cause::Absent && !fault.fetch && self.undo.is_none();
+        // Code that is in the page itself might be changed by it.
+        if !is_hot || !is_plain || Addr(registers.rip).page() == page {
+            return false;
+        }
+        let began = node.now();
+        let Some(code) = Nearby::read(node.window, Addr(registers.rip)) else { return false };
+        let sendable = |guest: &Guest, (step, reached): (Step, Registers)| {
+            let access = step.access.filter(|it| it.0.page() == page && guest.sends(page, it.1))?;
+            Some((step, reached, access))
+        };
+        let mut next = code.decode(registers).and_then(|step| sendable(self, (step, *registers)));
+        if next.is_none() {
+            return false;
+        }
+        if self.experience.trap_cost.on_trap(registers, node.now()) {
+            return true;
+        }
+
+        let (mut done, mut waited) = (0, Duration::ZERO);
+        while let Some((step, mut reached, (addr, update))) = next.take()
+            && let Some(found) = self.run_delegation(addr, update, &mut waited)
+        {
+            step.finish(&mut reached, found);
+            (*registers, done) = (reached, done + 1);
+            if done < MOST_DELEGATIONS_IN_A_TRAP && !self.attention.is_wanted() {
+                next = code.next_access(reached).and_then(|it| sendable(self, it));
+            }
+        }
+        node.stats.delegations.add(done);
+        let ended = node.now();
+        let bill = self.experience.trap_cost.bill(began, waited, ended);
+        if let Some(mut hot) = node.memory.hot.get(page) {
+            hot.last_used = ended;
+            hot.account.on_bill(bill, ended);
+        }
+        done > 0
+    }
+
+    fn sends(&self, page: Page, update: Update) -> bool {
+        let node = self.node;
+        let wants = match node.plan.delegating {
+            Delegating::Random => by_chance(6),
+            _ => (node.memory.hot.get(page))
+                .is_some_and(|mut hot| hot.account.on_access(update.change, node.now())),
+        };
+        // A copy that is mapped here has just arrived, or is Shared and so cannot be split.
+        wants && !node.shard(page.extent()).holds_whole(page)
+    }
+
+    /// Returns what the access found, if it was made.
+    fn run_delegation(&mut self, addr: Addr, update: Update, waited: &mut Duration) -> Option<u64> {
+        let (node, ticket) = (self.node, self.mailbox.ticket());
+        let borrow = match node.plan.delegating {
+            Delegating::Random => by_chance(4),
+            Delegating::AtOwner => false,
+            _ => self.experience.habits.is_own(addr),
+        };
+        let began = node.now();
+        let has_left = self.visit(ticket, addr, Op::Delegation(Delegation { update, borrow }));
+        let at_once = if has_left { None } else { self.mailbox.take() };
+        let was_here = at_once.is_some();
+        let mail = at_once.unwrap_or_else(|| {
+            let _stalled = self.attention.activity.stall();
+            self.mailbox.wait()
+        });
+        let ran = unpack!(mail, Mail::Delegation(ran) => ran);
+        if !was_here || ran == Ran::Unwilling {
+            *waited += self.book_journey(addr.page(), ran, began);
+        }
+        let Ran::Done { found, .. } = ran else { return None };
+        self.experience.habits.on_delegation(addr, update, found);
+        Some(found)
+    }
+
+    /// Returns how long it took.
+    fn book_journey(&self, page: Page, ran: Ran, began: JobTime) -> Duration {
+        let (node, now) = (self.node, self.node.now());
+        node.stats.remote_fault(now.since(began));
+        match (node.memory.hot.get(page), ran) {
+            (Some(mut hot), Ran::Done { owner, .. }) if owner != node.id => {
+                hot.owner = Some(owner);
+                hot.convoy.on_answer(now.since(began));
+            }
+            (Some(mut hot), Ran::Unwilling) => hot.account.give_up(now),
+            _ => {}
+        }
+        now.since(began)
+    }
+
+    /// A futex wait on a page that delegations are sent to goes the same way. Returns whether it did.
+    pub fn wait_as_delegation(&self, ticket: Ticket, word: Addr, op: Op) -> bool {
+        let (node, now) = (self.node, self.node.now());
+        let is_trying = node.memory.hot.get(word.page()).is_some_and(|mut hot| {
+            hot.account.on_futex_wait(now);
+            hot.account.is_trying(now)
+        });
+        let goes = is_trying || node.plan.delegating == Delegating::Random;
+        if goes {
+            self.visit(ticket, word, op);
+        }
+        goes
+    }
+
+    /// Returns whether anything was sent to another node.
+    fn visit(&self, ticket: Ticket, addr: Addr, op: Op) -> bool {
+        let (node, page, extent) = (self.node, addr.page(), addr.page().extent());
+        let guess = match node.plan.delegating {
+            Delegating::Random => {
+                by_chance(4).then(|| NodeId(node.now().0 as u16 % node.plan.nodes))
+            }
+            _ => node.memory.hot.get(page).and_then(|hot| hot.owner),
+        };
+        let outgoing = node.shard(extent).step(extent, |shard, host| {
+            host.divert(|host| shard.visit_via(host, guess, (ticket, addr, op)))
+        });
+        let has_left = !outgoing.is_empty();
+        if has_left {
+            let _stalled = self.attention.activity.stall();
+            node.send_in_convoy(page, outgoing, |time| self.mailbox.doze(Some(time)));
+        }
+        has_left
+    }
+
+    /// The thread has waited since `began` for the whole page.
+    pub fn book_fetch(&self, page: Page, began: JobTime) {
+        let (node, extent) = (self.node, page.extent());
+        if node.plan.nodes == 1
+            || !matches!(node.plan.delegating, Delegating::Auto | Delegating::AtOwner)
+        {
+            return;
+        }
+        let ended = node.now();
+        if node.shard(extent).heat(extent).bouncing().hot_page() == page.as_set() {
+            node.memory.hot.admit(page, node.cores.len() as u32, ended);
+        }
+        if let Some(mut hot) = node.memory.hot.get(page) {
+            hot.last_used = ended;
+            hot.account.on_fetch(began, ended);
+        }
+    }
+}
