@@ -2,7 +2,7 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/rewrite $(OUT)/filecalls $(OUT)/digest.py standin
+all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin
 
 $(OUT)/%: %.c
 	mkdir -p $(OUT)

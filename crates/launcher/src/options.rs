@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::loader::Relink;
-use tessellate_net::{Credentials, SlowLink};
+use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
 
@@ -27,6 +27,7 @@ pub struct Recipe {
     /// Whether a node may read ahead in a file, and write behind.
     pub file_loans: bool,
     pub fan_out: FanOut,
+    pub limits: Limits,
     pub long_holds: bool,
     pub delegating: Delegating,
     pub relink: Relink,

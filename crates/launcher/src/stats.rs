@@ -120,6 +120,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "delegations": total(|node| node.delegations),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),
+        "postponed_requests": total(|node| node.postponed),
     })
 }
 

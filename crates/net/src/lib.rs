@@ -18,7 +18,7 @@ mod secure;
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
-    Batch, Handler, Introduction, IoThreads, Lane, Loss, Membership, Mesh, Seat, SlowLink,
+    Batch, Handler, Introduction, IoThreads, Lane, Limits, Loss, Membership, Mesh, Seat, SlowLink,
     monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};

@@ -1,6 +1,6 @@
 //! The daemon: one thread at the port, and one for each worker and each client of the store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
@@ -8,6 +8,7 @@ use std::process::{self, Child};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
@@ -18,14 +19,18 @@ use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
 
 use crate::child;
-use crate::tenancy::{Claim, GRACE_SECONDS, SILENCE_LIMIT, Started};
+use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
+use crate::wards::Wards;
 
 const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+const REMEMBERED_ENDINGS: usize = 16;
 
 struct Daemon {
     credentials: Credentials,
     store: Option<Store>,
     workers: Mutex<HashMap<Seat, Arc<Tenant>>>,
+    /// For a launcher that asks only afterwards, since another held the connection.
+    endings: Mutex<VecDeque<(Seat, String)>>,
 }
 
 /// A worker.
@@ -36,7 +41,10 @@ struct Tenant {
     pidfd: OwnedFd,
     process: Mutex<Child>,
     hatch: Hatch,
-    /// Its launcher's open connections. There may be two, if one died without our knowing yet.
+    wards: Wards,
+    /// How many levels of the tree are below it.
+    levels: u32,
+    /// Its holders' open connections. There may be two, if one died without our knowing yet.
     connections: AtomicU64,
     /// Since one was last opened, the seconds in which there was none.
     seconds_alone: AtomicU64,
@@ -49,7 +57,8 @@ pub fn serve(
     store: Option<Store>,
 ) -> Result<Infallible> {
     let mut gate = Gate::new(listener, credentials.clone())?;
-    let daemon = Arc::new(Daemon { credentials, store, workers: Mutex::default() });
+    let (workers, endings) = Default::default();
+    let daemon = Arc::new(Daemon { credentials, store, workers, endings });
     loop {
         match gate.admit().context("cannot listen")? {
             (Purpose::Mesh(call), session) => {
@@ -74,33 +83,45 @@ impl Daemon {
     fn host(&self, mut session: Session) -> Result<()> {
         session.keep_alive(SILENCE_LIMIT)?;
         session.send(&process::id())?;
-        let (tenant, is_new) = match self.find_or_start(session.receive()?) {
+        let claim: Claim = session.receive()?;
+        let (node, limits) = (claim.assignment.node, claim.assignment.membership.limits);
+        session.keep_alive(limits.stretch(SILENCE_LIMIT))?;
+        let (tenant, is_new) = match self.find_or_start(&claim) {
             Ok(found) => found,
-            Err(error) => return Ok(session.send(&Started::Err(format!("{error:#}")))?),
+            Err(error) => return Ok(session.send(&Started::Err((node, format!("{error:#}"))))?),
         };
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
-        if tenant.attend(&mut session, || self.has_fenced(&tenant)).is_ok() {
+        let own = Processes { node, daemon_pid: process::id(), worker_pid: tenant.pid };
+        let started = tenant.wards.start(&claim, &self.credentials, own);
+        if started.is_err() {
+            self.evict(&tenant);
+            return Ok(session.send(started)?);
+        }
+        if tenant.attend(&mut session, started, || self.has_fenced(&tenant)).is_ok() {
             return Ok(session.send(&self.evict(&tenant))?);
         }
         tenant.connections.fetch_sub(1, Ordering::SeqCst);
         drop(session);
         if is_new {
-            tenant.await_end_or_abandonment(|| self.has_fenced(&tenant));
+            tenant.await_end_or_abandonment(limits.stretch(GRACE), || self.has_fenced(&tenant));
             self.evict(&tenant);
         }
         Ok(())
     }
 
     /// Also says whether it is new.
-    fn find_or_start(&self, claim: Claim) -> Result<(Arc<Tenant>, bool)> {
-        let Claim { assignment, token, may_start } = claim;
+    fn find_or_start(&self, claim: &Claim) -> Result<(Arc<Tenant>, bool)> {
+        let &Claim { ref assignment, token, may_start } = claim;
         let seat = assignment.membership.seat(assignment.node);
         let mut workers = self.workers.lock();
         match workers.get(&seat) {
             Some(tenant) if tenant.token == token => return Ok((tenant.clone(), false)),
             Some(_) => bail!("it already runs {} of this job", seat.node),
-            None if !may_start => bail!("its daemon no longer knows of it"),
+            None if !may_start => match self.endings.lock().iter().find(|(it, _)| *it == seat) {
+                Some((_, how)) => bail!("{how}"),
+                None => bail!("its daemon no longer knows of it"),
+            },
             None => {}
         }
         // Their launcher may have died just now, and the new worker needs their memory.
@@ -125,6 +146,8 @@ impl Daemon {
             pidfd,
             process,
             hatch,
+            wards: Wards::default(),
+            levels: assignment.membership.tree().height(seat.node),
             connections,
             seconds_alone,
         });
@@ -138,17 +161,31 @@ impl Daemon {
     }
 
     /// Says how the worker ended. Callers are told that it is gone only once it is.
-    fn evict(&self, tenant: &Arc<Tenant>) -> String {
-        let how = child::end(&mut tenant.process.lock());
+    fn evict(&self, tenant: &Arc<Tenant>) -> Ending {
+        let mut process = tenant.process.lock();
+        if process.try_wait().is_ok_and(|status| status.is_some()) {
+            tenant.wards.release();
+        }
+        let how = child::end(&mut process);
+        drop(process);
+        let mut endings = self.endings.lock();
+        endings.push_front((tenant.seat, how.clone()));
+        endings.truncate(REMEMBERED_ENDINGS);
+        drop(endings);
         self.workers.lock().retain(|_, other| !Arc::ptr_eq(other, tenant));
-        how
+        Ending { how, below: tenant.wards.end(tenant.levels) }
     }
 }
 
 impl Tenant {
     /// Returns when the worker has ended or is to be. Fails if the connection does.
-    fn attend(&self, session: &mut Session, is_fenced: impl Fn() -> bool) -> Result<()> {
-        session.send(&Started::Ok(self.pid))?;
+    fn attend(
+        &self,
+        session: &mut Session,
+        started: &Started,
+        is_fenced: impl Fn() -> bool,
+    ) -> Result<()> {
+        session.send(started)?;
         let mut either =
             [PollFd::new(session, PollFlags::IN), PollFd::new(&self.pidfd, PollFlags::IN)];
         while retry_on_intr(|| poll(&mut either, Some(&SECOND)))? == 0 {
@@ -163,8 +200,8 @@ impl Tenant {
     }
 
     /// Seconds are counted one by one, so that a pause of this daemon is not held against anyone.
-    fn await_end_or_abandonment(&self, is_fenced: impl Fn() -> bool) {
-        while self.seconds_alone.load(Ordering::SeqCst) < GRACE_SECONDS && !is_fenced() {
+    fn await_end_or_abandonment(&self, grace: Duration, is_fenced: impl Fn() -> bool) {
+        while self.seconds_alone.load(Ordering::SeqCst) < grace.as_secs() && !is_fenced() {
             if poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&SECOND)) == Ok(1) {
                 return;
             }

@@ -1,20 +1,23 @@
-//! The launcher's end of a control connection.
+//! The near end of a control connection. The launcher holds one to each of its children in the
+//! tree, and each daemon one to each child of its worker.
 //!
 //! ```text
-//! daemon:    its process id
-//! launcher:  a Claim
-//! daemon:    the worker's process id, or why there is none
-//! launcher:  (), when it wants the worker ended
-//! daemon:    how the worker ended, when it has
+//! daemon:  its process id
+//! holder:  a Claim
+//! daemon:  the process ids of its whole branch, or who could not be started and why
+//! holder:  (), when it wants the branch ended
+//! daemon:  how its worker ended, when it has
 //! ```
 //!
-//! A daemon cannot tell a broken connection from a dead launcher, except by waiting: a living one
-//! dials again, and repeats its claim.
+//! A daemon cannot tell a broken connection from a dead holder, except by waiting: a living one
+//! dials again, and repeats its claim. So does the launcher, where the tree has broken.
 
 use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::retry_on_intr;
@@ -27,7 +30,9 @@ use crate::worker::Assignment;
 /// A connection to a machine that gives no sign for this long is broken.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 /// How long a worker lives without a control connection.
-pub(crate) const GRACE_SECONDS: u64 = 15;
+pub(crate) const GRACE: Duration = Duration::from_secs(15);
+/// How long each level of the tree waits to hear that the one below has ended.
+pub const ENDING_PATIENCE: Duration = Duration::from_millis(500);
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Short enough for several attempts within the grace.
@@ -36,65 +41,106 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// For a connection that breaks while the worker is starting.
 const START_ATTEMPTS: usize = 10;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub assignment: Assignment,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claim {
+    pub(crate) assignment: Assignment,
     /// Tells a repeated claim from a rival's.
-    pub token: u64,
+    pub(crate) token: u64,
     /// A worker that has been heard of must never be replaced by a fresh one.
-    pub may_start: bool,
+    pub(crate) may_start: bool,
 }
 
-pub(crate) type Started = Result<u32, String>;
-
-/// A worker on some node. Its daemon kills it when this is dropped, or soon after this process dies.
-pub struct Tenancy {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Processes {
+    pub node: NodeId,
     pub daemon_pid: u32,
     pub worker_pid: u32,
+}
+
+/// The node that could not be started, and why.
+pub type Refusal = (NodeId, String);
+pub(crate) type Started = Result<Vec<Processes>, Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Ending {
+    pub how: String,
+    /// The workers below it that are known to have been reaped.
+    pub below: Vec<NodeId>,
+}
+
+/// A worker on some node, and those below it. Their daemons kill them when this is dropped, or
+/// soon after this process dies.
+pub struct Tenancy {
+    pub node: NodeId,
+    notice: Arc<Notice>,
+    ending: mpsc::Receiver<Result<Ending, Error>>,
+}
+
+struct Notice {
     /// Readable once the worker is no longer wanted.
-    notice: Arc<OwnedFd>,
-    ending: mpsc::Receiver<Result<String, Error>>,
+    bell: OwnedFd,
+    /// It is to be left to another holder, and not ended.
+    is_released: AtomicBool,
 }
 
 /// The thread that keeps a control connection open.
 struct Keeper {
     credentials: Credentials,
     claim: Claim,
-    notice: Arc<OwnedFd>,
+    notice: Arc<Notice>,
+}
+
+impl Claim {
+    /// The launcher's, on a whole epoch. `launched` is a reading of the job clock.
+    pub fn new(membership: Membership, launched: JobTime) -> Claim {
+        let assignment = Assignment { node: NodeId::LAUNCHER, membership, launched };
+        Claim { assignment, token: rand::random(), may_start: true }
+    }
+
+    /// Starts all children at once, and they theirs. So a worker exists before any below it.
+    pub fn start_children(
+        &self,
+        credentials: &Credentials,
+    ) -> Result<(Vec<Tenancy>, Vec<Processes>), Refusal> {
+        let start = |child| match self.keeper(child, credentials).map(Keeper::start) {
+            Ok(outcome) => outcome,
+            Err(error) => Err((child, error.to_string())),
+        };
+        let children = self.assignment.membership.tree().children(self.assignment.node);
+        let (tenancies, processes): (_, Vec<_>) = thread::scope(|scope| {
+            let starts = Vec::from_iter(children.map(|child| scope.spawn(move || start(child))));
+            let join = |it: thread::ScopedJoinHandle<_>| it.join().expect("a panic ends us");
+            starts.into_iter().map(join).collect::<Result<_, _>>()
+        })?;
+        Ok((tenancies, processes.concat()))
+    }
+
+    /// Reaches, without waiting, a worker that another holder started.
+    pub fn rejoin(&self, node: NodeId, credentials: &Credentials) -> io::Result<Tenancy> {
+        self.keeper(node, credentials)?.spawn(None)
+    }
+
+    fn keeper(&self, node: NodeId, credentials: &Credentials) -> io::Result<Keeper> {
+        let mut claim = self.clone();
+        claim.assignment.node = node;
+        let notice = Notice { bell: eventfd(0, EventfdFlags::CLOEXEC)?, is_released: false.into() };
+        Ok(Keeper { credentials: credentials.clone(), claim, notice: Arc::new(notice) })
+    }
 }
 
 impl Tenancy {
-    /// `launched` is a reading of the job clock.
-    pub fn begin(
-        node: NodeId,
-        membership: &Membership,
-        credentials: &Credentials,
-        launched: JobTime,
-    ) -> Result<Tenancy, Error> {
-        let assignment = Assignment { node, membership: membership.clone(), launched };
-        let claim = Claim { assignment, token: rand::random(), may_start: true };
-        let notice = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
-        let mut keeper = Keeper { credentials: credentials.clone(), claim, notice: notice.clone() };
-        let (session, daemon_pid, worker_pid) = (0..START_ATTEMPTS)
-            .map(|_| keeper.dial(PATIENCE))
-            .find(|outcome| !matches!(outcome, Err(Error::Closed)))
-            .unwrap_or(Err(Error::Closed))?;
-        keeper.claim.may_start = false;
-        let (report, ending) = mpsc::channel();
-        thread::Builder::new()
-            .name("tenancy".into())
-            .spawn(move || report.send(keeper.keep(session)))?;
-        Ok(Tenancy { daemon_pid, worker_pid, notice, ending })
-    }
-
-    /// Has the worker killed, without waiting.
+    /// Has the workers killed, without waiting.
     pub fn end(&self) {
-        rustix::io::write(&self.notice, &1_u64.to_ne_bytes()).expect("the counter has room");
+        rustix::io::write(&self.notice.bell, &1_u64.to_ne_bytes()).expect("the counter has room");
     }
 
-    /// Waits until the daemon has reaped the worker, and returns how it ended. [`Error::Closed`]
-    /// means that the daemon is gone, or that this has been answered before.
-    pub fn await_end(&mut self, patience: Duration) -> Result<String, Error> {
+    pub(crate) fn release(self) {
+        self.notice.is_released.store(true, SeqCst);
+    }
+
+    /// Waits until the daemon has reaped the worker. [`Error::Closed`] means that the daemon is
+    /// gone, or that this has been answered before.
+    pub fn await_end(&mut self, patience: Duration) -> Result<Ending, Error> {
         self.ending.recv_timeout(patience).map_err(|error| match error {
             mpsc::RecvTimeoutError::Timeout => Error::Silent,
             mpsc::RecvTimeoutError::Disconnected => Error::Closed,
@@ -109,41 +155,67 @@ impl Drop for Tenancy {
 }
 
 impl Keeper {
-    /// Returns the daemon's process id and the worker's too.
-    fn dial(&self, patience: Duration) -> Result<(Session, u32, u32), Error> {
-        let Assignment { node, membership, .. } = &self.claim.assignment;
-        let address = &membership.addresses[node.index()];
-        let (mut session, daemon_pid) =
-            Session::dial(address, &self.credentials, Purpose::Control, patience)?;
-        session.keep_alive(SILENCE_LIMIT)?;
-        session.send(&self.claim)?;
-        let worker_pid = session.receive::<Started>()?.map_err(Error::Refused)?;
-        session.set_patience(PATIENCE)?;
-        Ok((session, daemon_pid, worker_pid))
+    fn start(self) -> Result<(Tenancy, Vec<Processes>), Refusal> {
+        let node = self.claim.assignment.node;
+        let (session, started) = (0..START_ATTEMPTS)
+            .map(|_| self.dial(PATIENCE))
+            .find(|outcome| !matches!(outcome, Err(Error::Closed)))
+            .unwrap_or(Err(Error::Closed))
+            .map_err(|error| (node, error.to_string()))?;
+        let processes = started?;
+        Ok((self.spawn(Some(session)).map_err(|error| (node, error.to_string()))?, processes))
     }
 
-    fn keep(&self, mut session: Session) -> Result<String, Error> {
+    fn spawn(mut self, session: Option<Session>) -> io::Result<Tenancy> {
+        self.claim.may_start = false;
+        let (node, notice) = (self.claim.assignment.node, self.notice.clone());
+        let (report, ending) = mpsc::channel();
+        let keep = move || report.send(self.keep(session));
+        thread::Builder::new().name("tenancy".into()).spawn(keep)?;
+        Ok(Tenancy { node, notice, ending })
+    }
+
+    fn dial(&self, usual_patience: Duration) -> Result<(Session, Started), Error> {
+        let Assignment { node, membership, .. } = &self.claim.assignment;
+        let (address, limits) = (&membership.addresses[node.index()], membership.limits);
+        let patience = limits.stretch(usual_patience);
+        let (mut session, _): (_, u32) =
+            Session::dial(address, &self.credentials, Purpose::Control, patience)?;
+        session.keep_alive(limits.stretch(SILENCE_LIMIT))?;
+        // Longer than it waits for those below it, so that the right one is blamed.
+        session.set_patience(patience * (1 + 2 * membership.tree().height(*node)))?;
+        session.send(&self.claim)?;
+        let started = session.receive()?;
+        session.set_patience(PATIENCE)?;
+        Ok((session, started))
+    }
+
+    fn keep(&self, mut session: Option<Session>) -> Result<Ending, Error> {
         loop {
-            if let Ok(how) = self.listen(session) {
-                return Ok(how);
+            if let Some(Ok(ending)) = session.take().map(|it| self.listen(it)) {
+                return Ok(ending);
             }
-            session = loop {
-                match self.dial(REDIAL_PATIENCE) {
-                    Ok((session, ..)) => break session,
-                    Err(Error::Refused(why)) => return Ok(why),
-                    Err(error) if error.is_deserted() => return Err(Error::Closed),
-                    // Left alone, the daemon ends it.
-                    Err(_) if self.has_notice() => return Err(Error::Silent),
-                    Err(_) => thread::sleep(REDIAL_PAUSE),
-                }
-            };
+            if self.notice.is_released.load(SeqCst) {
+                return Err(Error::Silent);
+            }
+            match self.dial(REDIAL_PATIENCE) {
+                Ok((new, Ok(_))) => session = Some(new),
+                Ok((_, Err((_, how)))) => return Ok(Ending { how, below: Vec::new() }),
+                Err(error) if error.is_deserted() => return Err(Error::Closed),
+                // Left alone, the daemon ends it.
+                Err(_) if self.has_notice() => return Err(Error::Silent),
+                Err(_) => thread::sleep(REDIAL_PAUSE),
+            }
         }
     }
 
-    fn listen(&self, mut session: Session) -> Result<String, Error> {
+    fn listen(&self, mut session: Session) -> Result<Ending, Error> {
         let mut either =
-            [PollFd::new(&session, PollFlags::IN), PollFd::new(&self.notice, PollFlags::IN)];
+            [PollFd::new(&session, PollFlags::IN), PollFd::new(&self.notice.bell, PollFlags::IN)];
         retry_on_intr(|| poll(&mut either, None))?;
+        if self.notice.is_released.load(SeqCst) {
+            return Err(Error::Closed);
+        }
         if either[0].revents().is_empty() {
             session.send(&())?;
         }
@@ -151,6 +223,7 @@ impl Keeper {
     }
 
     fn has_notice(&self) -> bool {
-        poll(&mut [PollFd::new(&self.notice, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        let bell = PollFd::new(&self.notice.bell, PollFlags::IN);
+        poll(&mut [bell], Some(&Timespec::default())) == Ok(1)
     }
 }

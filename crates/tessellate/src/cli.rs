@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
+use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 
 use crate::{VERSION, values};
@@ -163,12 +164,21 @@ pub struct RunArguments {
     /// Make every read, write and seek wait for the launching machine
     #[arg(long)]
     pub no_file_loans: bool,
-    /// Invalidate more sharers than this over a tree; 0 never uses one
+    /// Reach more nodes than this over a tree, to invalidate or to give orders; 0 never uses one
     #[arg(long, value_name = "N", default_value_t = FanOut::default().recalls)]
     pub fan_out: u16,
     /// Let a page's sharers serve readers, each about this many pages at once; 0 leaves it to the owner
     #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
     pub supply_pages: u32,
+    /// Close idle connections when a node has more than this
+    #[arg(long, value_name = "N", default_value_t = Limits::default().connections)]
+    pub connections: u16,
+    /// Put off serving runs of pages while this much is on its way from a node [default: 8M]
+    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    pub send_queue: Option<u64>,
+    /// Give a silent node this long before going on without it [default and least: 8s]
+    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    pub patience: Option<Duration>,
     /// Give up every page as soon as its thread has run, however often it comes back
     #[arg(long)]
     pub no_long_holds: bool,

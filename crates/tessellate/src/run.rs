@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tessellate_launcher::{
     Nodes, OWN_FAILURE, Recipe, Relink, Resumption, Site, Source, tell_user,
 };
-use tessellate_net::{Credentials, Key, SlowLink};
+use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
@@ -81,6 +81,7 @@ fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
 
 fn recipe(arguments: RunArguments) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
+    let limits = limits(&arguments);
     let has_several = arguments.hosts.len() > 1 || arguments.nodes.get() > 1;
     let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
     Ok(Recipe {
@@ -115,6 +116,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
         file_loans: !arguments.no_file_loans,
         read_ahead: !arguments.no_read_ahead,
         fan_out,
+        limits,
         long_holds: !arguments.no_long_holds,
         delegating: match arguments.delegating {
             cli::Delegating::Auto => Delegating::Auto,
@@ -137,6 +139,16 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
 fn fan_out(arguments: &RunArguments) -> FanOut {
     let recalls = if arguments.fan_out == 0 { FanOut::FLAT.recalls } else { arguments.fan_out };
     FanOut { recalls, supplied_pages: arguments.supply_pages }
+}
+
+fn limits(arguments: &RunArguments) -> Limits {
+    let usual = Limits::default();
+    Limits {
+        fan_out: fan_out(arguments).recalls,
+        connections: arguments.connections,
+        queued_bytes: arguments.send_queue.unwrap_or(usual.queued_bytes).max(1),
+        patience: arguments.patience.unwrap_or_default().max(usual.patience),
+    }
 }
 
 fn local_nodes(arguments: &RunArguments) -> Nodes {

@@ -8,6 +8,7 @@ mod mapping;
 mod pages;
 mod segment;
 mod time;
+mod tree;
 mod usage;
 mod word;
 
@@ -19,5 +20,6 @@ pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use segment::{Author, Block, Segment};
 pub use time::JobTime;
+pub use tree::Tree;
 pub use usage::{Capacity, Overhead, Usage};
 pub use word::{Change, Update, Word};

@@ -12,7 +12,7 @@
 //! `Resume` straight after `Settled` gives the round up, and is not answered. Saving starts with
 //! `Cut`, so leaving `Resume` out keeps the threads stopped. One round ends before the next begins.
 //!
-//! A job is restored by `Load`, answered by `Loaded`, and then `Start`.
+//! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use tessellate_linux::Thread;
 use tessellate_store::Catalog;
 use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     Stop(Checkpoint),
     /// How many threads all nodes together said that they have sent to this one.
@@ -38,13 +38,16 @@ pub enum Step {
         base: Option<Checkpoint>,
     },
     Resume,
+    /// What this node is to load. What does not fit its budget is passed on to others.
+    Shares(Vec<Share>),
     Load(Box<Load>),
     Start(Vec<Traveller>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Progress {
-    /// How many threads this node has sent to each node in this epoch, itself included.
+    /// How many threads this node has sent to each node in this epoch, itself included. On the way
+    /// up the tree these are added into one, which leaves the others empty.
     Stopped {
         sent: Vec<u64>,
     },
@@ -91,15 +94,13 @@ pub struct Part {
     pub written_bytes: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     /// Those of all the nodes that were saved.
     pub regions: Vec<Region>,
     pub heap: Span,
     /// What the process had used. Node 0 carries it on.
     pub cpu_time: Duration,
-    /// What does not fit this node's budget is passed on to others.
-    pub shares: Vec<Share>,
     pub catalog: Catalog,
 }
 

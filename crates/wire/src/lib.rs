@@ -1,10 +1,13 @@
 //! The messages between the launcher and the workers.
 //!
-//! A job starts in three steps. Each worker introduces itself with [`ToLauncher::Hello`]. The
+//! What concerns all of them goes over a [`tree`]. The rest goes straight to or from one.
+//!
+//! A job starts in three steps. Each worker introduces itself with [`Answer::Hello`]. The
 //! launcher sends all of them the [`Plan`], and each answers `Ready` once it can serve its peers.
 //! Then node 0 is told to `Launch` the program.
 
 mod checkpoint;
+pub mod tree;
 
 use std::time::Duration;
 
@@ -15,6 +18,7 @@ use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{Capacity, CpuModel, FanOut, NodeId, Tid, Usage};
+pub use tree::{Answer, Down, Order, Up};
 
 /// Chosen by a worker, to match a reply with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,7 +26,7 @@ pub struct CallId(pub u64);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToWorker {
-    Plan(Plan),
+    Tree(Down),
     Launch(Program),
     Reply(CallId, Result<Reply, Interrupted>),
     Loan(Descriptor, ToBorrower),
@@ -38,21 +42,13 @@ pub enum ToWorker {
     Poke(Tid),
     /// Ignored if the thread has left.
     Migrate(Tid, NodeId),
-    /// Answers a heartbeat: threads may run until `term` after it was sent.
-    Lease {
-        asked_at: Duration,
-        term: Duration,
-    },
-    Checkpoint(Step),
-    /// The program has ended: stop its threads, answer `Finished`, and wait to be killed. A worker
-    /// that left at once would look lost to those that have not yet heard.
-    Finish,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToLauncher {
-    Hello(NodeReport),
-    Ready,
+    Tree(Up),
+    /// The job cannot go on. The worker exits.
+    Failed(String),
     Call(CallId, Caller, Call),
     /// Asks for an early reply to a call that is blocked. Follows its call on the same lane.
     Cancel(CallId),
@@ -63,18 +59,9 @@ pub enum ToLauncher {
         thread: Tid,
         moves: u64,
     },
-    /// Sent every [`HEARTBEAT`], and asks for a `Lease`. `at` is on the worker's own clock.
-    Heartbeat {
-        usage: Usage,
-        at: Duration,
-    },
-    Checkpoint(Progress),
     Warning(String),
     /// A peer is dead or cannot be reached. The worker stays, and whatever needs that peer stalls.
     Lost(NodeId, Loss),
-    /// The job cannot go on. The worker exits.
-    Failed(String),
-    Finished(NodeStats),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -109,6 +96,14 @@ pub struct Plan {
     /// Whether a page that keeps coming back may be kept for longer.
     pub long_holds: bool,
     pub delegating: Delegating,
+}
+
+impl Plan {
+    /// Plans differ only in what follows from the capacities, so one is sent to all.
+    pub fn for_node(self, node: NodeId) -> Plan {
+        let first_cpu = self.capacities[..node.index()].iter().map(|it| it.cores).sum();
+        Plan { first_cpu, memory_budget_bytes: self.capacities[node.index()].memory_bytes, ..self }
+    }
 }
 
 /// Ways to save time, which can be turned off to measure them.
@@ -187,6 +182,8 @@ pub struct NodeStats {
     pub calls_on_loan: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
+    /// Requests for pages that had to wait for room to send them.
+    pub postponed: u64,
     /// Only from the node that makes them.
     pub decisions: Vec<Decision>,
 }

@@ -8,7 +8,7 @@ use tessellate_net::{Handler, Lane, Loss};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Authority, Effect, Reply};
 use tessellate_types::NodeId;
-use tessellate_wire::{ToLauncher, ToWorker};
+use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
 use crate::mailbox::Mail;
 use crate::node::{Node, Surroundings};
@@ -24,14 +24,17 @@ pub struct Inbox {
 impl Handler for Inbox {
     fn on_message(&self, from: NodeId, bytes: &[u8]) {
         if from != NodeId::LAUNCHER {
-            return self.node().on_peer(from, decode(from, bytes));
+            return match decode(from, bytes) {
+                Peer::Down(orders) => self.on_orders(orders),
+                Peer::Up(news) => self.surroundings.relay.on_child(news),
+                Peer::Coherence(message) if self.node().must_postpone(&message) => {
+                    self.node().postpone(from, message);
+                }
+                message => self.node().on_peer(from, message),
+            };
         }
         match decode(from, bytes) {
-            ToWorker::Plan(plan) => {
-                let node = Node::start(self.surroundings.clone(), plan);
-                assert!(self.node.set(node).is_ok(), "a second plan");
-                node.tell_launcher(&ToLauncher::Ready);
-            }
+            ToWorker::Tree(orders) => self.on_orders(orders),
             ToWorker::Launch(program) => guest::launch(self.node(), program),
             ToWorker::Reply(call, reply) => {
                 self.node().post.deliver(Ticket(call.0), Mail::Origin(reply));
@@ -46,19 +49,6 @@ impl Handler for Inbox {
                 if to != self.node().id {
                     self.node().roster.send_away(tid, to);
                 }
-            }
-            ToWorker::Lease { asked_at, term } => self.surroundings.lease.renew(asked_at, term),
-            ToWorker::Checkpoint(step) => {
-                self.node().checkpoint_steps.send(step).expect("that thread never ends");
-            }
-            ToWorker::Finish => {
-                let node = self.node();
-                node.roster.halt();
-                node.note_overhead();
-                let decisions = node.placer.decisions.lock().clone();
-                node.tell_launcher(&ToLauncher::Finished(
-                    node.stats.report(node.usage(), decisions),
-                ));
             }
         }
     }
@@ -83,6 +73,33 @@ impl Handler for Inbox {
 }
 
 impl Inbox {
+    fn on_orders(&self, orders: Down) {
+        self.surroundings.relay.pass_down(orders).into_iter().for_each(|order| self.obey(order));
+    }
+
+    fn obey(&self, order: Order) {
+        let Surroundings { mesh, lease, relay, .. } = &self.surroundings;
+        match order {
+            Order::Plan(plan) => {
+                let node = Node::start(self.surroundings.clone(), plan.for_node(mesh.id()));
+                assert!(self.node.set(node).is_ok(), "a second plan");
+                relay.answer(Answer::Ready);
+            }
+            Order::Lease { asked_at, term } => lease.renew(asked_at, term),
+            Order::Checkpoint(step) => {
+                self.node().checkpoint_steps.send(step).expect("that thread never ends");
+            }
+            Order::Finish => {
+                let node = self.node();
+                node.roster.halt();
+                node.note_overhead();
+                let decisions = node.placer.decisions.lock().clone();
+                relay
+                    .answer(Answer::Finished(Box::new(node.stats.report(node.usage(), decisions))));
+            }
+        }
+    }
+
     fn node(&self) -> &'static Node {
         self.node.get().expect("a message arrived before the plan")
     }
@@ -101,6 +118,8 @@ impl Node {
                 self.stats.note_arrival(&message);
                 self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
             }
+
+            Peer::Down(_) | Peer::Up(_) => unreachable!("the inbox keeps these"),
 
             Peer::Mapping(asker, request) => {
                 self.with_authority(|zones, effects| zones.on_request(asker, request, effects));

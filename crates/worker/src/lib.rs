@@ -5,6 +5,7 @@
 //! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
 //! - [`placement`] watches the threads, and moves them when the job is spread or gathered.
 //! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
+//! - [`relay`] is its place in the launcher's tree, and [`postponed`] its back-pressure.
 //!
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
@@ -25,6 +26,8 @@ mod node;
 mod overhead;
 mod peer;
 mod placement;
+mod postponed;
+mod relay;
 mod stats;
 mod threads;
 
@@ -32,28 +35,41 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{panic, process, thread};
 
-use tessellate_net::{IoThreads, Lane, Mesh};
+use tessellate_net::{Handler, IoThreads, Lane, Loss, Mesh};
 use tessellate_store::Home;
 use tessellate_sys::{self as sys, Window};
 use tessellate_types::NodeId;
-use tessellate_wire::{HEARTBEAT, NodeReport, ToLauncher};
+use tessellate_wire::{Answer, NodeReport, ToLauncher};
 
 use crate::inbox::Inbox;
 use crate::node::Surroundings;
+use crate::relay::Relay;
 
 const OWN_FAILURE: i32 = 125;
+/// How long the reason for a failure may take to reach the launcher.
+const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// Takes part in a job until the launcher hangs up.
 pub fn run(mesh: Mesh, store: Home) -> ! {
     report_panics(mesh.clone());
-    let inbox = start(&mesh, store).unwrap_or_else(|reason| fail(&mesh, reason));
-    loop {
-        inbox.node.get().inspect(|node| node.note_overhead());
-        let usage = inbox.node.get().map(|node| node.usage()).unwrap_or_default();
-        let heartbeat = ToLauncher::Heartbeat { usage, at: sys::uptime() };
-        mesh.send(NodeId::LAUNCHER, Lane::Urgent, &heartbeat);
-        thread::sleep(HEARTBEAT);
-    }
+    let inbox = start(&mesh, store).unwrap_or_else(|reason| {
+        // The way to the launcher may have to be opened first.
+        let _ = mesh.start(Arc::new(Deaf), IoThreads::default());
+        fail(&mesh, reason)
+    });
+    let usage = || {
+        let node = inbox.node.get().inspect(|node| node.note_overhead());
+        node.map(|node| node.usage()).unwrap_or_default()
+    };
+    inbox.surroundings.relay.keep_beating(usage)
+}
+
+struct Deaf;
+
+impl Handler for Deaf {
+    fn on_message(&self, _: NodeId, _: &[u8]) {}
+
+    fn on_lost(&self, _: NodeId, _: Loss) {}
 }
 
 fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
@@ -82,11 +98,14 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
             window,
             cores,
             lease: Arc::default(),
+            relay: Arc::new(Relay::new(mesh.clone())),
         },
         node: OnceLock::new(),
     });
-    mesh.start(inbox.clone(), io_threads).map_err(|error| format!("cannot listen: {error}"))?;
-    mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Hello(report));
+    if let Err(error) = mesh.start(inbox.clone(), io_threads) {
+        fail(mesh, format!("cannot listen: {error}"));
+    }
+    inbox.surroundings.relay.answer(Answer::Hello(report));
     Ok(inbox)
 }
 
@@ -98,12 +117,12 @@ fn report_panics(mesh: Mesh) {
         let (mesh, reason) = (mesh.clone(), format!("internal error: {info}").replace('\n', " "));
         // On another thread, since this one may hold the very lock that sending needs.
         let _ = thread::Builder::new().spawn(move || fail(&mesh, reason));
-        thread::sleep(Duration::from_secs(2));
+        thread::sleep(LAST_WORDS * 2);
     }));
 }
 
 fn fail(mesh: &Mesh, reason: String) -> ! {
     mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Failed(reason));
-    mesh.flush(Duration::from_secs(1));
+    mesh.flush(LAST_WORDS);
     process::exit(OWN_FAILURE)
 }

@@ -24,11 +24,13 @@ use crate::memory::{self, Memory, View};
 use crate::overhead;
 use crate::peer::{Peer, Response};
 use crate::placement::{self, Placer};
+use crate::postponed::Postponed;
+use crate::relay::Relay;
 use crate::stats::Stats;
 use crate::threads::Roster;
 
 /// A message with more pages than this would hold up the faults behind it.
-const MOST_URGENT_PAGES: u32 = 4;
+pub const MOST_URGENT_PAGES: u32 = 4;
 
 fn lane_for(message: &Peer) -> Lane {
     match message {
@@ -45,6 +47,7 @@ pub struct Surroundings {
     pub window: &'static Window,
     pub cores: Vec<usize>,
     pub lease: Arc<Lease>,
+    pub relay: Arc<Relay>,
 }
 
 /// It lasts as long as the process.
@@ -64,16 +67,18 @@ pub struct Node {
     pub loans: Loans,
     pub stats: Stats,
     pub lease: Arc<Lease>,
+    pub relay: Arc<Relay>,
+    pub postponed: Postponed,
     pub checkpoint_steps: Sender<Step>,
     /// What the process used in the epochs before this one.
     pub earlier_cpu_time: Mutex<Duration>,
-    mesh: Mesh,
+    pub mesh: Mesh,
     warned: Mutex<FxHashSet<String>>,
 }
 
 impl Node {
     pub fn start(surroundings: Surroundings, plan: Plan) -> &'static Node {
-        let Surroundings { mesh, store, window, cores, lease } = surroundings;
+        let Surroundings { mesh, store, window, cores, lease, relay } = surroundings;
         let (id, (checkpoint_steps, steps)) = (mesh.id(), mpsc::channel());
         let node: &Node = Box::leak(Box::new(Node {
             id,
@@ -89,6 +94,8 @@ impl Node {
             loans: Loans::default(),
             stats: Stats::default(),
             lease,
+            relay,
+            postponed: Postponed::default(),
             checkpoint_steps,
             plan,
             mesh,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::{self, Asker};
 use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, PageSet, Span, Tid, Usage};
-use tessellate_wire::Traveller;
+use tessellate_wire::{Down, Traveller, Up};
 
 use crate::memory::{Content, custody};
 use crate::placement;
@@ -38,6 +38,10 @@ pub enum Peer {
     Thaw,
 
     Response(Ticket, Response),
+
+    /// To a child in the tree, and to a parent.
+    Down(Down),
+    Up(Up),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

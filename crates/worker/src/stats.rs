@@ -17,6 +17,7 @@ pub struct Stats {
     pub origin_calls: Counter,
     pub calls_on_loan: Counter,
     pub migrations: Counter,
+    pub postponed: Counter,
     pub peak_overhead: Mutex<Overhead>,
     fault_us: Mutex<Option<Histogram<u64>>>,
 }
@@ -63,6 +64,7 @@ impl Stats {
             origin_calls: self.origin_calls.get(),
             calls_on_loan: self.calls_on_loan.get(),
             migrations: self.migrations.get(),
+            postponed: self.postponed.get(),
         }
     }
 }

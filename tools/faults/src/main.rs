@@ -82,6 +82,9 @@ struct Campaign {
     /// Keep the files of trials that pass, too
     #[arg(long)]
     keep: bool,
+    /// More options for `tessellate run`, such as `--fan-out 1` for a deep tree
+    #[arg(last = true)]
+    options: Vec<String>,
 }
 
 #[derive(Args)]
@@ -129,7 +132,8 @@ fn campaign(arguments: Campaign) -> Result<bool> {
     plans.retain(|plan| only.is_empty() || only.contains(&plan.number));
 
     let (tessellate, programs) = (tessellate_binary()?, path::absolute(common.programs)?);
-    let bed = inject::Bed { tessellate, programs, is_sandboxed: !no_sandbox };
+    let bed =
+        inject::Bed { tessellate, programs, is_sandboxed: !no_sandbox, options: arguments.options };
     let directory = path::absolute(common.directory)?;
     Ok(campaign::run(&bed, plans, arguments.jobs, &directory, arguments.keep))
 }

@@ -55,6 +55,12 @@ impl Proxy {
         links.len()
     }
 
+    /// How many connections neither end has closed.
+    pub fn open(&self) -> usize {
+        // Each has a thread for each direction, for as long as it lasts.
+        self.state.links.lock().unwrap().iter().filter(|link| Arc::strong_count(link) > 1).count()
+    }
+
     /// Connections that are open now swallow everything, and tell neither end. New ones work.
     pub fn forget(&self) {
         let links = self.state.links.lock().unwrap();

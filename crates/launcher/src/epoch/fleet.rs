@@ -1,45 +1,49 @@
-//! One epoch's workers.
+//! One epoch's workers. They are started and ended over the tree, and reached directly only where
+//! that has broken.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use tessellate_net::{Credentials, Error, Membership};
-use tessellate_node::Tenancy;
+use tessellate_node::{Claim, ENDING_PATIENCE, Processes, Tenancy};
 use tessellate_types::{JobTime, NodeId};
 
 use super::Mishap;
 
-const DIALS_AT_ONCE: usize = 64;
 /// How long to wait for a daemon's word that its worker is gone. It may be paused or cut off.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Dropping it ends them all. So does the death of this process.
 pub struct Fleet {
     pub membership: Membership,
-    pub workers: Vec<Tenancy>,
+    pub workers: Vec<Processes>,
+    credentials: Credentials,
+    claim: Claim,
+    tenancies: BTreeMap<NodeId, Tenancy>,
+    /// Those that have yet to be told to end.
+    living: BTreeSet<NodeId>,
 }
 
 impl Fleet {
     pub fn start(membership: Membership, credentials: &Credentials, now: JobTime) -> Result<Fleet> {
-        let start = |&node: &NodeId| {
-            Tenancy::begin(node, &membership, credentials, now).map_err(|error| {
-                let text = format!("cannot use {}: {error}", name(&membership, node));
-                if membership.epoch.0 == 0 { anyhow!(text) } else { Mishap::of(node, text).into() }
-            })
-        };
-        let nodes: Vec<_> = NodeId::all(membership.addresses.len().try_into()?).collect();
-        let workers = thread::scope(|scope| {
-            let dialers: Vec<_> = nodes
-                .chunks(nodes.len().div_ceil(DIALS_AT_ONCE))
-                .map(|some| scope.spawn(|| some.iter().map(start).collect::<Result<Vec<_>>>()))
-                .collect();
-            let join = |dialer: thread::ScopedJoinHandle<_>| {
-                dialer.join().expect("a panic ends the process")
-            };
-            dialers.into_iter().map(join).collect::<Result<Vec<Vec<_>>>>()
+        let claim = Claim::new(membership.clone(), now);
+        let (heads, mut workers) = claim.start_children(credentials).map_err(|(node, why)| {
+            let text = format!("cannot use {}: {why}", name(&membership, node));
+            if membership.epoch.0 == 0 { anyhow!(text) } else { Mishap::of(node, text).into() }
         })?;
-        Ok(Fleet { workers: workers.into_iter().flatten().collect(), membership })
+        workers.sort_by_key(|worker| worker.node);
+        let tenancies = heads.into_iter().map(|head| (head.node, head)).collect();
+        let living = workers.iter().map(|worker| worker.node).collect();
+        Ok(Fleet {
+            membership,
+            workers,
+            credentials: credentials.clone(),
+            claim,
+            tenancies,
+            living,
+        })
     }
 
     pub fn name(&self, node: NodeId) -> String {
@@ -48,8 +52,8 @@ impl Fleet {
 
     /// Asks the daemon of a worker whose connection broke. `None` if the worker seems to live.
     pub fn cause_of_loss(&mut self, node: NodeId) -> Option<String> {
-        match self.workers[node.index()].await_end(DAEMON_PATIENCE) {
-            Ok(how) => Some(format!("its worker ended ({how})")),
+        match self.tenancy(node)?.await_end(DAEMON_PATIENCE) {
+            Ok(ending) => Some(format!("its worker ended ({})", ending.how)),
             Err(Error::Closed) => Some("its daemon is gone".into()),
             Err(_) => None,
         }
@@ -58,26 +62,52 @@ impl Fleet {
     /// Returns once no guest thread can be running: each worker is dead, or its lease has ended.
     /// Also names the nodes that never answered.
     pub fn put_down(mut self, leases_end: &[Instant]) -> Vec<NodeId> {
-        self.workers.iter().for_each(Tenancy::end);
-        let mut silent = Vec::new();
-        for ((node, mut worker), end) in (0..).zip(self.workers.drain(..)).zip(leases_end) {
-            let left = || end.saturating_duration_since(Instant::now());
-            if !matches!(worker.await_end(left()), Ok(_) | Err(Error::Closed)) {
-                thread::sleep(left());
-                silent.push(NodeId(node));
+        let (mut doubtful, tree) = (self.end_all(), self.membership.tree());
+        // Leases lapse below a silent node too, and those nodes are only now being asked.
+        let time_to_answer = Instant::now() + ENDING_PATIENCE;
+        doubtful.retain(|&node| {
+            let mut end = leases_end[node.index()];
+            end = if tree.depth(node) > 1 { end.max(time_to_answer) } else { end };
+            let is_silent = !self.is_gone_by(node, end);
+            is_silent.then(|| thread::sleep(end.saturating_duration_since(Instant::now())));
+            is_silent
+        });
+        doubtful
+    }
+
+    /// Returns those that the tree does not confirm to be gone. They have been told directly.
+    fn end_all(&mut self) -> Vec<NodeId> {
+        let (mut left, tree) = (std::mem::take(&mut self.living), self.membership.tree());
+        self.tenancies.values().for_each(Tenancy::end);
+        let deadline = Instant::now() + ENDING_PATIENCE * tree.height(NodeId::LAUNCHER);
+        for head in self.tenancies.values_mut().filter(|it| tree.height(it.node) > 0) {
+            if let Ok(ending) = head.await_end(deadline.saturating_duration_since(Instant::now())) {
+                ending.below.iter().for_each(|node| _ = left.remove(node));
             }
         }
-        silent
+        left.iter().for_each(|&node| self.tenancy(node).into_iter().for_each(|it| it.end()));
+        left.into_iter().collect()
+    }
+
+    fn is_gone_by(&mut self, node: NodeId, deadline: Instant) -> bool {
+        let left = deadline.saturating_duration_since(Instant::now());
+        let tenancy = self.tenancies.remove(&node);
+        tenancy.is_some_and(|mut it| matches!(it.await_end(left), Ok(_) | Err(Error::Closed)))
+    }
+
+    /// `None` if we have no descriptor or thread to spare.
+    fn tenancy(&mut self, node: NodeId) -> Option<&mut Tenancy> {
+        if !self.tenancies.contains_key(&node) {
+            self.tenancies.insert(node, self.claim.rejoin(node, &self.credentials).ok()?);
+        }
+        self.tenancies.get_mut(&node)
     }
 }
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        self.workers.iter().for_each(Tenancy::end);
         let deadline = Instant::now() + DAEMON_PATIENCE;
-        for worker in &mut self.workers {
-            let _ = worker.await_end(deadline.saturating_duration_since(Instant::now()));
-        }
+        self.end_all().into_iter().for_each(|node| _ = self.is_gone_by(node, deadline));
     }
 }
 

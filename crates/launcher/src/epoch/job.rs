@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -17,7 +17,8 @@ use tessellate_net::{Handler, Lane, Loss, Mesh, decode, encoded_size};
 use tessellate_origin::{CallKey, Origin};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{NodeId, Segment, Tid, Usage};
-use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, ToLauncher, ToWorker};
+use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
+use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, Step, ToLauncher, ToWorker};
 
 use super::bulk::BulkSender;
 use super::leases::Leases;
@@ -33,7 +34,7 @@ const LARGEST_URGENT_REPLY: usize = 16 << 10;
 pub enum Event {
     Hello(NodeId, NodeReport),
     Ready(NodeId),
-    Heartbeat(NodeId),
+    Heartbeats(Vec<NodeId>),
     Loaded(NodeId, Result<BTreeSet<(Segment, String)>, String>),
     Committed,
     /// Its checkpoint is committed, and the threads are still stopped.
@@ -108,6 +109,20 @@ impl Job {
         self.mesh.send(node, Lane::Urgent, &message);
     }
 
+    pub fn tell_all(&self, order: tree::Order) {
+        self.send_down(Down::All(order));
+    }
+
+    /// One step for each node, in order.
+    pub fn tell_each(&self, steps: impl Iterator<Item = Step>) {
+        self.send_down(Down::Each(self.nodes().zip(steps.map(tree::Order::Checkpoint)).collect()));
+    }
+
+    fn send_down(&self, orders: Down) {
+        let send = |child, message: &ToWorker| self.mesh.send(child, Lane::Urgent, message);
+        orders.deal(self.mesh.tree(), NodeId::LAUNCHER, ToWorker::Tree, send);
+    }
+
     /// Asks a random thread to move to a random other node.
     pub fn migrate_at_random(&self) {
         let (mut rng, nodes) = (rand::rng(), u32::from(self.mesh.nodes()));
@@ -166,13 +181,29 @@ impl Job {
         }
     }
 
-    fn on_heartbeat(&self, from: NodeId, usage: Usage, asked_at: Duration) {
-        let own_left = self.keeper.lease_left().unwrap_or_default();
-        if let Some(term) = self.leases.lock().grant(from, own_left) {
-            self.tell(from, ToWorker::Lease { asked_at, term });
+    fn on_news(&self, Up { beats, answers }: Up) {
+        if !beats.is_empty() {
+            self.on_heartbeats(&beats);
         }
-        self.usage.lock()[from.index()] = usage;
-        self.report(Event::Heartbeat(from));
+        for (node, answer) in answers {
+            match answer {
+                Answer::Hello(report) => self.report(Event::Hello(node, report)),
+                Answer::Ready => self.report(Event::Ready(node)),
+                Answer::Checkpoint(progress) => self.on_progress(node, progress),
+                Answer::Finished(stats) => self.report(Event::Finished(node, *stats)),
+            }
+        }
+    }
+
+    fn on_heartbeats(&self, beats: &[Beat]) {
+        let own_left = self.keeper.lease_left().unwrap_or_default();
+        let grant = |&Beat { node, usage, at }| {
+            self.usage.lock()[node.index()] = usage;
+            let term = self.leases.lock().grant(node, own_left)?;
+            Some((node, tree::Order::Lease { asked_at: at, term }))
+        };
+        self.send_down(Down::Each(beats.iter().filter_map(grant).collect()));
+        self.report(Event::Heartbeats(beats.iter().map(|beat| beat.node).collect()));
     }
 
     fn on_progress(&self, from: NodeId, progress: Progress) {
@@ -232,14 +263,10 @@ impl Handler for Job {
             Ok(ToLauncher::Loan(file, message)) => self.on_borrower(from, file, message),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
-            Ok(ToLauncher::Checkpoint(progress)) => self.on_progress(from, progress),
-            Ok(ToLauncher::Heartbeat { usage, at }) => self.on_heartbeat(from, usage, at),
+            Ok(ToLauncher::Tree(news)) => self.on_news(news),
             Ok(ToLauncher::Lost(peer, loss)) => {
                 self.report(Event::Trouble(peer, Trouble::Lost(loss, Some(from))));
             }
-            Ok(ToLauncher::Hello(report)) => self.report(Event::Hello(from, report)),
-            Ok(ToLauncher::Ready) => self.report(Event::Ready(from)),
-            Ok(ToLauncher::Finished(stats)) => self.report(Event::Finished(from, stats)),
             Ok(ToLauncher::Failed(why)) => self.report(Event::Trouble(from, Trouble::Failed(why))),
             Err(error) => self.report(Event::Trouble(from, Trouble::Failed(error.to_string()))),
         }

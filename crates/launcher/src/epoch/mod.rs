@@ -9,6 +9,7 @@ mod origin_events;
 mod plan;
 mod roster;
 mod rounds;
+mod silence;
 mod start;
 mod supervisor;
 
@@ -71,6 +72,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
         epoch: opened.scribe.client.epoch,
         addresses: members.iter().map(|member| member.address.clone()).collect(),
         slow_link: driver.pool.slow_link(),
+        limits: driver.recipe.limits,
     };
     driver.clock.catch_up_with(opened.manifest.as_ref());
     let mut fleet = Fleet::start(membership, &driver.pool.credentials, driver.clock.now())?;

@@ -15,13 +15,14 @@ use crate::Recipe;
 /// runtime, page tables and the page cache.
 const DEFAULT_MEMORY_PERCENT: u64 = 85;
 
+/// It is node 0's: see [`Plan::for_node`].
 pub fn make(
     recipe: &Recipe,
     addresses: &[String],
     reports: &[NodeReport],
     now: JobTime,
     former: Option<&Cluster>,
-) -> Result<Vec<Plan>> {
+) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
     let budgets: Vec<u64> = (addresses.iter().zip(reports))
         .map(|(address, report)| {
@@ -52,26 +53,20 @@ pub fn make(
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
 
-    let mut next_cpu = 0;
-    let plan = |(report, memory_budget_bytes): (&NodeReport, u64)| {
-        let first_cpu = next_cpu;
-        next_cpu += cpus(report);
-        Plan {
-            nodes: reports.len() as u16,
-            cluster: cluster.clone(),
-            first_cpu,
-            memory_budget_bytes,
-            capacities: capacities.clone(),
-            placement: recipe.placement,
-            shortcuts: recipe.shortcuts,
-            consistency: recipe.consistency,
-            read_ahead: recipe.read_ahead,
-            fan_out: recipe.fan_out,
-            long_holds: recipe.long_holds,
-            delegating: recipe.delegating,
-        }
-    };
-    Ok(reports.iter().zip(budgets).map(plan).collect())
+    Ok(Plan {
+        nodes: reports.len() as u16,
+        cluster,
+        first_cpu: 0,
+        memory_budget_bytes: budgets[0],
+        capacities,
+        placement: recipe.placement,
+        shortcuts: recipe.shortcuts,
+        consistency: recipe.consistency,
+        read_ahead: recipe.read_ahead,
+        fan_out: recipe.fan_out,
+        long_holds: recipe.long_holds,
+        delegating: recipe.delegating,
+    })
 }
 
 /// Nodes with the same host name all report the same free memory.

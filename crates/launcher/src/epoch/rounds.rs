@@ -13,7 +13,7 @@ use anyhow::{Error, Result, anyhow, ensure};
 use tessellate_linux::Cluster;
 use tessellate_origin::{Cut, NotNow};
 use tessellate_types::{Checkpoint, Epoch, JobTime, NodeId, Segment};
-use tessellate_wire::{NodeImage, Part, Progress, Step, ToWorker};
+use tessellate_wire::{NodeImage, Part, Progress, Step};
 
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
@@ -233,27 +233,26 @@ impl Rounds {
         let snapshot = self.cut(&replicas);
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
         if !is_held {
-            self.tell_all(|_| Step::Resume);
+            self.tell_all(Step::Resume);
             self.board.tally.lock().pauses.push(started.elapsed());
         }
         let saved = self.save(snapshot?).and_then(|manifest| self.check_room(wish, &manifest));
         if is_held && saved.is_err() {
-            self.tell_all(|_| Step::Resume);
+            self.tell_all(Step::Resume);
         }
         saved
     }
 
     fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
-        let sent = self.ask(
-            |_| Step::Stop(self.attempt),
-            |progress| match progress {
-                Progress::Stopped { sent } => Some(sent),
-                _ => None,
-            },
-        )?;
-        let arrivals = |node: NodeId| sent.iter().map(|sent| sent[node.index()]).sum();
+        self.tell_all(Step::Stop(self.attempt));
+        let sent = self.gather(|progress| match progress {
+            Progress::Stopped { sent } => Some(sent),
+            _ => None,
+        })?;
+        let arrivals = |node: NodeId| sent.iter().filter_map(|sent| sent.get(node.index())).sum();
         let settled = |progress| matches!(progress, Progress::Settled).then_some(());
-        self.ask(|node| Step::Settle { arrivals: arrivals(node) }, settled)?;
+        self.job.tell_each(self.job.nodes().map(|node| Step::Settle { arrivals: arrivals(node) }));
+        self.gather(settled)?;
 
         self.job.origin().recall_loans().map_err(|_| Over)?;
         let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
@@ -264,7 +263,8 @@ impl Rounds {
             let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
             Step::Cut { replica: address.clone(), partner, base: self.base }
         };
-        let images = self.ask(cut, |progress| match progress {
+        self.job.tell_each(self.job.nodes().map(cut));
+        let images = self.gather(|progress| match progress {
             Progress::Cut(image) => Some(image),
             _ => None,
         })?;
@@ -306,16 +306,11 @@ impl Rounds {
         Ok(())
     }
 
-    fn tell_all(&self, step: impl Fn(NodeId) -> Step) {
-        self.job.nodes().for_each(|node| self.job.tell(node, ToWorker::Checkpoint(step(node))));
+    fn tell_all(&self, step: Step) {
+        self.job.tell_all(tessellate_wire::Order::Checkpoint(step));
     }
 
-    fn ask<T>(
-        &self,
-        step: impl Fn(NodeId) -> Step,
-        answer: impl Fn(Progress) -> Option<T>,
-    ) -> Result<Vec<T>> {
-        self.tell_all(step);
+    fn gather<T>(&self, answer: impl Fn(Progress) -> Option<T>) -> Result<Vec<T>> {
         super::gather(&self.job, || {
             let (node, progress) = self.answers.iter().flatten().next().ok_or(Over)?;
             Ok(answer(progress).map(|value| (node, value)))

@@ -13,7 +13,7 @@ use tessellate_linux::Program;
 use tessellate_origin::{Origin, Source};
 use tessellate_store::{Catalog, Reader};
 use tessellate_types::{NodeId, Segment, Tid};
-use tessellate_wire::{Load, Plan, Step, ToWorker};
+use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
 use super::deal::{Hand, deal};
 use super::job::{Event, Job};
@@ -32,8 +32,8 @@ pub fn start(
     supervisor: &mut Supervisor,
     opened: Opened,
 ) -> Result<()> {
-    let plans = prepare(&driver.recipe, job, supervisor, &opened)?;
-    let cluster = plans[0].cluster.clone();
+    let plan = prepare(&driver.recipe, job, supervisor, &opened)?;
+    let cluster = plan.cluster.clone();
     let Opened { scribe, catalog, mut manifest, .. } = opened;
     let hands = manifest.as_mut().map(|it| begin_loading(job, it, &scribe.members, &catalog));
 
@@ -59,15 +59,13 @@ pub fn start(
     driver.raise_curtain(job)?;
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &driver.recipe))),
-        Some(hands) => job.nodes().zip(hands).for_each(|(node, hand)| {
-            job.tell(node, ToWorker::Checkpoint(Step::Start(hand.threads)));
-        }),
+        Some(hands) => job.tell_each(hands.into_iter().map(|hand| Step::Start(hand.threads))),
     }
     if let Some(interval) = driver.recipe.migrate_every {
         keep_migrating(job.clone(), interval)?;
     }
     if let Some(interval) = driver.recipe.checkpoint_every {
-        let budgets = plans.iter().map(|plan| plan.memory_budget_bytes).collect();
+        let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
         let rounds = Rounds::new(job, &driver.board, scribe, cluster, budgets, interval);
         thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
     }
@@ -80,25 +78,25 @@ fn prepare(
     job: &Job,
     supervisor: &mut Supervisor,
     opened: &Opened,
-) -> Result<Vec<Plan>> {
+) -> Result<Plan> {
     let reports = supervisor.gather(|event| match event {
         Event::Hello(node, report) => Some((node, report)),
         _ => None,
     })?;
     let addresses: Vec<_> = opened.scribe.members.iter().map(|it| it.address.clone()).collect();
     let former = opened.manifest.as_ref().map(|manifest| &manifest.cluster);
-    let plans = plan::make(recipe, &addresses, &reports, job.mesh.now(), former)?;
+    let plan = plan::make(recipe, &addresses, &reports, job.mesh.now(), former)?;
     if let Some(manifest) = &opened.manifest {
-        let room = plans.iter().map(|plan| plan.memory_budget_bytes).fold(0, u64::saturating_add);
+        let room = plan.capacities.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), room >> 20);
         ensure!(needed <= room, "too little memory is left: {room} MiB, for {needed} MiB");
     }
-    job.nodes().zip(&plans).for_each(|(node, plan)| job.tell(node, ToWorker::Plan(plan.clone())));
+    job.tell_all(Order::Plan(Box::new(plan.clone())));
     supervisor.gather(|event| match event {
         Event::Ready(node) => Some((node, ())),
         _ => None,
     })?;
-    Ok(plans)
+    Ok(plan)
 }
 
 /// The workers load their pages while the origin restores the files.
@@ -113,11 +111,9 @@ fn begin_loading(
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
     let hands = deal(saved, &Vec::from_iter(members.iter().map(|member| member.name.clone())));
-    for (node, hand) in job.nodes().zip(&hands) {
-        let (regions, shares, catalog) = (regions.clone(), hand.shares.clone(), catalog.clone());
-        let load = Box::new(Load { regions, heap, cpu_time, shares, catalog });
-        job.tell(node, ToWorker::Checkpoint(Step::Load(load)));
-    }
+    job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
+    let load = Load { regions, heap, cpu_time, catalog: catalog.clone() };
+    job.tell_all(Order::Checkpoint(Step::Load(Box::new(load))));
     hands
 }
 

@@ -6,17 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, anyhow};
 use tessellate_net::Loss;
 use tessellate_types::NodeId;
-use tessellate_wire::{HEARTBEAT, LEASE, NodeStats, ToWorker};
+use tessellate_wire::{HEARTBEAT, NodeStats, Order};
 
 use super::Mishap;
 use super::fleet::Fleet;
 use super::job::{Event, Job, Trouble};
+use super::silence::Silences;
 
-/// Silence is counted in our own ticks, not read from a clock, so that a pause of the launcher
-/// itself is not held against the nodes. This many are allowed where a loss would halt the job.
-const MANY_TICKS: u32 = 30;
-/// A job that can recover waits only until the node's lease has run out.
-const LEASE_TICKS: u32 = (LEASE.as_millis() / HEARTBEAT.as_millis()) as u32 + 1;
+/// The least patience where a loss would halt the job, and with a worker that is starting.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
 /// A worker that gives up says why on one connection and then closes them all, so the news of its
 /// loss can outrun the reason. This is how long the reason is waited for.
 const LAST_WORDS: Duration = Duration::from_millis(300);
@@ -25,10 +23,10 @@ pub struct Supervisor<'a> {
     job: &'a Job,
     fleet: &'a mut Fleet,
     events: Receiver<Event>,
-    can_recover: bool,
+    /// With a node that cannot be reached, but may be alive.
+    patience: Duration,
     next_tick: Instant,
-    /// For each node, and whether it has been heard at all.
-    silences: Vec<(u32, bool)>,
+    silences: Silences,
 }
 
 impl<'a> Supervisor<'a> {
@@ -38,15 +36,12 @@ impl<'a> Supervisor<'a> {
         events: Receiver<Event>,
         can_recover: bool,
     ) -> Supervisor<'a> {
-        let silences = vec![(0, false); fleet.workers.len()];
-        Supervisor {
-            job,
-            fleet,
-            events,
-            can_recover,
-            next_tick: Instant::now() + HEARTBEAT,
-            silences,
-        }
+        let usual = job.mesh.limits().patience;
+        let at_first = usual.max(LONG_PATIENCE);
+        let (patience, allowed) =
+            if can_recover { (usual, usual + HEARTBEAT) } else { (at_first, at_first) };
+        let silences = Silences::new(job.mesh.tree(), at_first, allowed);
+        Supervisor { job, fleet, events, patience, next_tick: Instant::now() + HEARTBEAT, silences }
     }
 
     /// Waits for one answer from every node. `answer` picks them out of the events.
@@ -61,7 +56,7 @@ impl<'a> Supervisor<'a> {
             }
             match self.event_before(self.next_tick) {
                 None => {}
-                Some(Event::Heartbeat(node)) => self.silences[node.index()] = (0, true),
+                Some(Event::Heartbeats(nodes)) => self.silences.hear(&nodes),
                 Some(Event::Trouble(_, trouble)) if self.is_worth_waiting(&trouble) => {}
                 Some(Event::Trouble(node, trouble)) => return Err(self.inquest(node, trouble)),
                 Some(Event::Halt(error)) => return Err(error),
@@ -72,21 +67,22 @@ impl<'a> Supervisor<'a> {
 
     /// Stops the threads for good, and takes the figures of whoever gives them in time.
     pub fn finish(&mut self, patience: Duration) -> Vec<NodeStats> {
-        self.job.nodes().for_each(|node| self.job.tell(node, ToWorker::Finish));
+        self.job.tell_all(Order::Finish);
         let known = |&usage| NodeStats { usage, ..NodeStats::default() };
         let mut figures: Vec<_> = self.job.usage.lock().iter().map(known).collect();
         let (deadline, mut awaited) = (Instant::now() + patience, Vec::from_iter(self.job.nodes()));
         while !awaited.is_empty() {
-            let node = match self.event_before(deadline) {
+            let done = match self.event_before(deadline) {
                 Some(Event::Finished(node, stats)) => {
                     figures[node.index()] = stats;
-                    node
+                    vec![node]
                 }
-                Some(Event::Trouble(node, _)) => node,
+                // Those below it can no longer be heard.
+                Some(Event::Trouble(node, _)) => self.job.mesh.tree().branch(node),
                 Some(_) => continue,
                 None => break,
             };
-            awaited.retain(|&other| other != node);
+            awaited.retain(|node| !done.contains(node));
         }
         figures
     }
@@ -103,22 +99,17 @@ impl<'a> Supervisor<'a> {
         }
         let origin = self.job.origin.get();
         origin.inspect(|it| it.set_usage(self.job.usage.lock().iter().copied().sum()));
-        for node in self.job.nodes() {
-            let (ticks, was_heard) = &mut self.silences[node.index()];
-            let allowed = if *was_heard && self.can_recover { LEASE_TICKS } else { MANY_TICKS };
-            *ticks += 1;
-            if *ticks > allowed {
-                let (name, silence) = (self.fleet.name(node), HEARTBEAT * allowed);
-                return Err(Mishap::of(node, format!("lost {name}: silent for {silence:?}")).into());
-            }
-        }
-        Ok(())
+        let overdue = self.silences.tick();
+        // Their parents may be all that they cannot reach, which they can then tell us.
+        self.silences.suspects().for_each(|node| self.job.mesh.probe(node));
+        overdue.map_or(Ok(()), |(node, silence)| {
+            let text = format!("lost {}: silent for {silence:?}", self.fleet.name(node));
+            Err(Mishap::of(node, text).into())
+        })
     }
 
-    /// Where giving a node up halts the job, one that may be alive is waited for.
     fn is_worth_waiting(&self, trouble: &Trouble) -> bool {
-        let is_brief = |silence| !self.can_recover && silence < HEARTBEAT * MANY_TICKS;
-        matches!(trouble, Trouble::Lost(Loss::Unreachable(silence), _) if is_brief(*silence))
+        matches!(trouble, Trouble::Lost(Loss::Unreachable(silence), _) if *silence < self.patience)
     }
 
     /// Finds the one line that says why the epoch cannot go on.

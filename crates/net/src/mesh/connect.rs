@@ -8,6 +8,8 @@
 //! A broken connection is replaced in the same way, by whichever end can dial. Streams are right
 //! over any series of connections, so a welcomed call simply displaces the last. Should the two
 //! ends settle on different ones, each has closed the other's, and they dial again.
+//!
+//! The launcher has no port. A worker that needs it *knocks*, up the tree, and is called back.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -16,6 +18,7 @@ use std::{fmt, io, thread};
 use serde::{Deserialize, Serialize};
 use tessellate_types::NodeId;
 
+use super::header::Kind;
 use super::{Handler, Lane, Loss, Route, Seat, Shared};
 use crate::{Error, Hatch, Purpose, Session};
 
@@ -93,6 +96,13 @@ impl Shared {
     /// Makes one attempt, and orders the next if that is needed.
     fn dial(&self, route: Route) -> Option<Loss> {
         let outbox = &self.channel(route).outbox;
+        if route.peer == NodeId::LAUNCHER {
+            // Under way until upkeep finds it unanswered, or the launcher calls.
+            if !self.is_neighbour(NodeId::LAUNCHER) {
+                self.knock(self.id, route.lane);
+            }
+            return None;
+        }
         let attempts = outbox.lock().dial.attempts;
         thread::sleep(LONGEST_BACK_OFF.min(Duration::from_millis((1 << attempts.min(10)) - 1)));
         let is_needed = outbox.lock().needs_connection();
@@ -107,6 +117,15 @@ impl Shared {
             Err(loss) => return outbox.close().then_some(loss),
         }
         None
+    }
+
+    pub(super) fn knock(&self, node: NodeId, lane: Lane) {
+        if self.id == NodeId::LAUNCHER {
+            // If we think that there is a connection, this finds out otherwise.
+            return self.signal(Route { peer: node, lane }, Kind::Ping);
+        }
+        let upwards = Route { peer: self.tree.parent(self.id), lane: Lane::Urgent };
+        self.signal(upwards, Kind::Knock(node, lane));
     }
 
     /// `None` if another attempt might do better.
@@ -139,6 +158,7 @@ impl Shared {
         if outbox.is_closed {
             return Ok(());
         }
+        outbox.dial.is_under_way &= from != NodeId::LAUNCHER;
         let is_crossed = outbox.dial.is_under_way && outbox.needs_connection() && self.id < from;
         let verdict = if is_crossed { Verdict::Crossed } else { Verdict::Welcome };
         // A new socket has room, so this does not wait. If it fails, the caller tries again.

@@ -1,7 +1,9 @@
 //! What the mesh says for itself, beside the messages.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::JobTime;
+use tessellate_types::{JobTime, NodeId};
+
+use super::Lane;
 
 /// Begins every frame of a stream.
 #[derive(Serialize, Deserialize)]
@@ -21,8 +23,18 @@ pub enum Kind {
     Ack,
     /// Asks for an acknowledgement at once.
     Ping,
+    /// Asks the receiver to hang up, since the connection is idle. It is not waited for.
+    Rest,
+    /// Goes up the tree: this node has something for the launcher, which it cannot dial.
+    Knock(NodeId, Lane),
     /// The sender has closed its mesh.
     Farewell,
+}
+
+impl Kind {
+    pub fn is_awaited(self) -> bool {
+        !matches!(self, Kind::Ack | Kind::Rest)
+    }
 }
 
 /// What each end sends first on a connection, under the connection's own keys. Its stream follows.

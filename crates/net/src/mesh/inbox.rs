@@ -142,7 +142,7 @@ impl Inbox {
             // Before the handler runs, so that its reply carries the acknowledgement.
             tally.acknowledged.store(received, Relaxed);
             tally.received.store(position, Relaxed);
-            if kind != Kind::Ack {
+            if kind.is_awaited() {
                 tally.owed.fetch_add(1, Release);
             }
             deliver(stamp, kind, message);

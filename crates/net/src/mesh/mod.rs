@@ -8,13 +8,15 @@
 //! new connection takes up each [stream] where the last left it. So messages arrive once and in
 //! order, and a break is only a delay.
 //!
-//! Lock order: whatever the handler takes, then an [`Outbox`], then the pollers.
+//! Lock order: whatever the handler takes, then an [`Outbox`], then the pollers or the backlog.
 
+mod backlog;
 mod batch;
 mod clock;
 mod connect;
 pub(crate) mod header;
 pub(crate) mod inbox;
+mod limits;
 mod loss;
 mod outbox;
 mod poller;
@@ -30,15 +32,17 @@ use std::{io, thread};
 use antidote::{Mutex, MutexGuard};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Epoch, JobId, JobTime, NodeId};
+use tessellate_types::{Epoch, JobId, JobTime, NodeId, Tree};
 
 pub use batch::Batch;
 pub use clock::monotonic_now;
 pub use connect::Introduction;
+pub use limits::Limits;
 pub use loss::Loss;
 pub use slow_link::SlowLink;
 
 use crate::{Credentials, Error, Hatch, Session, encoded_size};
+use backlog::Backlog;
 use clock::Clock;
 use header::Kind;
 use inbox::Tally;
@@ -97,6 +101,7 @@ pub struct Membership {
     pub addresses: Vec<String>,
     /// Only for nodes on the launcher's machine: it relies on their clocks being one.
     pub slow_link: Option<SlowLink>,
+    pub limits: Limits,
 }
 
 /// Names one worker, among all that a node may run.
@@ -108,6 +113,10 @@ pub struct Seat {
 }
 
 impl Membership {
+    pub fn tree(&self) -> Tree {
+        Tree::new(self.addresses.len() as u16, self.limits.fan_out)
+    }
+
     pub fn seat(&self, node: NodeId) -> Seat {
         Seat { job: self.job, epoch: self.epoch, node }
     }
@@ -120,11 +129,15 @@ pub struct Mesh(Arc<Shared>);
 struct Shared {
     id: NodeId,
     membership: Membership,
+    tree: Tree,
     credentials: Credentials,
     clock: Clock,
     shaper: Option<Shaper>,
     /// Two for each node, then two for the launcher.
     channels: Vec<Channel>,
+    /// The channels that upkeep has yet to hear of.
+    newly_used: Mutex<Vec<usize>>,
+    backlog: Arc<Backlog>,
     /// From when it starts until it is closed.
     pollers: Mutex<Option<Pollers>>,
     closed: AtomicBool,
@@ -150,11 +163,11 @@ struct Channel {
 }
 
 impl Mesh {
-    /// The launcher cannot be dialled, so it dials every worker on both lanes once it starts.
-    /// The job clock goes on from `now`.
+    /// The launcher cannot be dialled, so it dials its children on both lanes once it starts. Other
+    /// workers knock when they need it. The job clock goes on from `now`.
     pub fn for_launcher(membership: Membership, credentials: Credentials, now: JobTime) -> Mesh {
         let shared = Shared::new(NodeId::LAUNCHER, membership, credentials, Clock::new(now), None);
-        for node in NodeId::all(shared.nodes()) {
+        for node in shared.tree.children(NodeId::LAUNCHER) {
             for lane in Lane::ALL {
                 let channel = shared.channel(Route { peer: node, lane });
                 shared.demand(channel.route, &mut channel.outbox.lock());
@@ -163,7 +176,7 @@ impl Mesh {
         Mesh(Arc::new(shared))
     }
 
-    /// Waits for the launcher's connections, so the launcher can be told of a failure at once.
+    /// A child of the launcher waits for its connections, since it has no other way to reach it.
     /// `launched` is a reading of the launcher's clock. Starts no thread.
     pub fn for_worker(
         id: NodeId,
@@ -176,13 +189,13 @@ impl Mesh {
         let is_open = |lane| {
             shared.channel(Route { peer: NodeId::LAUNCHER, lane }).outbox.lock().is_connected()
         };
-        while !Lane::ALL.into_iter().all(is_open) {
+        while shared.is_neighbour(NodeId::LAUNCHER) && !Lane::ALL.into_iter().all(is_open) {
             shared.accept_one()?;
         }
         Ok(Mesh(Arc::new(shared)))
     }
 
-    /// Starts delivery, once. Until then only the launcher can be reached.
+    /// Starts delivery, once.
     /// The mesh's threads inherit the caller's signal mask and cores.
     pub fn start(&self, handler: Arc<dyn Handler>, threads: IoThreads) -> io::Result<()> {
         poller::start(&self.0, &handler, &threads)?;
@@ -196,6 +209,24 @@ impl Mesh {
 
     pub fn nodes(&self) -> u16 {
         self.0.nodes()
+    }
+
+    pub fn tree(&self) -> Tree {
+        self.0.tree
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.0.membership.limits
+    }
+
+    /// Whether work that would send on the bulk lane should be put off.
+    pub fn is_congested(&self) -> bool {
+        self.0.backlog.is_full()
+    }
+
+    /// Waits until it is not congested. Never call it from the handler.
+    pub fn await_room(&self) {
+        self.0.backlog.await_room();
     }
 
     /// No earlier than any reading that was taken before a delivered message was sent.
@@ -224,6 +255,9 @@ impl Mesh {
             Some(shaper) => Kind::Delayed(shaper.depart(lane, encoded_size(message))),
         };
         outbox.push(tally, shared.clock.now(), kind, message);
+        if lane == Lane::Bulk && shared.backlog.is_half_full() {
+            outbox.signal(tally, Kind::Ping);
+        }
         shared.demand(route, &mut outbox);
         outbox
     }
@@ -237,10 +271,7 @@ impl Mesh {
 
     /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.
     pub fn probe(&self, peer: NodeId) {
-        let Channel { route, outbox, tally } = self.0.channel(Route { peer, lane: Lane::Urgent });
-        let mut outbox = outbox.lock();
-        outbox.signal(tally, Kind::Ping);
-        self.0.demand(*route, &mut outbox);
+        self.0.signal(Route { peer, lane: Lane::Urgent }, Kind::Ping);
     }
 
     /// Waits until every living peer has what was sent to it, and says whether that was in time.
@@ -284,19 +315,24 @@ impl Shared {
         hatch: Option<Hatch>,
     ) -> Shared {
         let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
+        let backlog = Arc::new(Backlog::new(membership.limits.queued_bytes));
+        let outbox = |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| backlog.clone())));
         let channels = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
-            .map(|route| Channel { route, outbox: Mutex::default(), tally: Tally::default() })
+            .map(|route| Channel { route, outbox: outbox(route.lane), tally: Tally::default() })
             .collect();
         let (to_dial, dial_queue) = mpsc::channel();
         Shared {
             id,
             shaper: membership.slow_link.map(Shaper::new),
+            tree: membership.tree(),
             membership,
             credentials,
             clock,
             channels,
+            newly_used: Mutex::default(),
+            backlog,
             pollers: Mutex::default(),
             closed: AtomicBool::new(false),
             hatch,
@@ -317,6 +353,10 @@ impl Shared {
         peer == NodeId::LAUNCHER || peer.0 < self.nodes()
     }
 
+    fn is_neighbour(&self, peer: NodeId) -> bool {
+        self.tree.are_neighbours(self.id, peer)
+    }
+
     fn index(&self, Route { peer, lane }: Route) -> usize {
         assert!(self.is_member(peer), "{peer} is not in this job");
         peer.index().min(self.nodes().into()) * Lane::ALL.len() + lane as usize
@@ -332,10 +372,23 @@ impl Shared {
         self.shaper.as_ref().filter(|_| machine(peer) != machine(self.id))
     }
 
+    fn signal(&self, route: Route, kind: Kind) {
+        let Channel { outbox, tally, .. } = self.channel(route);
+        let mut outbox = outbox.lock();
+        outbox.signal(tally, kind);
+        self.demand(route, &mut outbox);
+    }
+
+    fn note_use(&self, route: Route, outbox: &mut Outbox) {
+        if !std::mem::replace(&mut outbox.is_in_use, true) {
+            self.newly_used.lock().push(self.index(route));
+        }
+    }
+
     /// Has the route dialled, if that is needed and not under way.
     fn demand(&self, route: Route, outbox: &mut Outbox) {
-        if outbox.needs_connection() && !outbox.dial.is_under_way && route.peer != NodeId::LAUNCHER
-        {
+        self.note_use(route, outbox);
+        if outbox.needs_connection() && !outbox.dial.is_under_way {
             outbox.dial.is_under_way = true;
             // The dialling thread ends only when the mesh is closed.
             let _ = self.to_dial.send(Some(route));
@@ -345,6 +398,7 @@ impl Shared {
     /// Makes `session` the route's connection.
     fn attach(&self, route: Route, outbox: &mut Outbox, session: Session) {
         if !outbox.is_closed {
+            self.note_use(route, outbox);
             outbox.connect(&self.channel(route).tally, session);
             self.watch(route, outbox);
         }

@@ -9,6 +9,7 @@ use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use tessellate_types::JobTime;
 
+use super::backlog::Backlog;
 use super::header::{Header, Kind};
 use super::inbox::{Feed, Tally};
 use super::poller::Watch;
@@ -20,6 +21,9 @@ use crate::secure::frame::Cipher;
 pub struct Outbox {
     /// Made on first use.
     stream: Option<Stream>,
+    /// Only on the bulk lane, with our part of it.
+    backlog: Option<Arc<Backlog>>,
+    charged: u64,
     /// Where the last frame ends that must be acknowledged.
     awaited: u64,
     /// [`Tally::owed`], when the last frame was made.
@@ -29,6 +33,8 @@ pub struct Outbox {
     connections: u32,
     /// The peer is dead, or the mesh closed.
     pub is_closed: bool,
+    /// Upkeep knows of the route.
+    pub is_in_use: bool,
     pub dial: Dial,
 }
 
@@ -53,9 +59,15 @@ struct Connection {
     written: u64,
     /// The socket was full, and the I/O thread will write when it has room.
     congested: bool,
+    /// We have asked the peer to hang up.
+    is_resting: bool,
 }
 
 impl Outbox {
+    pub fn new(backlog: Option<Arc<Backlog>>) -> Outbox {
+        Outbox { backlog, ..Outbox::default() }
+    }
+
     pub fn is_connected(&self) -> bool {
         self.connection.is_some()
     }
@@ -87,12 +99,13 @@ impl Outbox {
         }
         self.trim(tally);
         let (owed, received) = tally.to_acknowledge();
-        let stream = self.stream.get_or_insert_with(Stream::new);
+        let stream = self.stream();
         stream.push(stamp, Header { received, kind }, message);
-        self.answered = owed;
-        if kind != Kind::Ack {
+        if kind.is_awaited() {
             self.awaited = stream.end();
         }
+        self.answered = owed;
+        self.charge(tally);
     }
 
     pub fn write_if_room(&mut self) {
@@ -107,22 +120,70 @@ impl Outbox {
         self.write_if_room();
     }
 
-    /// A connection must go on from where it is, even through bytes that an earlier one delivered.
     pub fn trim(&mut self, tally: &Tally) {
-        let written = self.connection.as_ref().map_or(u64::MAX, |connection| connection.written);
+        let needed_from = self.needed_from(tally);
+        self.stream.iter_mut().for_each(|stream| stream.forget_before(needed_from));
+        self.charge(tally);
+    }
+
+    /// For a route that has fallen quiet.
+    pub fn shrink(&mut self, tally: &Tally) {
+        let needed_from = self.needed_from(tally);
         if let Some(stream) = &mut self.stream {
-            stream.forget_before(tally.acknowledged.load(Relaxed).min(written));
+            stream.forget_before(needed_from);
+            stream.shrink(needed_from);
         }
+    }
+
+    /// A connection must go on from where it is, even through bytes that an earlier one delivered.
+    fn needed_from(&self, tally: &Tally) -> u64 {
+        let written = self.connection.as_ref().map_or(u64::MAX, |connection| connection.written);
+        tally.acknowledged.load(Relaxed).min(written)
+    }
+
+    fn charge(&mut self, tally: &Tally) {
+        self.set_charge(self.awaited.saturating_sub(tally.acknowledged.load(Relaxed)));
+    }
+
+    fn set_charge(&mut self, bytes: u64) {
+        if let Some(backlog) = self.backlog.as_ref().filter(|_| bytes != self.charged) {
+            backlog.adjust(std::mem::replace(&mut self.charged, bytes), bytes);
+        }
+    }
+
+    /// Has an idle connection closed, and says whether it is on its way to that.
+    pub fn rest(&mut self, tally: &Tally) -> bool {
+        let is_idle = !self.is_waiting(tally);
+        let Some(connection) = self.connection.as_mut().filter(|_| is_idle) else { return false };
+        if !std::mem::replace(&mut connection.is_resting, true) {
+            self.signal(tally, Kind::Rest);
+        }
+        true
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_resting)
+    }
+
+    /// For upkeep, which forgets a route that has neither a connection nor a need of one.
+    pub fn stays_in_use(&mut self, tally: &Tally) -> bool {
+        self.is_in_use = self.is_connected() || self.is_waiting(tally) || self.dial.is_under_way;
+        self.is_in_use
+    }
+
+    fn stream(&mut self) -> &mut Stream {
+        self.stream.get_or_insert_with(|| Stream::new(self.backlog.clone()))
     }
 
     /// Takes the place of any other connection, and starts again from the last acknowledgement.
     pub fn connect(&mut self, tally: &Tally, mut session: Session) {
         let written = tally.acknowledged.load(Relaxed);
         // A new socket has room. If it has broken already, the receiving half will find that out.
-        let _ = session.send(&self.stream.get_or_insert_with(Stream::new).preamble(written));
+        let _ = session.send(&self.stream().preamble(written));
         let (socket, opener) = (Arc::new(session.socket), Some(session.opener));
+        let (watch, congested, is_resting) = (None, false, false);
         self.connection =
-            Some(Connection { socket, opener, watch: None, written, congested: false });
+            Some(Connection { socket, opener, watch, written, congested, is_resting });
         self.connections += 1;
         self.dial.is_suspect = false;
         self.write();
@@ -169,7 +230,8 @@ impl Outbox {
 
     /// For good. Says whether it was open.
     pub fn close(&mut self) -> bool {
-        (self.connection, self.stream) = (None, None);
+        (self.connection, self.stream, self.awaited) = (None, None, 0);
+        self.set_charge(0);
         !std::mem::replace(&mut self.is_closed, true)
     }
 }

@@ -166,6 +166,7 @@ impl Poller {
 
         let mut delay = shared.shaper_for(route.peer).zip(delay_line.as_mut());
         let (before, mut pinged, mut parted) = (tally.received.load(Relaxed), false, false);
+        let mut rested = false;
         let outcome = inbox.read(tally, spare_buffer, |stamp, kind, bytes| {
             shared.clock.witness(stamp);
             match (kind, &mut delay) {
@@ -176,21 +177,31 @@ impl Poller {
                 (Kind::Message | Kind::Delayed(_), _) => handler.on_message(route.peer, bytes),
                 (Kind::Ack, _) => {}
                 (Kind::Ping, _) => pinged = true,
+                (Kind::Rest, _) => rested = true,
+                (Kind::Knock(node, lane), _) => shared.knock(node, lane),
                 (Kind::Farewell, _) => parted = true,
             }
         });
 
         let after = tally.received.load(Relaxed);
+        if route.lane == Lane::Bulk {
+            outbox.lock().trim(tally);
+        }
         if parted && outbox.lock().close() {
             inbox.feed = None;
             match delay {
                 Some((shaper, line)) => line.hold_farewell(shaper, *route),
                 None => report_farewell(&**handler, route.peer),
             }
-        } else if outcome.is_err() {
+        } else if outcome.is_err() || rested {
+            inbox.feed = None;
             let mut outbox = outbox.lock();
+            let was_meant = rested || outbox.is_resting();
             outbox.disconnect(connection, after);
-            shared.demand(*route, &mut outbox);
+            // Otherwise the peer may have died, and dialling it will tell.
+            if !was_meant || outbox.is_waiting(tally) {
+                shared.demand(*route, &mut outbox);
+            }
         } else if pinged || before / ACK_EVERY_BYTES < after / ACK_EVERY_BYTES {
             outbox.lock().acknowledge(tally);
         }

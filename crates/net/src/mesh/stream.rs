@@ -4,18 +4,19 @@
 //! was built, and to resend it is to write the same bytes again.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use serde::Serialize;
 use tessellate_types::JobTime;
 
+use super::backlog::{Backlog, keep_if_room};
 use super::header::{Header, Preamble};
 use crate::secure::frame::{self, Cipher, random_key};
 
 /// A chunk takes frames until it is this long. Chunks are dropped whole, so nothing is ever moved.
 const CHUNK_BYTES: usize = 64 << 10;
-/// Emptied chunks keep this much room, so that a large read or a few extents can be sent without
-/// allocating.
-const SPARE_BYTES: usize = 4 << 20;
+/// What an urgent stream keeps of its emptied chunks, until it falls quiet.
+const SPARE_BYTES: usize = 256 << 10;
 
 pub struct Stream {
     key: [u8; 32],
@@ -24,12 +25,14 @@ pub struct Stream {
     chunks: VecDeque<(u64, Vec<u8>)>,
     end: u64,
     spare: Vec<Vec<u8>>,
+    /// Where a bulk stream's chunks come from and go.
+    backlog: Option<Arc<Backlog>>,
 }
 
 impl Stream {
-    pub fn new() -> Stream {
-        let key = random_key();
-        Stream { key, sealer: Cipher::new(key), chunks: VecDeque::new(), end: 0, spare: Vec::new() }
+    pub fn new(backlog: Option<Arc<Backlog>>) -> Stream {
+        let (key, chunks, spare) = (random_key(), VecDeque::new(), Vec::new());
+        Stream { key, sealer: Cipher::new(key), chunks, end: 0, spare, backlog }
     }
 
     pub fn end(&self) -> u64 {
@@ -42,7 +45,8 @@ impl Stream {
 
     pub fn push(&mut self, stamp: JobTime, header: Header, message: &impl Serialize) {
         if self.chunks.back().is_none_or(|(_, chunk)| chunk.len() >= CHUNK_BYTES) {
-            self.chunks.push_back((self.end, self.spare.pop().unwrap_or_default()));
+            let shared = self.backlog.as_ref().map(|it| it.empty_chunk());
+            self.chunks.push_back((self.end, shared.or(self.spare.pop()).unwrap_or_default()));
         }
         let (_, chunk) = self.chunks.back_mut().expect("there is one now");
         let frame = frame::append(chunk, &(header, message));
@@ -60,11 +64,21 @@ impl Stream {
 
     pub fn forget_before(&mut self, position: u64) {
         let is_over = |(start, chunk): &mut (u64, Vec<u8>)| *start + chunk.len() as u64 <= position;
-        while let Some((_, mut chunk)) = self.chunks.pop_front_if(is_over) {
-            chunk.clear();
-            if self.spare.iter().chain([&chunk]).map(Vec::capacity).sum::<usize>() <= SPARE_BYTES {
-                self.spare.push(chunk);
+        while let Some((_, chunk)) = self.chunks.pop_front_if(is_over) {
+            match &self.backlog {
+                Some(backlog) => backlog.release(chunk),
+                None => keep_if_room(&mut self.spare, chunk, SPARE_BYTES),
             }
+        }
+    }
+
+    /// A last acknowledgement is never itself acknowledged, and must not pin a whole chunk.
+    pub fn shrink(&mut self, needed_from: u64) {
+        self.spare.clear();
+        if let Some((start, chunk)) = self.chunks.front_mut().filter(|it| it.0 <= needed_from) {
+            chunk.drain(..(needed_from - *start) as usize);
+            chunk.shrink_to_fit();
+            *start = needed_from;
         }
     }
 }

@@ -1,29 +1,36 @@
-//! What happens to routes as time passes: late acknowledgements, and noticing silence.
+//! What happens to routes as time passes: late acknowledgements, noticing silence, and closing
+//! connections that are idle.
 //!
 //! Silence is counted in ticks, not read from a clock, so a pause of this process is one tick.
 //!
 //! A route is silent while we wait for an acknowledgement and nothing at all arrives. Anything
 //! counts, since the acknowledgement may be queued behind it. If only one direction works, the end
 //! that hears nothing is the one to report it.
+//!
+//! To close a connection is to break it and not dial again until there is something to send. So it
+//! needs no agreement: whatever was on its way is sent again, as after any break.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, thread};
 
+use rustc_hash::FxHashMap;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
 use super::{Channel, Handler, Loss, Shared};
 
 const TICK: Duration = Duration::from_millis(250);
-/// A worker cannot dial the launcher, so the launcher tests a connection that is quiet this long.
+/// The launcher's children can neither dial it nor knock, so it tests a connection to one that is
+/// quiet this long.
 const PROBE_TICKS: u32 = 4;
 /// TCP backs off for ever longer, and a middlebox may have forgotten the connection.
 const REDIAL_TICKS: u32 = 12;
 const REPORT_TICKS: u32 = 32;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Vigil {
     heard: u64,
     /// Ticks since anything was heard.
@@ -35,14 +42,19 @@ struct Vigil {
 pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()> {
     let (shared, handler) = (shared.clone(), handler.clone());
     let keep = move || {
-        let mut vigils = vec![Vigil::default(); shared.channels.len()];
+        // Only for the routes that are in use, by index.
+        let mut vigils = FxHashMap::<usize, Vigil>::default();
         while !shared.is_closed() {
             thread::sleep(TICK);
-            for (channel, vigil) in shared.channels.iter().zip(&mut vigils) {
+            vigils.extend(shared.newly_used.lock().drain(..).map(|it| (it, Vigil::default())));
+            vigils.retain(|&index, vigil| {
+                let channel = &shared.channels[index];
                 if let Some(loss) = shared.tick(channel, vigil) {
                     handler.on_lost(channel.route.peer, loss);
                 }
-            }
+                channel.outbox.lock().stays_in_use(&channel.tally)
+            });
+            shared.close_the_idlest(&vigils);
         }
     };
     thread::Builder::new().name("net-upkeep".into()).spawn(keep).map(drop)
@@ -60,7 +72,11 @@ impl Shared {
         }
         vigil.quiet = vigil.quiet.saturating_add(1);
         if !outbox.is_waiting(tally) {
-            if self.id == NodeId::LAUNCHER && route.peer != self.id && vigil.quiet >= PROBE_TICKS {
+            if vigil.quiet == 1 {
+                outbox.shrink(tally);
+            }
+            let is_child = self.id == NodeId::LAUNCHER && self.is_neighbour(route.peer);
+            if is_child && vigil.quiet >= PROBE_TICKS {
                 outbox.signal(tally, Kind::Ping);
             }
             return None;
@@ -68,8 +84,24 @@ impl Shared {
         vigil.silent += 1;
         if vigil.silent.is_multiple_of(REDIAL_TICKS) {
             outbox.dial.is_suspect = true;
+            outbox.dial.is_under_way &= route.peer != NodeId::LAUNCHER;
             self.demand(*route, &mut outbox);
         }
         vigil.silent.is_multiple_of(REPORT_TICKS).then(|| Loss::Unreachable(TICK * vigil.silent))
+    }
+
+    /// The tree's own connections stay, since a death is noticed by their breaking.
+    fn close_the_idlest(&self, vigils: &FxHashMap<usize, Vigil>) {
+        let excess = vigils.len().saturating_sub(self.membership.limits.connections.into());
+        if excess == 0 {
+            return;
+        }
+        let mut idle: Vec<_> = (vigils.iter())
+            .map(|(&index, vigil)| (vigil.quiet, &self.channels[index]))
+            .filter(|(quiet, channel)| *quiet > 0 && !self.is_neighbour(channel.route.peer))
+            .collect();
+        idle.sort_unstable_by_key(|&(quiet, _)| Reverse(quiet));
+        let rested = idle.iter().filter(|(_, it)| it.outbox.lock().rest(&it.tally));
+        rested.take(excess).for_each(drop);
     }
 }

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tessellate_harness::Proxy;
-use tessellate_net::{Lane, Loss, Membership, Mesh, monotonic_now};
+use tessellate_net::{Lane, Limits, Loss, Membership, Mesh, monotonic_now};
 use tessellate_types::{Epoch, JobId, NodeId};
 
 use crate::cluster::{Setup, credentials};
@@ -17,13 +17,17 @@ use crate::recorder::{Member, start};
 
 /// The workers and the launcher, and the proxy in front of each node.
 fn behind_proxies(nodes: u16) -> (Vec<Member>, Vec<Proxy>) {
+    behind_proxies_with(Setup::of(nodes))
+}
+
+pub fn behind_proxies_with(setup: Setup) -> (Vec<Member>, Vec<Proxy>) {
     let (made, proxies) = channel();
     let detour = Box::new(move |address: String| {
         let proxy = Proxy::to(&address);
         made.send(proxy.clone()).unwrap();
         proxy.address
     });
-    (start(Setup { detour, ..Setup::of(nodes) }).1, proxies.try_iter().collect())
+    (start(Setup { detour, ..setup }).1, proxies.try_iter().collect())
 }
 
 /// Everyone talks to everyone on both lanes, while `harm` is done over and over.
@@ -111,7 +115,13 @@ fn a_one_way_partition_is_reported_after_eight_seconds_and_loses_nothing() {
 fn a_port_where_nothing_listens_is_reported_at_once() {
     let nobody = TcpListener::bind("127.0.9.9:0").unwrap().local_addr().unwrap().to_string();
     let (job, epoch) = (JobId(1), Epoch(1));
-    let membership = Membership { job, epoch, addresses: vec![nobody], slow_link: None };
+    let membership = Membership {
+        job,
+        epoch,
+        addresses: vec![nobody],
+        slow_link: None,
+        limits: Limits::default(),
+    };
     let launcher = Member::of(Mesh::for_launcher(membership, credentials(), monotonic_now()));
     assert!(matches!(launcher.news(), Err((NodeId(0), Loss::Deserted(_)))));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 
 use tessellate_net::{
-    Credentials, Gate, Handler, Hatch, IoThreads, Key, Membership, Mesh, Purpose, SlowLink,
+    Credentials, Gate, Handler, Hatch, IoThreads, Key, Limits, Membership, Mesh, Purpose, SlowLink,
     monotonic_now,
 };
 use tessellate_types::{Epoch, JobId, JobTime, NodeId};
@@ -23,6 +23,7 @@ pub fn open_gate() -> (Gate, String) {
 pub struct Setup {
     pub nodes: u16,
     pub slow_link: Option<SlowLink>,
+    pub limits: Limits,
     /// What each worker's clock reads at first.
     pub clock: fn(NodeId) -> JobTime,
     /// Given a node's address, the one at which others dial it.
@@ -34,6 +35,7 @@ impl Setup {
         Setup {
             nodes,
             slow_link: None,
+            limits: Limits::default(),
             clock: |_| monotonic_now(),
             detour: Box::new(|address| address),
         }
@@ -45,8 +47,13 @@ impl Setup {
             .map(|_| open_gate())
             .map(|(gate, address)| (gate, (self.detour)(address)))
             .unzip();
-        let membership =
-            Membership { job: JobId(1), epoch: Epoch(1), addresses, slow_link: self.slow_link };
+        let membership = Membership {
+            job: JobId(1),
+            epoch: Epoch(1),
+            addresses,
+            slow_link: self.slow_link,
+            limits: self.limits,
+        };
         let mut started = |mesh: Mesh| {
             let threads = IoThreads { urgent: 2, ..IoThreads::default() };
             mesh.start(Arc::new(handler(&mesh)), threads).unwrap();

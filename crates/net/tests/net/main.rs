@@ -3,6 +3,7 @@
 mod breaks;
 mod cluster;
 mod gate;
+mod limits;
 mod mesh;
 mod recorder;
 mod slow_link;

@@ -12,3 +12,4 @@ mod recovery;
 mod resume;
 mod strangers;
 mod support;
+mod tree;

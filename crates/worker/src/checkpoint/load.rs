@@ -9,7 +9,7 @@ use std::thread;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_store::Home;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
-use tessellate_wire::Load;
+use tessellate_wire::{Load, Share};
 
 use super::in_parallel;
 use super::index::Index;
@@ -25,6 +25,7 @@ pub fn load(
     node: &'static Node,
     store: &Home,
     load: Load,
+    shares: Vec<Share>,
 ) -> Result<BTreeSet<(Segment, String)>, String> {
     node.authority.lock().restore(&load.regions, load.heap);
     if node.id == NodeId(0) {
@@ -36,7 +37,7 @@ pub fn load(
     let read = |block: &_| reader.read(block).map_err(|error| error.to_string());
 
     let mut chunks = Vec::new();
-    for share in load.shares {
+    for share in shares {
         let index: Index = postcard::from_bytes(&read(&share.index)?)
             .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
         // Neighbours stay together, since one thread probably uses them all.

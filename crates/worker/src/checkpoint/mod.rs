@@ -15,7 +15,7 @@ pub use save::Saving;
 use tessellate_protocol::coherence::Piece;
 use tessellate_store::{Home, Writer};
 use tessellate_types::Checkpoint;
-use tessellate_wire::{NodeImage, Progress, Step, ToLauncher};
+use tessellate_wire::{Answer, NodeImage, Progress, Share, Step};
 
 use crate::guest;
 use crate::node::Node;
@@ -25,7 +25,8 @@ const SETTLE_POLL: Duration = Duration::from_micros(100);
 
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(node: &'static Node, store: Home, steps: Receiver<Step>) {
-    let mut keeper = Keeper { node, store, round: None, last_saved: Arc::default() };
+    let mut keeper =
+        Keeper { node, store, round: None, shares: Vec::new(), last_saved: Arc::default() };
     steps.into_iter().for_each(|step| keeper.take(step));
 }
 
@@ -34,6 +35,8 @@ struct Keeper {
     store: Home,
     /// From `Stop` until `Cut`.
     round: Option<(Checkpoint, Result<Writer, String>)>,
+    /// From `Shares` until `Load`.
+    shares: Vec<Share>,
     /// Emptied by each cut, and set again if saving it succeeds.
     last_saved: Arc<Mutex<Option<(Checkpoint, Index)>>>,
 }
@@ -66,8 +69,10 @@ impl Keeper {
                 node.memory.refuse_offers(false);
                 node.roster.resume_all();
             }
+            Step::Shares(shares) => self.shares = shares,
             Step::Load(load) => {
-                report(node, Progress::Loaded(load::load(node, &self.store, *load)))
+                let shares = std::mem::take(&mut self.shares);
+                report(node, Progress::Loaded(load::load(node, &self.store, *load, shares)))
             }
             Step::Start(threads) => threads.into_iter().for_each(|it| guest::restore(node, it)),
         }
@@ -103,7 +108,7 @@ impl Keeper {
 }
 
 fn report(node: &Node, progress: Progress) {
-    node.tell_launcher(&ToLauncher::Checkpoint(progress));
+    node.relay.answer(Answer::Checkpoint(progress));
 }
 
 /// Does `work` for each item on several threads, and stops at an error.

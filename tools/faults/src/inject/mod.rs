@@ -37,6 +37,8 @@ pub struct Bed {
     pub programs: PathBuf,
     /// Whether we are root in network and mount namespaces of our own.
     pub is_sandboxed: bool,
+    /// For `tessellate run`, after the plan's own.
+    pub options: Vec<String>,
 }
 
 struct Trial {
@@ -62,7 +64,7 @@ pub fn run_trial(bed: &Bed, plan: &Plan, directory: &Path) -> Result<()> {
         workload: plan.workload,
         seed: plan.seed,
         stdout_is_file: plan.stdout_is_file,
-        options: options(plan, etcd.as_ref()),
+        options: [options(plan, etcd.as_ref()), bed.options.clone()].concat(),
     })?;
     let stores: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.store()).collect();
     job.watch(move |job| watch_stores(job, &stores));
