@@ -158,6 +158,9 @@ pub struct RunArguments {
     /// Leave the directory on all nodes while threads are gathered, to measure what moving it gains
     #[arg(long)]
     pub no_custody: bool,
+    /// Try spreading with all threads at once, to measure what sending a few ahead gains
+    #[arg(long)]
+    pub no_scouts: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

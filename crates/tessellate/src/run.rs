@@ -106,6 +106,7 @@ fn recipe(arguments: RunArguments) -> Result<Recipe> {
             room_to_grow: !arguments.no_room_to_grow,
             compression: !arguments.no_compression,
             custody: !arguments.no_custody,
+            scouts: !arguments.no_scouts,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

@@ -133,6 +133,8 @@ pub struct Shortcuts {
     pub compression: bool,
     /// While threads are gathered on one node, the whole directory is kept there too.
     pub custody: bool,
+    /// A few threads try another node before all are spread.
+    pub scouts: bool,
 }
 
 /// When an access goes to its page, rather than the page to the access.

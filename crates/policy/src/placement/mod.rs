@@ -1,8 +1,8 @@
 //! Where threads should run: gathered on the first node, or spread over all of them.
 //!
 //! A job starts gathered, where it runs as it would on one machine, and the other nodes only hold
-//! the pages that do not fit. When more threads could work than there are cores, it is spread on
-//! trial. From then on each tick compares the *useful* CPU time with what the same threads could do
+//! the pages that do not fit. When more threads could work than there are cores, a few go ahead as
+//! *scouts*, and if they do no harm the job is spread on trial. From then on each tick compares the *useful* CPU time with what the same threads could do
 //! if gathered, and books the difference as seconds won or lost. A run of losses gathers the job
 //! again: soon if the same pages keep coming back, and later if nodes are only getting their first
 //! copies. The code that was running is then barred for a while, and twice as long each time.
@@ -15,9 +15,11 @@
 mod balance;
 mod blame;
 mod controller;
+mod credit;
 mod regret;
 mod restless;
 mod sample;
+mod scouts;
 mod spin;
 #[cfg(test)]
 mod tests;

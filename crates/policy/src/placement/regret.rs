@@ -7,28 +7,33 @@
 use std::collections::BTreeSet;
 
 use super::Spot;
+use super::credit::excess;
 
 const SHARE_STAKED: f64 = 0.1;
+const LATER_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 pub struct Regret {
-    forgone: f64,
+    stake: f64,
     spots: BTreeSet<Spot>,
 }
 
 impl Regret {
-    /// Threads found at `spots` might have won `forgone` more. A new phase starts from nothing.
-    pub fn add(&mut self, forgone: f64, spots: &[Spot]) {
+    /// Threads found at `spots` might have run `potential` times as fast for this long. A new phase
+    /// starts from nothing, and code that has failed before stakes only a share of the excess.
+    pub fn add(&mut self, seconds: f64, potential: f64, spots: &[Spot], is_new: bool) {
         let familiar = spots.iter().filter(|spot| self.spots.contains(spot)).count();
         if familiar * 2 < spots.len() {
             *self = Regret::default();
         }
-        self.forgone += forgone;
+        let most = SHARE_STAKED * (potential - 1.0);
+        self.stake +=
+            seconds * if is_new { most } else { most.min(LATER_SHARE * excess(potential)) };
         self.spots.extend(spots);
     }
 
     /// How many seconds more than usual a trial may owe, and may lose.
     pub fn stake(&self) -> f64 {
-        self.forgone * SHARE_STAKED
+        self.stake
     }
 }

@@ -52,6 +52,12 @@ impl Sample {
         share(self.repeat_waits, self.cold_waits)
     }
 
+    /// Threads that are awake, less those that are polling for a page and so never seem to stall.
+    pub fn running(&self) -> f64 {
+        let unseen = (self.cold_waits + self.repeat_waits - self.stalled).max(0.0);
+        (self.awake - unseen).max(0.0)
+    }
+
     /// The threads that would get something done if each had a core.
     pub fn demand(&self) -> f64 {
         self.awake * self.useful_share()

@@ -49,7 +49,12 @@ struct Job {
 impl Job {
     fn on(nodes: usize) -> Job {
         let node = Capacity { cores: 8, memory_bytes: 16 * GIB };
-        Job { controller: Controller::new(vec![node; nodes]), nodes, width: 1, widths: Vec::new() }
+        Job {
+            controller: Controller::new(vec![node; nodes], true),
+            nodes,
+            width: 1,
+            widths: Vec::new(),
+        }
     }
 
     /// Returns how long the phase took.
@@ -58,8 +63,9 @@ impl Job {
         let (mut took, mut spread_for) = (0.0, if self.width > 1 { tick } else { 0.0 });
         while work > 0.0 {
             spread_for = if self.width > 1 { spread_for + tick } else { 0.0 };
-            let mut samples = vec![self.sample(phase, spread_for); self.width];
-            work -= samples[0].useful * self.width as f64 * tick;
+            let sample = |node| self.sample(phase, self.threads_on(node, phase), spread_for);
+            let mut samples: Vec<_> = (0..self.width).map(sample).collect();
+            work -= samples.iter().sum::<Sample>().useful * tick;
             samples.resize(self.nodes, Sample::default());
             if let Some(layout) = self.controller.on_tick(TICK, &samples).layout {
                 self.width = layout.width.into();
@@ -70,8 +76,15 @@ impl Job {
         took
     }
 
-    fn sample(&self, phase: Phase, spread_for: f64) -> Sample {
-        let threads = phase.threads / self.width as f64;
+    fn threads_on(&self, node: usize, phase: Phase) -> f64 {
+        let scouts = (phase.threads - 8.0).clamp(1.0, 8.0);
+        match self.width {
+            2 => [phase.threads - scouts, scouts][node],
+            width => phase.threads / width as f64,
+        }
+    }
+
+    fn sample(&self, phase: Phase, threads: f64, spread_for: f64) -> Sample {
         let efficiency = match self.width {
             1 => phase.paging_efficiency,
             // Threads take a moment to leave.
@@ -108,7 +121,7 @@ fn threads_that_fit_one_node_stay_there() {
 fn a_crowd_is_spread_at_once_and_for_good() {
     let mut job = Job::on(32);
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
-    assert!(took < 30.1 && job.widths == [32], "{took} {:?}", job.widths);
+    assert!(took < 30.2 && job.widths == [2, 32], "{took} {:?}", job.widths);
 }
 
 #[test]
@@ -116,7 +129,7 @@ fn failed_trials_cost_a_bounded_share() {
     let streaming = Phase { repeats: false, ..THRASH };
     let spinning = Phase { spins: true, ..THRASH };
     for phase in [THRASH, streaming, spinning] {
-        for (seconds, most) in [(60.0, 1.08), (3600.0, 1.04)] {
+        for (seconds, most) in [(10.0, 1.07), (60.0, 1.04), (3600.0, 1.03)] {
             let took = Job::on(4).run(Phase { seconds, ..phase });
             assert!(took < seconds * most, "{took} for {seconds}");
         }
@@ -148,10 +161,10 @@ fn a_good_phase_does_not_wait_out_a_bad_ones_failures() {
 
 #[test]
 fn warming_up_is_borne_where_thrashing_is_not() {
-    for (repeats, trials) in [(false, 1), (true, 2)] {
+    for repeats in [false, true] {
         let mut job = Job::on(32);
         job.run(Phase { threads: 1024.0, warm_up: 3.0, repeats, ..COMPUTE });
-        assert_eq!(job.widths.len().min(2), trials, "{:?}", job.widths);
+        assert_eq!(job.widths.contains(&1), repeats, "{:?}", job.widths);
     }
 }
 

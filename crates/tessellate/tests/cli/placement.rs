@@ -10,7 +10,11 @@ fn assert_each_phase_is_placed(options: &str) {
     let options = ["--nodes", "3", "--cores-per-node", "1"].into_iter().chain(options.split(' '));
     let outcome = Run::tessellate(options, guest("phases")).finish().unwrap();
     assert_eq!(outcome.stdout, PHASES, "{outcome}");
-    let widths: Vec<_> = outcome.stats().unwrap().placements.iter().map(|it| it.nodes).collect();
+    let mut widths: Vec<_> =
+        outcome.stats().unwrap().placements.iter().map(|it| it.nodes).collect();
+    // Scouts go to the second node, and may come back.
+    widths.retain(|nodes| *nodes != 2);
+    widths.dedup();
     assert!(widths.starts_with(&[3, 1, 3, 1]), "{widths:?}");
 }
 

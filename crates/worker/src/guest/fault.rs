@@ -57,6 +57,7 @@ impl Guest {
     /// Serves a fault of the guest's own code.
     pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         self.tighten_grip();
+        self.sight_fault(registers);
         self.is_spinning = self.looks_like_spinning(registers);
         let served = self.serve(Addr(registers.rip), fault);
         self.is_spinning = false;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tessellate_policy::placement::{Spinning, Spot, has_pause, stood_still};
+use tessellate_policy::placement::{Spinning, Spot, TICK, has_pause, stood_still};
 use tessellate_sys::{CpuTicker, idle};
-use tessellate_types::{Addr, Registers};
+use tessellate_types::{Addr, JobTime, Registers};
 
 use super::Guest;
 use crate::node::Node;
@@ -22,6 +22,7 @@ pub struct Profile {
     last_found: Registers,
     /// A thread that is watched closely must not outweigh the others.
     next_sighting: Duration,
+    next_fault_sighting: JobTime,
     spinning: Spinning,
 }
 
@@ -37,6 +38,7 @@ impl Profile {
             was_useful: false,
             last_found: Registers::default(),
             next_sighting: Duration::ZERO,
+            next_fault_sighting: JobTime(0),
             spinning: Spinning::default(),
         })
     }
@@ -65,6 +67,17 @@ impl Guest {
         }
         if must_yield {
             std::thread::yield_now();
+        }
+    }
+
+    /// A thread that only waits for pages uses no CPU time, and would never be found.
+    pub fn sight_fault(&mut self, registers: &Registers) {
+        if let (Some(profile), Some(meter)) = (&mut self.profile, &self.node.placer.meter)
+            && self.node.placer.is_spread()
+            && self.node.now() >= profile.next_fault_sighting
+        {
+            profile.next_fault_sighting = self.node.now() + TICK;
+            meter.on_sighting(Spot::of(registers.rip));
         }
     }
 

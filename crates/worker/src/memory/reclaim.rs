@@ -48,6 +48,7 @@ impl Memory {
 pub fn reclaim(
     node: &'static Node,
     pages: Vec<(Extent, PageSet)>,
+    donors: u16,
     still_wanted: impl Fn() -> bool + Send + 'static,
 ) {
     if pages.is_empty() {
@@ -55,7 +56,7 @@ pub fn reclaim(
     }
     node.spawn("reclaimer", move || {
         let (frames, mut in_flight) = (&node.memory.frames, VecDeque::new());
-        let most = PAGES_IN_FLIGHT / u32::from(node.plan.nodes - 1);
+        let most = PAGES_IN_FLIGHT / u32::from(donors);
         let mut flying = 0;
         for (extent, pages) in pages {
             if !still_wanted() || frames.reserved() >= frames.marks.hospitality(false) {

@@ -23,7 +23,7 @@ impl Reports {
 }
 
 enum Policy {
-    Measured(Controller),
+    Measured(Box<Controller>),
     Restless(Restless),
 }
 
@@ -40,7 +40,7 @@ impl Director {
         let nodes = node.plan.capacities.clone();
         let policy = match node.plan.placement {
             Placement::Restless => Policy::Restless(Restless::new(nodes)),
-            _ => Policy::Measured(Controller::new(nodes)),
+            _ => Policy::Measured(Box::new(Controller::new(nodes, node.plan.shortcuts.scouts))),
         };
         Director {
             node,
@@ -73,13 +73,13 @@ impl Director {
         moves.into_iter().for_each(|it| node.tell_placer(it.from, Message::Move(it)));
     }
 
-    /// The directory is with the threads if they are all here, and their pages fit too.
+    /// The directory is with the threads while most are here, if their pages fit too.
     fn place_directory(&self) {
         let (plan, nodes) = (&self.node.plan, &self.latest);
         let heap: u64 = nodes.iter().map(|node| node.owned_bytes).sum();
         let has_begun = nodes.iter().any(|node| node.movable > 0);
         if plan.shortcuts.custody && has_begun {
-            self.node.keep_directory(self.width == 1 && heap <= plan.memory_budget_bytes);
+            self.node.keep_directory(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
         }
     }
 }

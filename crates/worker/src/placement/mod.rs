@@ -48,6 +48,8 @@ pub struct Placer {
     era: AtomicU32,
     /// The last era that began with a gathering, or zero.
     gathered_in: AtomicU32,
+    /// How many nodes that gathering left out.
+    deserted: AtomicU16,
     crowded: AtomicBool,
     reports: Mutex<Reports>,
     pub decisions: Mutex<Vec<Decision>>,
@@ -60,10 +62,15 @@ impl Placer {
             width: AtomicU16::new(1),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
+            deserted: AtomicU16::new(1),
             crowded: AtomicBool::new(false),
             reports: Mutex::default(),
             decisions: Mutex::default(),
         }
+    }
+
+    pub fn is_spread(&self) -> bool {
+        self.width.load(SeqCst) > 1
     }
 
     /// Whether threads were waiting for a core at the last tick.
@@ -93,7 +100,9 @@ impl Node {
                 placer.meter.iter().for_each(Meter::forget_fetches);
                 self.memory.hot.forget();
                 self.roster.forget_hands();
-                if width < placer.width.swap(width, SeqCst) {
+                let before = placer.width.swap(width, SeqCst);
+                if width < before {
+                    placer.deserted.store(before - width, SeqCst);
                     placer.gathered_in.store(era, SeqCst);
                     self.send_strays_home();
                 }
@@ -104,7 +113,7 @@ impl Node {
                 let still_wanted = move || {
                     placer.era.load(SeqCst) == era && placer.width.load(SeqCst) < self.plan.nodes
                 };
-                memory::reclaim(self, pages, still_wanted);
+                memory::reclaim(self, pages, placer.deserted.load(SeqCst), still_wanted);
             }
         }
     }
