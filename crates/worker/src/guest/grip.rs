@@ -11,7 +11,7 @@ use tessellate_policy::SHORTEST_HOLD;
 use tessellate_policy::locks::{CONTENDED, FREE};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Addr, Extent};
+use tessellate_types::{Addr, Extent, PageSet};
 
 use super::Guest;
 use super::pins::Pins;
@@ -30,6 +30,12 @@ pub struct Grip {
 impl Guest {
     /// The thread is about to wait for another page.
     pub fn tighten_grip(&mut self) {
+        // Where the locks are known, the page stays just as long as one of them is taken.
+        let is_guarded = |grip: &Grip| {
+            let mut shard = self.node.shard(grip.extent);
+            shard.locks(grip.extent).is_some_and(|it| it.ours(PageSet::ALL).next().is_some())
+        };
+        self.grip = self.grip.filter(|grip| !is_guarded(grip));
         self.reset_grip(|_| Duration::MAX);
     }
 
