@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use parking_lot::Mutex;
 use tessellate_types::Epoch;
 
@@ -13,6 +15,9 @@ use crate::pool::Name;
 use crate::record::Keeper;
 use crate::stats::Tally;
 
+/// A signal that is sent to a whole job reaches its processes within this time of each other.
+const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
+
 pub struct Board {
     pub keeper: Arc<Keeper>,
     pub scene: Mutex<Scene>,
@@ -21,6 +26,7 @@ pub struct Board {
     orders: Mutex<VecDeque<Arc<Order>>>,
     /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
     signals: Mutex<Signals>,
+    told_to_stop: OnceLock<Instant>,
 }
 
 /// The present epoch, or else the last.
@@ -49,6 +55,8 @@ pub struct Order {
 #[derive(Clone)]
 pub enum Wish {
     Checkpoint,
+    /// A checkpoint, after which no thread runs.
+    Stop,
     Drain(Name),
     /// A host, or else a new local node.
     Join(Option<String>),
@@ -62,8 +70,8 @@ impl Board {
         let epoch = keeper.record().standing.epoch;
         let scene =
             Scene { state: State::Starting, epoch, names: vec![], nodes: vec![], job: None };
-        let (tally, orders, signals) = Default::default();
-        Board { keeper, scene: Mutex::new(scene), tally, orders, signals }
+        let (tally, orders, signals, told_to_stop) = Default::default();
+        Board { keeper, scene: Mutex::new(scene), tally, orders, signals, told_to_stop }
     }
 
     pub fn job(&self) -> Option<Arc<Job>> {
@@ -106,6 +114,24 @@ impl Board {
         self.orders.lock().retain(|other| !Arc::ptr_eq(other, order));
         // The operator may have stopped waiting.
         let _ = order.reply.send(answer);
+    }
+
+    /// False if it had begun already.
+    pub fn begin_stopping(&self) -> bool {
+        self.told_to_stop.set(Instant::now()).is_ok()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.told_to_stop.get().is_some()
+    }
+
+    /// The signal that stops us may have killed a child of the program's. A checkpoint would
+    /// preserve what the program made of that, such as taking half of an input for all of it.
+    pub fn check_children(&self, job: &Job) -> anyhow::Result<()> {
+        let Some(&told) = self.told_to_stop.get() else { return Ok(()) };
+        let may_be_hurt = job.origin().has_had_child_since(told - SIGNAL_SPREAD);
+        ensure!(!may_be_hurt, "the signal may have reached a child process");
+        Ok(())
     }
 
     pub fn signal(&self, signal: i32) {

@@ -1,12 +1,9 @@
 //! A job as a sequence of epochs.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
-use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH};
-use signal_hook::iterator::Signals;
 use tessellate_origin::Host;
 
 use crate::board::{Board, Order, Wish};
@@ -16,11 +13,9 @@ use crate::control::{Control, State};
 use crate::epoch::{self, End, Job, Mishap};
 use crate::pool::{Member, Name, Pool};
 use crate::record::Deposed;
+use crate::signals::{self, StopRule};
 use crate::{Recipe, tell_user};
 
-/// What others send to a process in order to tell it something.
-const FORWARDED_SIGNALS: [i32; 9] =
-    [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH];
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
 const FRUITLESS_EPOCHS: u32 = 30;
 /// Or after this many in which no thread even ran.
@@ -34,6 +29,7 @@ pub struct Driver {
     pub host: Option<Host>,
     pub clock: JobClock,
     control: Option<Arc<Control>>,
+    stop_rule: Option<StopRule>,
     /// Why threads are not running, and since when that is known.
     outage: Option<(String, Instant)>,
     stopped_at: Instant,
@@ -50,6 +46,7 @@ impl Driver {
         board: Arc<Board>,
         host: Option<Host>,
         control: Option<Arc<Control>>,
+        stop_rule: Option<StopRule>,
     ) -> Driver {
         Driver {
             recipe: board.keeper.record().recipe,
@@ -58,6 +55,7 @@ impl Driver {
             host,
             clock: JobClock::default(),
             control,
+            stop_rule,
             outage: None,
             stopped_at: Instant::now(),
             proven: Vec::new(),
@@ -79,6 +77,8 @@ impl Driver {
                 Ok(End::Exited(status, origin)) => {
                     return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin);
                 }
+                Err(error) if error.is::<Deposed>() => Err(error),
+                _ if self.board.is_stopping() => return Err(self.step_down()),
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
                 Err(error) => self.weather(error, &members),
             };
@@ -97,7 +97,7 @@ impl Driver {
     /// For when an epoch's threads are about to run.
     pub fn raise_curtain(&mut self, job: &Arc<Job>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
-            forward_signals(self.board.clone())?;
+            signals::listen(self.board.clone(), self.stop_rule.clone())?;
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
@@ -128,6 +128,19 @@ impl Driver {
         self.fruitless_epochs = 0;
         self.pool.forgive();
         self.control.iter().for_each(|control| control.note());
+    }
+
+    /// No thread runs and no file is being written, so a successor has nothing to wait for.
+    fn step_down(&self) -> Error {
+        let left = self.host.iter().try_for_each(Host::leave);
+        let stepped =
+            self.board.keeper.update(|record| drop(record.holder.take_if(|_| left.is_ok())));
+        match stepped.and(left) {
+            Err(error) if error.is::<Deposed>() => return error,
+            Err(error) => tell_user(format_args!("warning: while stopping: {error:#}")),
+            Ok(()) => {}
+        }
+        self.stop_rule.as_ref().expect("it has been applied").verdict(&self.board).into()
     }
 
     /// Fails if another epoch would do no better.
@@ -172,7 +185,7 @@ impl Driver {
                 Ok(name.clone())
             }
             Wish::Join(host) => self.pool.join(host.as_deref(), members),
-            Wish::Checkpoint => unreachable!("a checkpoint changes no member"),
+            Wish::Checkpoint | Wish::Stop => unreachable!("it changes no member"),
         };
         match name {
             Ok(name) => drop(order.carried_out_on.set(name)),
@@ -180,12 +193,4 @@ impl Driver {
         }
         Ok(())
     }
-}
-
-/// Until this is called a signal acts on the launcher itself, whose nodes die with it.
-fn forward_signals(board: Arc<Board>) -> Result<()> {
-    let mut signals = Signals::new(FORWARDED_SIGNALS)?;
-    let forward = move || signals.forever().for_each(|signal| board.signal(signal));
-    thread::Builder::new().name("signals".into()).spawn(forward)?;
-    Ok(())
 }

@@ -6,6 +6,7 @@
 //! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
+//! - `signals` go to the program, or stop the job until its command is run again.
 //! - `control` serves the other commands, from the `board` that outlasts the epochs.
 
 mod board;
@@ -20,12 +21,14 @@ mod pool;
 mod record;
 mod resume;
 mod run;
+mod signals;
 mod stats;
 
 pub use control::{NodeStatus, State, Status, checkpoint, drain, join, migrate, status};
 pub use options::{Nodes, Recipe, Site};
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
+pub use signals::{STOPPED, Stopped};
 pub use tessellate_linux::loader::Relink;
 
 /// The release, and a hash of the sources. Only the same one can share a job.

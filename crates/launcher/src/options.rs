@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use tessellate_hosts::Venue;
 use tessellate_linux::loader::Relink;
 use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::FanOut;
@@ -19,6 +20,8 @@ pub struct Recipe {
     pub args: Vec<OsString>,
     pub env: Vec<(OsString, OsString)>,
     pub working_directory: OsString,
+    /// The files that were given to it open, each after its descriptor's number.
+    pub redirected_inputs: Vec<(OsString, OsString)>,
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
     pub shortcuts: Shortcuts,
@@ -40,15 +43,27 @@ pub struct Recipe {
     pub key: Option<OsString>,
 }
 
+impl Recipe {
+    /// The same for two runs of one command. The environment is left out, since a scheduler's
+    /// differs every time. Whether the files are still the same is checked when they are restored.
+    pub fn identity(&self) -> Vec<u8> {
+        let command = (&self.program, &self.args, &self.working_directory, &self.redirected_inputs);
+        postcard::to_stdvec(&command).expect("it is plain data")
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Nodes {
     /// Started on this host for this job.
     Local { count: NonZeroU16, cores_each: Option<NonZeroUsize>, slow_link: Option<SlowLink> },
     /// Running already, each at `HOST:PORT`. A spare is used when one of the others is lost.
     Hosts { addresses: Vec<String>, spares: Vec<String> },
+    /// Started on other machines for this job.
+    Hired(Venue),
 }
 
 /// What concerns only this launcher.
+#[derive(Clone)]
 pub struct Site {
     pub job_dir: Option<PathBuf>,
     /// `etcd://...`, if the record is not in the job's directory.
@@ -58,6 +73,11 @@ pub struct Site {
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
     pub keep_new_files: bool,
+    /// These stop a job that can be resumed, instead of going to the program.
+    pub stop_signals: Vec<i32>,
+    pub output_is_log: bool,
+    /// The job is resumed because its command was run again.
+    pub is_rerun: bool,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
 }

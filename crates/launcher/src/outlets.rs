@@ -13,6 +13,7 @@ use crate::control::JobDir;
 use crate::driver::Driver;
 use crate::pool::Pool;
 use crate::record::{self, JobRecord, Keeper};
+use crate::signals::{STOPPED, StopRule, Stopped};
 use crate::stats::StatsFile;
 use crate::{OWN_FAILURE, Site, tell_user};
 
@@ -45,7 +46,10 @@ impl Outlets {
         let credentials = pool.credentials.clone();
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool).and_then(|opened| {
-            Driver::new(pool, board.clone(), host(site, keeper)?, control.clone()).drive(opened)
+            let host = host(site, keeper)?;
+            let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
+            let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
+            Driver::new(pool, board.clone(), host, control.clone(), stop_rule).drive(opened)
         });
 
         let written = self
@@ -57,7 +61,12 @@ impl Outlets {
             tell_user(format_args!("warning: after the program ended: {error:#}"));
         }
         if let Some(control) = control {
-            control.close(*outcome.as_ref().unwrap_or(&OWN_FAILURE), outcome.as_ref().err());
+            let status = match &outcome {
+                Ok(status) => *status,
+                Err(error) if error.is::<Stopped>() => STOPPED,
+                Err(_) => OWN_FAILURE,
+            };
+            control.close(status, outcome.as_ref().err());
         }
         outcome
     }
@@ -70,6 +79,8 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         rerun_children: recipe.rerun_children || site.rerun_children,
         output_received: site.output_received,
         keep_new_files: site.keep_new_files,
+        output_is_log: site.output_is_log,
+        is_rerun: site.is_rerun,
     };
     recipe.checkpoint_every.map(|_| Host::new(settings)).transpose()
 }

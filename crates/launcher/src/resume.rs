@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use tessellate_record::Version;
 use tessellate_types::JobId;
 
@@ -15,7 +15,7 @@ use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
-use crate::{Nodes, Site, commit, tell_user};
+use crate::{Nodes, Recipe, Site, commit, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -36,29 +36,28 @@ pub enum Source {
 }
 
 enum Takeover {
-    Won(Arc<Keeper>, Box<Pool>, Predecessor),
+    Won(Claim),
     /// The job had ended, with this status.
     TooLate(u8),
 }
+
+struct Claim {
+    keeper: Arc<Keeper>,
+    pool: Box<Pool>,
+    predecessor: Predecessor,
+}
+
+/// The checkpoint cannot be gone back to, as things are.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+pub(crate) struct Unrestorable(pub Error);
 
 /// Like [`run`](crate::run), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
     let outlets = Outlets::open(site, JobDir::enter)?;
     loop {
         match take_over(resumption, site) {
-            Ok(Takeover::Won(keeper, pool, predecessor)) => {
-                return outlets.lead(site, &keeper, *pool, |pool| {
-                    let opened = commit::reopen(&keeper, pool);
-                    let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
-                    ensure!(
-                        !is_over,
-                        "the job has already finished, but could not record its status"
-                    );
-                    let opened = opened.context("cannot resume")?;
-                    predecessor.wait_out(opened.are_all_within_reach);
-                    Ok(opened)
-                });
-            }
+            Ok(Takeover::Won(claim)) => return claim.lead(outlets, site),
             Ok(Takeover::TooLate(status)) => {
                 tell_user(format_args!("the job has already finished, with status {status}"));
                 return Ok(status);
@@ -84,29 +83,79 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     if let Some(status) = record.exit_status {
         return Ok(Takeover::TooLate(status));
     }
-    // A record's copy may name a launcher that has had successors.
-    let is_known_dead = version != Version::NONE && record.is_abandoned();
     let recipe = &mut record.recipe;
     ensure!(recipe.checkpoint_every.is_some(), "the job was run without checkpoints");
-    recipe.nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
     recipe.key = resumption.key.clone().or(recipe.key.take());
     recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
-    let directory = Path::new(&recipe.working_directory);
-    env::set_current_dir(directory)
-        .with_context(|| format!("cannot enter {}", directory.display()))?;
-    let mut pool = Pool::start(&recipe.nodes, recipe.key.as_ref(), site)?;
-    pool.serve_former_stores(|name| record.stores.contains(name))?;
+    let nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
+    Claim::make(register, (version, record), nodes, site).map(Takeover::Won)
+}
 
-    // In one swap with the claim, so that no late swap of the old epoch can follow it.
-    record.standing = record.standing.successor();
-    let keeper = Keeper::claim(Some(register), version, record)?;
-    Ok(Takeover::Won(keeper, pool.into(), Predecessor::new(is_known_dead)))
+/// Goes on with the job that this same command left, on the nodes that it has now.
+pub(crate) fn rerun(
+    outlets: Outlets,
+    register: Register,
+    (version, mut record): (Version, JobRecord),
+    now: Recipe,
+    site: &Site,
+) -> Result<u8> {
+    let recipe = &mut record.recipe;
+    (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
+    recipe.checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
+    recipe.rerun_children = now.rerun_children;
+    let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
+    tell_user(format_args!("going on from {}, in {job_dir}", record.standing.checkpoint()));
+    let site = &Site { is_rerun: true, ..site.clone() };
+    let outcome = Claim::make(register, (version, record), now.nodes, site)?.lead(outlets, site);
+    outcome.map_err(|error| match error.is::<Unrestorable>() {
+        true => anyhow!("{error:#}; to start afresh, remove {job_dir}"),
+        false => error,
+    })
+}
+
+impl Claim {
+    fn make(
+        register: Register,
+        (version, mut record): (Version, JobRecord),
+        nodes: Nodes,
+        site: &Site,
+    ) -> Result<Claim> {
+        // A hired daemon that answers is a new one, and knows nothing of the old workers.
+        let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
+        let is_gone = record.holder.is_none() || record.is_abandoned() && !were_hired;
+        // A record's copy may name a launcher that has had successors.
+        let predecessor = Predecessor::new(is_gone && version != Version::NONE);
+        let recipe = &mut record.recipe;
+        recipe.nodes = nodes;
+        let directory = Path::new(&recipe.working_directory);
+        env::set_current_dir(directory)
+            .with_context(|| format!("cannot enter {}", directory.display()))?;
+        let mut pool = Pool::start(&recipe.nodes, recipe.key.as_ref(), site, true)?;
+        pool.serve_former_stores(|name| record.stores.contains(name))?;
+
+        // In one swap with the claim, so that no late swap of the old epoch can follow it.
+        record.standing = record.standing.successor();
+        let keeper = Keeper::claim(Some(register), version, record)?;
+        Ok(Claim { keeper, pool: pool.into(), predecessor })
+    }
+
+    fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
+        let Claim { keeper, pool, predecessor } = self;
+        outlets.lead(site, &keeper, *pool, |pool| {
+            let opened = commit::reopen(&keeper, pool);
+            let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
+            ensure!(!is_over, "the job has already finished, but could not record its status");
+            let opened = opened.context("cannot resume").map_err(Unrestorable)?;
+            predecessor.wait_out(opened.are_all_within_reach);
+            Ok(opened)
+        })
+    }
 }
 
 fn salvage(resumption: &Resumption, site: &Site, job: Option<JobId>) -> Result<JobRecord> {
     let nodes = resumption.nodes.as_ref().context("say where the nodes are")?;
-    let mut pool = Pool::start(nodes, resumption.key.as_ref(), site)?;
-    pool.serve_former_stores(|_| matches!(nodes, Nodes::Local { .. }))?;
+    let mut pool = Pool::start(nodes, resumption.key.as_ref(), site, true)?;
+    pool.serve_former_stores(|_| !matches!(nodes, Nodes::Hosts { .. }))?;
     commit::salvage(&pool, job)
 }
 

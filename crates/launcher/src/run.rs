@@ -1,8 +1,8 @@
-//! Starts a new job.
+//! Starts a new job, unless the same command has left one unfinished.
 
 use std::fs;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use tessellate_record::Version;
 use tessellate_store::Store;
 use tessellate_types::JobId;
@@ -11,15 +11,23 @@ use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord, Keeper, Register, Standing};
-use crate::{Recipe, Site, commit, tell_user};
+use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
     let outlets = Outlets::open(site, JobDir::claim)?;
     let register = record::locate_anew(site)?;
-    let expected = register.as_ref().map_or(Ok(Version::NONE), |it| make_way(it, site))?;
+    let way = register.as_ref().map(|register| make_way(register, &recipe, site)).transpose()?;
+    let expected = match way.unwrap_or(Way::Clear(Version::NONE)) {
+        Way::Clear(version) => version,
+        Way::Unfinished(version, earlier) => {
+            let register = register.expect("it was read");
+            return resume::rerun(outlets, register, (version, *earlier), recipe, site);
+        }
+    };
 
-    let mut pool = Pool::start(&recipe.nodes, recipe.key.as_ref(), site)?;
+    let mut pool =
+        Pool::start(&recipe.nodes, recipe.key.as_ref(), site, recipe.checkpoint_every.is_some())?;
     let (job, mut members) = (JobId(rand::random()), pool.choose(|_| true));
     if recipe.checkpoint_every.is_some()
         && let Some(obstacle) = commit::identify(job, &pool, &mut members)?
@@ -41,23 +49,34 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
     outlets.lead(site, &keeper, pool, |pool| Ok(commit::begin(&keeper, pool, members)))
 }
 
-/// Clears up after an earlier job, and returns the version that the new record may replace.
-fn make_way(register: &Register, site: &Site) -> Result<Version> {
+enum Way {
+    /// A new record may replace this version.
+    Clear(Version),
+    Unfinished(Version, Box<JobRecord>),
+}
+
+/// Clears up after an earlier job, unless it has a checkpoint to go on from.
+fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     if let Some(entry) = register.read()?
         && record::was_finished_by_another_build(&entry.bytes)
     {
-        return Ok(entry.version);
+        return Ok(Way::Clear(entry.version));
     }
-    let Some(found) = record::read(register)? else { return Ok(Version::NONE) };
+    let Some(found) = record::read(register)? else { return Ok(Way::Clear(Version::NONE)) };
     let (version, earlier) = record::await_vacancy(register, found)?
         .context("another job is running with that record")?;
     if earlier.standing.saved.is_some() && earlier.exit_status.is_none() {
-        bail!("the record holds an unfinished job's checkpoint: resume it, or remove the record");
+        ensure!(
+            earlier.recipe.identity() == recipe.identity(),
+            "the record holds another command's unfinished job: finish that with `tessellate \
+             resume`, or choose another --job-dir"
+        );
+        return Ok(Way::Unfinished(version, earlier.into()));
     }
     if let Some(job_dir) = &site.job_dir {
         let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
         let stores = earlier.stores.iter().filter(|name| pool::is_local(name));
         stores.for_each(|name| Store::demolish(&job_dir.join(name), earlier.job));
     }
-    Ok(version)
+    Ok(Way::Clear(version))
 }

@@ -43,6 +43,8 @@ impl Drop for LocalDaemon {
 
 /// For `tessellate local-node`.
 pub fn serve_local() -> Result<Infallible> {
+    // It may be sent to the launcher's whole tree of processes.
+    tessellate_sys::outsiders::ignore(&[rustix::process::Signal::TERM.as_raw()]);
     let ((credentials, cores, path), listener, _) =
         child::report_to_parent::<(Credentials, Vec<usize>, OsString)>()?;
     let mut set = CpuSet::new();

@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Membership, Mesh};
 use tessellate_store::{Client, Home};
+use tessellate_sys::outsiders;
 use tessellate_types::{JobTime, NodeId};
 
 use crate::child;
@@ -21,6 +22,8 @@ pub struct Assignment {
 
 /// For `tessellate worker`: returns once the launcher has connected.
 pub fn join_mesh() -> Result<(Mesh, Home)> {
+    // A scheduler signals every process of a job, and the last checkpoint comes after that.
+    outsiders::ignore(&outsiders::SIGNALS);
     let (orders, _, hatch) =
         child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
     let (Assignment { node, membership, launched }, credentials, directory) = orders;

@@ -128,6 +128,11 @@ impl Origin {
         Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
     }
 
+    pub fn has_had_child_since(&self, moment: std::time::Instant) -> bool {
+        let has_one = self.0.table.lock().has_running_child();
+        has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)
+    }
+
     /// No recovery will go back further than this. Starts to release the output that it holds.
     pub fn committed(&self, image: &OriginImage) {
         let Rollback { host, tracker } = self.0.files.rollback.as_ref().expect("it made a cut");

@@ -44,12 +44,16 @@ pub struct Given {
 }
 
 impl Given {
-    pub fn new(mut descriptors: Vec<(i32, OwnedFd)>) -> Result<Given> {
+    pub fn new(mut descriptors: Vec<(i32, OwnedFd)>, output_is_log: bool) -> Result<Given> {
         descriptors.sort_by_key(|(number, _)| *number);
         let mut slots = BTreeMap::<i32, Slot>::new();
         for (number, file) in descriptors {
             let inode = Inode::of(&fstat(&file)?);
-            let (role, first_offset) = (role(number, &file)?, tell(&file).ok());
+            let role = match role(number, &file)? {
+                Role::Written if output_is_log && number == libc::STDOUT_FILENO => Role::Held,
+                role => role,
+            };
+            let first_offset = tell(&file).ok();
             let file = Arc::new(file);
             let mut slot = Slot { file, inode, role, leader: number, first_offset, key: None };
             for earlier in slots.values().filter(|earlier| earlier.inode == inode) {

@@ -28,6 +28,11 @@ pub struct Settings {
     pub output_received: Option<u64>,
     /// If the undo log is lost: what has appeared since the checkpoint is not the job's.
     pub keep_new_files: bool,
+    /// Standard output is a stream even if it is a file, and nobody needs it in one piece.
+    pub output_is_log: bool,
+    /// The job is resumed because its command was run again. So whatever is at the far end of its
+    /// pipes has started again too, and knows nothing of what passed through them.
+    pub is_rerun: bool,
 }
 
 /// A launcher has one for all its epochs. A handle; clones share it.
@@ -77,8 +82,8 @@ impl Host {
         // Where there are no locks, a successor cannot take it either, and assumes that we live.
         let _ = lock.try_lock();
         let host = Host(Arc::new(Shared {
+            given: Given::new(descriptors, settings.output_is_log)?,
             settings,
-            given: Given::new(descriptors)?,
             streams: Streams::default(),
             directory,
             first_process: process::first_table(Tid(std::process::id() as i32), "".as_ref()),
@@ -90,6 +95,12 @@ impl Host {
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
         Ok(host)
+    }
+
+    /// For a launcher whose last origin has retired, and that will write nothing more.
+    pub fn leave(&self) -> Result<()> {
+        self.streams.await_release()?;
+        Ok(fs::remove_file(&self.sign_of_life.0)?)
     }
 
     pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {

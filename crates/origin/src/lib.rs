@@ -77,6 +77,7 @@ pub(crate) struct Job {
     /// Held for reading while a call is admitted.
     is_retired: RwLock<bool>,
     pool: Arc<Pool>,
+    last_child_ended: Mutex<Option<std::time::Instant>>,
 }
 
 impl Origin {
@@ -108,6 +109,7 @@ impl Origin {
             call_ended: Condvar::new(),
             is_retired: RwLock::default(),
             pool: Arc::default(),
+            last_child_ended: Mutex::default(),
         });
         let timekeeper = job.clone();
         start_thread("origin-time", move || timekeeper.keep_time());

@@ -6,6 +6,7 @@
 //! - [`vdso`] lets it read the clock without trapping.
 //! - [`cpu`] finds what the CPUs of a cluster have in common.
 //! - [`child`] starts the real processes that a guest asks for.
+//! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS` and `SIGURG` for the
 //! whole process, and no thread may block the first two.
@@ -20,10 +21,12 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 pub mod idle;
+pub mod outsiders;
 pub mod padding;
 mod self_test;
 mod signals;
 pub mod thread;
+pub mod trace;
 mod vcpu;
 pub mod vdso;
 mod window;

@@ -20,10 +20,11 @@ pub enum Command {
 Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
 
 The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
-126 means that the program cannot be executed, and 127 that it was not found.")]
-    Run(RunArguments),
+126 means that the program cannot be executed, and 127 that it was not found.
+143 follows a stop by SIGTERM or a scheduler's warning: the same command then goes on from there.")]
+    Run(Box<RunArguments>),
     /// Finish a job whose launcher is gone, from its last committed checkpoint
-    Resume(ResumeArguments),
+    Resume(Box<ResumeArguments>),
     /// Serve as a node, for whoever holds the key
     Node {
         #[arg(long, value_name = "ADDR:PORT", value_parser = values::address)]
@@ -84,14 +85,21 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
     #[command(hide = true)]
     LocalNode,
     #[command(hide = true)]
+    HiredNode,
+    #[command(hide = true)]
+    AwaitTracer {
+        #[arg(required = true)]
+        script: Vec<OsString>,
+    },
+    #[command(hide = true)]
     Worker,
 }
 
 #[derive(Args)]
 pub struct RunArguments {
-    /// Start N nodes on this host, each standing in for a machine
-    #[arg(long, short, value_name = "N", default_value = "1", conflicts_with = "hosts")]
-    pub nodes: NonZeroU16,
+    /// Start N nodes on this host, each standing in for a machine [default: the Slurm allocation's nodes, or 1]
+    #[arg(long, short, value_name = "N", conflicts_with = "hosts")]
+    pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own, shared in turn if too few [default: an even share]
     #[arg(long, value_name = "C", conflicts_with = "hosts")]
     pub cores_per_node: Option<NonZeroUsize>,
@@ -112,6 +120,16 @@ pub struct RunArguments {
     /// The key that those nodes hold
     #[arg(long, value_name = "FILE", requires = "hosts")]
     pub key: Option<PathBuf>,
+    #[command(flatten)]
+    pub launching: Launching,
+    #[command(flatten)]
+    pub stopping: Stopping,
+    /// PROGRAM is a script: run it natively, and spread each run of this binary. `*` matches anything
+    #[arg(long, value_name = "NAME")]
+    pub binary: Vec<String>,
+    /// This is one such run
+    #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
+    pub inside: Vec<OsString>,
     /// The most guest memory that a node may hold [default: its share of 85% of what is free]
     #[arg(long, value_name = "SIZE", value_parser = values::memory_budget)]
     pub memory_per_node: Option<u64>,
@@ -194,7 +212,7 @@ pub struct RunArguments {
     /// Do not leave a page on each side of the program's large allocations
     #[arg(long)]
     pub no_padding: bool,
-    /// Keep the job's record and control socket here
+    /// Keep the job's record and control socket here [default under Slurm or ssh: in ./.tessellate]
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,
     /// Keep the job's record in etcd, so that a standby can take over
@@ -219,7 +237,7 @@ pub struct ResumeArguments {
     /// The job's --job-dir
     #[arg(value_name = "DIR")]
     pub job_dir: PathBuf,
-    /// Go on with N nodes on this host [default: the job's last nodes]
+    /// Go on with N nodes on this host [default: the Slurm allocation's nodes, or the job's last]
     #[arg(long, short, value_name = "N", conflicts_with = "hosts")]
     pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own
@@ -235,6 +253,10 @@ pub struct ResumeArguments {
     /// The key that the nodes hold [default: the file that the job last used]
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
+    #[command(flatten)]
+    pub launching: Launching,
+    #[command(flatten)]
+    pub stopping: Stopping,
     /// The most guest memory that a node may hold [default: as before]
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
     pub memory_per_node: Option<u64>,
@@ -262,6 +284,29 @@ pub struct ResumeArguments {
     /// Write statistics as JSON at exit
     #[arg(long, value_name = "FILE")]
     pub stats: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Launching {
+    /// Start a node through ssh on each host in this file: one `NAME [slots=CORES]` to a line
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "hosts", "cores_per_node"])]
+    pub hostfile: Option<PathBuf>,
+    /// How to reach those hosts
+    #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
+    pub ssh: String,
+    /// Under Slurm or ssh, keep checkpoints here on each node's own disk [default: in the job's directory]
+    #[arg(long, value_name = "DIR")]
+    pub store: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Stopping {
+    /// Take a checkpoint and exit 143 on these signals, or "none" [default: TERM; under Slurm TERM,USR1,USR2]
+    #[arg(long, value_name = "SIGNAL,...", env = "TESSELLATE_STOP_ON", value_parser = values::signals)]
+    pub stop_on: Option<values::Signals>,
+    /// Standard output is only a log: after a stop, a new one need not have what the old one got
+    #[arg(long)]
+    pub stdout_is_log: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

@@ -4,6 +4,8 @@ mod cli;
 mod key_file;
 mod run;
 mod values;
+mod venue;
+mod wrapper;
 
 use std::io::{self, Write};
 use std::net::TcpListener;
@@ -13,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_launcher::{OWN_FAILURE, tell_user};
+use tessellate_launcher::{OWN_FAILURE, STOPPED, Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
@@ -34,15 +36,16 @@ fn main() -> ExitCode {
     raise_descriptor_limit();
     ExitCode::from(execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
-        error.downcast_ref::<CannotRun>().map_or(OWN_FAILURE, |refusal| refusal.status)
+        let own = if error.is::<Stopped>() { STOPPED } else { OWN_FAILURE };
+        error.downcast_ref::<CannotRun>().map_or(own, |refusal| refusal.status)
     }))
 }
 
 /// Returns the exit status.
 fn execute(command: Command) -> Result<u8> {
     match command {
-        Command::Run(arguments) => return run::run(arguments),
-        Command::Resume(arguments) => return run::resume(arguments),
+        Command::Run(arguments) => return run::run(*arguments),
+        Command::Resume(arguments) => return run::resume(*arguments),
         Command::Node { listen, key, store, machine } => {
             serve(&listen, &key, store.as_deref(), machine)?
         }
@@ -57,6 +60,8 @@ fn execute(command: Command) -> Result<u8> {
         Command::Join { job_dir, host } => show(tessellate_launcher::join(&job_dir, host)?)?,
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
+        Command::HiredNode => match tessellate_hosts::serve_hired()? {},
+        Command::AwaitTracer { script } => match tessellate_wrap::await_tracer(&script)? {},
         Command::Worker => {
             let (mesh, store) = tessellate_node::join_mesh()?;
             tessellate_worker::run(mesh, store)

@@ -1,5 +1,7 @@
 //! `tessellate run` and `tessellate resume`.
 
+use std::ffi::OsString;
+use std::num::NonZeroU16;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 use std::{env, io, panic, process};
@@ -14,22 +16,44 @@ use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
 
 use crate::cli::{self, ResumeArguments, RunArguments};
-use crate::{credentials, key_file};
+use crate::{credentials, key_file, venue, wrapper};
 
 const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 
-pub fn run(arguments: RunArguments) -> Result<u8> {
+pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
-    let site = Site {
+    let binary = wrapper::enter(&mut arguments);
+    if binary.is_none() && !arguments.binary.is_empty() {
+        return wrapper::run(&arguments);
+    }
+    let mut site = Site {
         job_dir: absolute(&arguments.job_dir)?,
         record: arguments.record.clone(),
         stats: arguments.stats.clone(),
         rerun_children: false,
         output_received: None,
         keep_new_files: false,
+        stop_signals: arguments.stopping.signals(),
+        output_is_log: arguments.stopping.output_is_log(),
+        is_rerun: false,
         credentials: credentials_from,
     };
-    tessellate_launcher::run(recipe(arguments)?, &site)
+    let is_one_of_many = binary.is_some();
+    let recipe = recipe(arguments, binary)?;
+    let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
+    if is_hired {
+        wrapper::warn_if_script(recipe.program.as_ref());
+    }
+    let needs_own_dir = match site.job_dir {
+        Some(_) => is_one_of_many,
+        None => is_hired && recipe.checkpoint_every.is_some(),
+    };
+    if !needs_own_dir {
+        return tessellate_launcher::run(recipe, &site);
+    }
+    let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    site.job_dir = Some(job_dir.clone());
+    tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
 }
 
 pub fn resume(arguments: ResumeArguments) -> Result<u8> {
@@ -41,12 +65,16 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         rerun_children: arguments.rerun_children,
         output_received: arguments.output_received,
         keep_new_files: arguments.keep_new_files,
+        stop_signals: arguments.stopping.signals(),
+        output_is_log: arguments.stopping.output_is_log(),
+        is_rerun: false,
         credentials: credentials_from,
     };
     let local =
         |count| Nodes::Local { count, cores_each: arguments.cores_per_node, slow_link: None };
+    let named = arguments.nodes.map(local).or(hosts(arguments.hosts, arguments.spare));
     let resumption = Resumption {
-        nodes: arguments.nodes.map(local).or(hosts(arguments.hosts, arguments.spare)),
+        nodes: arguments.launching.nodes(named)?,
         key: absolute(&arguments.key)?.map(Into::into),
         memory_per_node: arguments.memory_per_node,
         source: match (arguments.from_copies, arguments.standby) {
@@ -79,17 +107,25 @@ fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
     (!addresses.is_empty()).then_some(Nodes::Hosts { addresses, spares })
 }
 
-fn recipe(arguments: RunArguments) -> Result<Recipe> {
+/// `binary` is what to run, if that is not to be looked for.
+fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let limits = limits(&arguments);
-    let has_several = arguments.hosts.len() > 1 || arguments.nodes.get() > 1;
+    let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
+    let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
+    let has_several = match &nodes {
+        Nodes::Local { count, .. } => count.get() > 1,
+        Nodes::Hosts { addresses, .. } => addresses.len() > 1,
+        Nodes::Hired(venue) => venue.hosts.len() > 1,
+    };
     let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
     Ok(Recipe {
-        program: resolve_program(&arguments.command[0])?.into(),
+        program: resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?.into(),
         args: arguments.command,
         env: env::vars_os().collect(),
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
-        nodes: hosts(arguments.hosts, arguments.spare).unwrap_or(local),
+        redirected_inputs: venue::redirected_inputs(),
+        nodes,
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
         rerun_children: arguments.rerun_children,
@@ -159,5 +195,9 @@ fn local_nodes(arguments: &RunArguments) -> Nodes {
             Some(SlowLink { round_trip: delay.unwrap_or_default(), bytes_per_second })
         }
     };
-    Nodes::Local { count: arguments.nodes, cores_each: arguments.cores_per_node, slow_link }
+    Nodes::Local {
+        count: arguments.nodes.unwrap_or(NonZeroU16::MIN),
+        cores_each: arguments.cores_per_node,
+        slow_link,
+    }
 }

@@ -42,6 +42,22 @@ pub fn schedule(text: &str) -> Result<Schedule> {
     (text != "never").then(|| interval(text)).transpose().map(Schedule)
 }
 
+#[derive(Clone)]
+pub struct Signals(pub Vec<i32>);
+
+pub fn signals(text: &str) -> Result<Signals> {
+    let number = |name: &str| match name.trim_start_matches("SIG") {
+        "HUP" => Some(libc::SIGHUP),
+        "INT" => Some(libc::SIGINT),
+        "TERM" => Some(libc::SIGTERM),
+        "USR1" => Some(libc::SIGUSR1),
+        "USR2" => Some(libc::SIGUSR2),
+        _ => None,
+    };
+    let numbers = text.split(',').filter(|_| text != "none").map(number).collect::<Option<_>>();
+    numbers.map(Signals).context("expected some of TERM, USR1, USR2, INT and HUP, or none")
+}
+
 pub fn job(text: &str) -> Result<JobId> {
     u64::from_str_radix(text, 16).map(JobId).context("expected a job's id, in hexadecimal")
 }

@@ -58,8 +58,8 @@ impl Drop for EtcdCluster {
     }
 }
 
-/// On a loopback address of our own, so that no other test takes a port before etcd does.
-fn free_addresses(count: usize) -> Vec<String> {
+/// On a loopback address of our own, so that no other test takes a port before its server does.
+pub(crate) fn free_addresses(count: usize) -> Vec<String> {
     static CLUSTERS: AtomicU32 = AtomicU32::new(1);
     let [.., high, low] = process::id().to_be_bytes();
     let host = format!("127.{high}.{low}.{}:0", CLUSTERS.fetch_add(1, Ordering::Relaxed) % 250 + 2);

@@ -21,6 +21,7 @@ mod outcome;
 mod paths;
 mod proxy;
 mod run;
+mod servers;
 mod stats;
 
 pub use build::{Build, Linkage};
@@ -30,4 +31,5 @@ pub use outcome::{Outcome, Status};
 pub use paths::{repository, tessellate_binary};
 pub use proxy::Proxy;
 pub use run::Run;
+pub use servers::{SlurmCluster, Sshd};
 pub use stats::{FaultLatency, NodeStats, Stats};

@@ -17,7 +17,7 @@ use tessellate_wire::ToWorker;
 
 use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
 use crate::board::{Board, Wish};
-use crate::{Nodes, tell_user};
+use crate::{Nodes, Stopped, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -86,7 +86,11 @@ impl Control {
             return;
         }
         let last = Status {
-            state: if error.is_some() { State::Halted } else { State::Finished },
+            state: match error {
+                None => State::Finished,
+                Some(error) if error.is::<Stopped>() => State::Stopped,
+                Some(_) => State::Halted,
+            },
             exit_status: Some(exit_status),
             error: error.map(|error| format!("{error:#}")),
             ..self.board.status()
@@ -138,6 +142,9 @@ impl Control {
     fn wish_to_join(&self, host: Option<String>) -> Result<Wish> {
         let record = self.board.keeper.record();
         match (&host, record.recipe.nodes) {
+            (_, Nodes::Hired(_)) => {
+                bail!("stop the job with SIGTERM, and run it again on more nodes")
+            }
             (None, Nodes::Local { .. }) => {}
             (None, Nodes::Hosts { .. }) => bail!("say which host is to join"),
             (Some(_), Nodes::Local { .. }) => bail!("the job's nodes are local: name no host"),

@@ -28,6 +28,8 @@ pub enum State {
     Recovering,
     /// The program ended, whatever its status.
     Finished,
+    /// By a signal, to go on later.
+    Stopped,
     /// Tessellate could not go on, or the launcher was killed.
     Halted,
 }

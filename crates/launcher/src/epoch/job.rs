@@ -175,6 +175,10 @@ impl Job {
         let _ = self.events.send(event);
     }
 
+    pub fn halt(&self, why: anyhow::Error) {
+        self.report(Event::Halt(why));
+    }
+
     pub fn warn(&self, text: &str) {
         if self.warnings.lock().insert(text.into()) {
             tell_user(format_args!("warning: {text}"));

@@ -59,6 +59,6 @@ impl Events for OriginEvents {
     }
 
     fn halt(&self, why: &str) {
-        self.with_job(|job| job.report(Event::Halt(anyhow!("{why}"))));
+        self.with_job(|job| job.halt(anyhow!("{why}")));
     }
 }

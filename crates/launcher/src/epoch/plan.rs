@@ -9,7 +9,7 @@ use tessellate_sys::cpu;
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Plan};
 
-use crate::Recipe;
+use crate::{Nodes, Recipe};
 
 /// By default the guest may fill this much of a machine's free memory. The rest is for the
 /// runtime, page tables and the page cache.
@@ -24,10 +24,14 @@ pub fn make(
     former: Option<&Cluster>,
 ) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
+    let allowed = match &recipe.nodes {
+        Nodes::Hired(venue) => venue.memory_bytes.map(|it| it / 100 * DEFAULT_MEMORY_PERCENT),
+        _ => None,
+    };
     let budgets: Vec<u64> = (addresses.iter().zip(reports))
         .map(|(address, report)| {
             let fair = || fair_share(report.available_memory_bytes, address, addresses);
-            recipe.memory_per_node.unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
+            recipe.memory_per_node.or(allowed).unwrap_or_else(fair) / PAGE_SIZE * PAGE_SIZE
         })
         .collect();
     let models: Vec<_> = reports.iter().map(|report| report.cpu_model.clone()).collect();

@@ -182,7 +182,7 @@ impl Rounds {
     ) -> Result<(), Over> {
         self.rest(GRACE)?;
         if error.is::<Deposed>() || is_refusal(&error) {
-            self.job.report(Event::Halt(Deposed.into()));
+            self.job.halt(Deposed.into());
             return Err(Over);
         }
         self.scribe.turn += 1;
@@ -287,6 +287,7 @@ impl Rounds {
             });
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };
+        self.board.check_children(&self.job)?;
         self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
 
         self.base = Some(self.attempt);

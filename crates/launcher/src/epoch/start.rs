@@ -25,6 +25,7 @@ use crate::Recipe;
 use crate::commit::{Manifest, Opened, Stored};
 use crate::driver::Driver;
 use crate::pool::Member;
+use crate::resume::Unrestorable;
 
 pub fn start(
     driver: &mut Driver,
@@ -43,7 +44,8 @@ pub fn start(
         None => Origin::new(cluster.clone(), program, events),
         Some(host) => {
             let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
-            Origin::restore(host, scribe.client.epoch, from, cluster.clone(), program, events)?
+            Origin::restore(host, scribe.client.epoch, from, cluster.clone(), program, events)
+                .map_err(Unrestorable)?
         }
     };
     let pid = job.origin.get_or_init(|| origin).pid();

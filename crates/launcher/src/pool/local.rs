@@ -32,6 +32,11 @@ pub fn is_local(name: &str) -> bool {
     name.strip_prefix(STORE_PREFIX).is_some_and(|number| number.parse::<usize>().is_ok())
 }
 
+pub fn stores_in(job_dir: &Path) -> Result<Vec<Name>> {
+    let names = fs::read_dir(job_dir)?.flatten().filter_map(|it| it.file_name().into_string().ok());
+    Ok(names.filter(|name| is_local(name)).collect())
+}
+
 impl Locals {
     pub fn new(credentials: Credentials, job_dir: Option<&Path>) -> Locals {
         Locals {
@@ -64,9 +69,7 @@ impl Locals {
     pub fn serve_the_rest(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Result<()> {
         let Some(parent) = &self.parent else { return Ok(()) };
         let cores = cores::share_out(1, None)?.concat();
-        let names =
-            fs::read_dir(parent)?.flatten().filter_map(|it| it.file_name().into_string().ok());
-        for name in names.filter(|name| is_local(name) && is_wanted(name)) {
+        for name in stores_in(parent)?.into_iter().filter(is_wanted) {
             if !self.daemons.contains_key(&name) {
                 self.start(name, &cores)?;
             }

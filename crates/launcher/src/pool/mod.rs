@@ -1,6 +1,7 @@
 //! The machines that a job may use, and the choice among them for each epoch.
 
 mod cores;
+mod hired;
 mod local;
 mod scratch;
 
@@ -14,13 +15,14 @@ use tessellate_net::{Credentials, SlowLink};
 use tessellate_types::JobId;
 
 use crate::{Nodes, Site};
+use hired::Hired;
 use local::Locals;
 pub use local::is_local;
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
 
-/// How a node is found: `HOST:PORT`, or a local node's directory.
+/// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
 pub type Name = String;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +37,7 @@ pub struct Pool {
     pub credentials: Credentials,
     nodes: Nodes,
     locals: Locals,
+    hired: Option<Hired>,
     /// In order of preference. The first `wanted` that can be used are the members.
     candidates: Vec<Name>,
     wanted: usize,
@@ -46,11 +49,22 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// Local daemons last no longer than the calling thread.
-    pub fn start(nodes: &Nodes, key: Option<&OsString>, site: &Site) -> Result<Pool> {
+    /// The daemons that it starts last no longer than the calling thread.
+    pub fn start(
+        nodes: &Nodes,
+        key: Option<&OsString>,
+        site: &Site,
+        needs_stores: bool,
+    ) -> Result<Pool> {
         let credentials = (site.credentials)(key.map(Path::new))?;
         let mut locals = Locals::new(credentials.clone(), site.job_dir.as_deref());
+        let mut hired = None;
         let (candidates, wanted) = match nodes {
+            Nodes::Hired(venue) => {
+                let (crew, names) = Hired::start(venue, credentials.clone(), site, needs_stores)?;
+                hired = Some(crew);
+                (names.clone(), names.len())
+            }
             Nodes::Local { count, cores_each, .. } => {
                 (locals.start_first(count.get(), *cores_each)?, count.get().into())
             }
@@ -60,21 +74,36 @@ impl Pool {
         };
         let (silent, strikes, quarrels) = Default::default();
         let nodes = nodes.clone();
-        Ok(Pool { credentials, nodes, locals, candidates, wanted, silent, strikes, quarrels })
+        Ok(Pool {
+            credentials,
+            nodes,
+            locals,
+            hired,
+            candidates,
+            wanted,
+            silent,
+            strikes,
+            quarrels,
+        })
     }
 
     /// Serves the stores that former local nodes left in the job's directory.
     pub fn serve_former_stores(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Result<()> {
-        self.locals.serve_the_rest(is_wanted)
+        match &mut self.hired {
+            Some(hired) => hired.serve_the_rest(is_wanted),
+            None => self.locals.serve_the_rest(is_wanted),
+        }
     }
 
     pub fn locate(&self, name: &Name) -> Member {
-        let address = self.locals.address(name).unwrap_or(name.clone());
+        let address = self.locals.address(name).or_else(|| self.hired.as_ref()?.address(name));
+        let address = address.unwrap_or(name.clone());
         Member { name: name.clone(), address, store: name.clone() }
     }
 
     pub fn names(&self) -> BTreeSet<Name> {
-        self.candidates.iter().chain(self.locals.names()).cloned().collect()
+        let hired = self.hired.iter().flat_map(Hired::names);
+        self.candidates.iter().chain(self.locals.names()).chain(hired).cloned().collect()
     }
 
     pub fn is_candidate(&self, name: &Name) -> bool {
@@ -88,7 +117,7 @@ impl Pool {
     pub fn slow_link(&self) -> Option<SlowLink> {
         match self.nodes {
             Nodes::Local { slow_link, .. } => slow_link,
-            Nodes::Hosts { .. } => None,
+            Nodes::Hosts { .. } | Nodes::Hired(_) => None,
         }
     }
 
@@ -103,6 +132,7 @@ impl Pool {
                 *addresses = self.candidates.clone();
                 *spares = addresses.split_off(self.wanted);
             }
+            Nodes::Hired(_) => {}
         }
         nodes
     }
@@ -166,9 +196,10 @@ impl Pool {
         Ok(name)
     }
 
-    /// Ends the local daemons, and removes their stores.
+    /// Ends the daemons that it started, and removes the stores in the job's directory.
     pub fn clean(&mut self, job: JobId) {
         self.locals.clean(job);
+        self.hired.take().into_iter().for_each(|hired| hired.clean(job));
     }
 }
 

@@ -41,7 +41,7 @@ pub struct JobRecord {
     pub stores: BTreeSet<Name>,
     pub checkpoints_committed: u64,
     pub recoveries: u64,
-    /// `None` until it is first claimed.
+    /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
 }
 

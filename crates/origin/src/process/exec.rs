@@ -52,6 +52,7 @@ fn watch(job: &Job, real_pid: i32, id: Tid) {
         false => Ending::Exited(exit.status as u8),
     };
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
+    *job.last_child_ended.lock() = Some(std::time::Instant::now());
     let was_last = job.update(|table| {
         table.end_child(id, ending, cpu);
         !table.has_running_child() && !table.is_finished

@@ -10,10 +10,11 @@ mod replayed;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::File;
+use std::io::IsTerminal;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
 pub use replayed::{ReplayedInput, SavedInput};
@@ -21,7 +22,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FallocateFlags, fallocate, fstat};
 
 use crate::Host;
-use crate::files::Inode;
+use crate::files::{Inode, Kind};
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;
@@ -46,6 +47,10 @@ impl Streams {
     /// Whether all that is written to this pipe is taken out of it at once, and held.
     pub fn holds(&self, pipe: Inode) -> bool {
         self.number_of(pipe).is_some_and(|number| self.outputs.lock().contains_key(&number))
+    }
+
+    pub fn await_release(&self) -> Result<()> {
+        self.outputs.lock().values().try_for_each(|output| output.await_release())
     }
 
     /// Nothing is taken from an input until the guest shows an interest in it.
@@ -73,6 +78,12 @@ impl Host {
             let input = match known.entry(number) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
+                    ensure!(
+                        !self.settings.is_rerun || saved.position == 0,
+                        "{} was a pipe, and may not be the same now: if it is, go on with \
+                         `tessellate resume`",
+                        stream_name(number)
+                    );
                     let real = self.given.get(number).ok().map(|slot| slot.file);
                     let is_open = image.is_none_or(|it| it.process.descriptors.uses_stream(number));
                     entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
@@ -105,8 +116,20 @@ impl Host {
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Arc<HeldOutput>> {
         let received = self.settings.output_received.filter(|_| number == 1);
-        let output = HeldOutput::new(self.given.get(number)?.file, number, fence)?;
-        output.take_over(saved, received, source).map(|()| output)
+        let real = self.given.get(number)?.file;
+        let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
+            || real.is_terminal()
+            || Kind::of(&fstat(&real)?) == Kind::Device;
+        let output = HeldOutput::new(real, number, fence)?;
+        output.take_over(saved, received, source)?;
+        ensure!(
+            !self.settings.is_rerun || is_log || output.released() == 0,
+            "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \
+             that will do, or append the rest with `tessellate resume`",
+            stream_name(number),
+            output.released()
+        );
+        Ok(output)
     }
 
     fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {

@@ -6,6 +6,7 @@ mod control;
 mod failures;
 mod file_loans;
 mod hosts;
+mod launching;
 mod live;
 mod placement;
 mod recovery;

@@ -1,0 +1,157 @@
+//! The daemons that one launcher has started on other machines. One that dies stays dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::env;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tessellate_net::Credentials;
+
+use crate::orders::{Orders, Shelf};
+use crate::tether::{Greeting, Tether};
+use crate::{Access, Host, slurm, ssh};
+
+/// A busy Slurm controller, or a cold shared file system, can take much of this.
+const START_PATIENCE: Duration = Duration::from_secs(90);
+const END_PATIENCE: Duration = Duration::from_secs(3);
+/// sshd turns callers away when more than ten have yet to log in, and all may pass one gateway.
+const SSH_AT_ONCE: usize = 8;
+
+/// Dropping it ends them all. So does the end of the thread that hired them.
+pub struct Crew {
+    access: Access,
+    credentials: Credentials,
+    signals: Vec<i32>,
+    tethers: Vec<Tether>,
+    chorus: Arc<Mutex<Chorus>>,
+}
+
+/// Why a host has no daemon, and what to do about it.
+pub enum Failure {
+    /// It may be down.
+    Absent(String),
+    /// Something is set up wrongly.
+    Unfit(String),
+}
+
+/// A scheduler's warning comes to every node. A signal to only some is their own affair.
+#[derive(Default)]
+struct Chorus {
+    living: usize,
+    heard: BTreeMap<i32, BTreeSet<usize>>,
+}
+
+impl Crew {
+    /// If most of the daemons get one of `signals`, it is raised in this process too.
+    pub fn new(access: Access, credentials: Credentials, signals: Vec<i32>) -> Crew {
+        Crew { access, credentials, signals, tethers: Vec::new(), chorus: Arc::default() }
+    }
+
+    /// Starts a daemon for each post, and returns its `HOST:PORT`.
+    pub fn hire(&mut self, posts: &[(&Host, Shelf)]) -> Result<Vec<Result<String, Failure>>> {
+        let shared = posts.iter().find_map(|(_, shelf)| match shelf {
+            Shelf::Shared(store) => Path::new(store).parent(),
+            _ => None,
+        });
+        let probe = shared.map(locked_probe).transpose()?;
+        let at_once = if matches!(self.access, Access::Srun) { usize::MAX } else { SSH_AT_ONCE };
+        let mut answers = Vec::new();
+        for some in posts.chunks(at_once) {
+            let (probe, deadline) =
+                (probe.as_ref().map(NamedTempFile::path), Instant::now() + START_PATIENCE);
+            let greetings = some.iter().map(|(host, shelf)| self.start(host, shelf, probe));
+            answers.extend(
+                greetings.collect::<Result<Vec<_>>>()?.iter().map(|it| it.await_address(deadline)),
+            );
+        }
+        Ok(answers)
+    }
+
+    fn start(&mut self, host: &Host, shelf: &Shelf, probe: Option<&Path>) -> Result<Greeting> {
+        let executable = env::current_exe()?;
+        let command = match &self.access {
+            Access::Srun => slurm::command(host, &executable),
+            Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
+        };
+        let orders = Orders {
+            credentials: self.credentials.clone(),
+            host: host.clone(),
+            shelf: shelf.clone(),
+            probe: probe.map(Into::into),
+            signals: self.signals.clone(),
+        };
+        let (chorus, number) = (self.chorus.clone(), self.tethers.len());
+        chorus.lock().living += 1;
+        let (tether, greeting) = Tether::start(command, &orders, move |news| {
+            let agreed = chorus.lock().hear(number, news);
+            agreed.map(signal_hook::low_level::raise);
+        })?;
+        self.tethers.push(tether);
+        Ok(greeting)
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.tethers.iter_mut().for_each(Tether::release);
+        let deadline = Instant::now() + END_PATIENCE;
+        self.tethers.iter_mut().for_each(|tether| tether.await_end(deadline));
+    }
+}
+
+impl Chorus {
+    /// Returns a signal once most have had it. `None` stands for a daemon's end.
+    fn hear(&mut self, daemon: usize, news: Option<i32>) -> Option<i32> {
+        let Some(signal) = news else {
+            self.living -= 1;
+            self.heard.values_mut().for_each(|daemons| _ = daemons.remove(&daemon));
+            return None;
+        };
+        let daemons = self.heard.entry(signal).or_default();
+        daemons.insert(daemon);
+        (2 * daemons.len() > self.living).then(|| daemons.clear()).map(|()| signal)
+    }
+}
+
+impl Failure {
+    /// From what `srun` or `ssh` said.
+    pub(crate) fn explain(said: String) -> Failure {
+        let has = |words: &[&str]| words.iter().any(|word| said.contains(word));
+        let advice = if has(&["No such file", "not found"]) {
+            "install Tessellate at the same path on every node"
+        } else if has(&["Permission denied ("]) {
+            "ssh must work without a password: try ssh-copy-id"
+        } else if has(&["Host key verification"]) {
+            "log in there once by hand, to check its key"
+        } else if has(&["Could not resolve"]) {
+            "check its name in the host file"
+        } else {
+            return Failure::Absent(said);
+        };
+        Failure::Unfit(format!("{advice} ({said})"))
+    }
+}
+
+fn locked_probe(directory: &Path) -> Result<NamedTempFile> {
+    let probe = NamedTempFile::with_prefix_in("probe-", directory);
+    let locked = probe.and_then(|probe| probe.as_file().lock().map(|()| probe));
+    locked.with_context(|| {
+        let directory = directory.display();
+        format!("cannot lock a file in {directory} (choose another --job-dir, or use --store DIR)")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_signal_counts_when_most_living_daemons_have_had_it() {
+        let mut chorus = super::Chorus { living: 4, ..Default::default() };
+        let news = [(0, Some(15)), (0, Some(15)), (0, None), (1, Some(15)), (2, Some(10))];
+        assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 5]);
+        assert_eq!(chorus.hear(3, Some(15)), Some(15));
+    }
+}

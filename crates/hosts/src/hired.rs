@@ -1,0 +1,112 @@
+//! A daemon that was started for one launcher, and ends when that closes its standard input.
+
+use std::convert::Infallible;
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+use std::time::Duration;
+use std::{env, process, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use signal_hook::iterator::Signals;
+use tessellate_store::{Machine, Store};
+use tessellate_sys::{outsiders, thread as cores};
+
+use crate::Host;
+use crate::orders::{Orders, Report, Shelf};
+
+/// Only by writing does sshd find out that the launcher's machine is gone.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
+const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share, or keep \
+                             checkpoints on their own disks with --store DIR";
+
+/// For `tessellate hired-node`.
+pub fn serve_hired() -> Result<Infallible> {
+    // Slurm signals every process of a job, and the last checkpoint comes after that.
+    outsiders::ignore(&outsiders::SIGNALS);
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    let (orders, listener, store) = prepare(&line).inspect_err(|error| {
+        tell(Report::Refused(format!("{error:#}")));
+    })?;
+    let mut signals = Signals::new(&orders.signals)?;
+    thread::spawn(move || signals.forever().for_each(|signal| tell(Report::Signalled(signal))));
+    thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        // The kernel kills the workers.
+        process::exit(0)
+    });
+    thread::spawn(|| {
+        loop {
+            thread::sleep(SIGN_OF_LIFE);
+            tell(Report::Alive);
+        }
+    });
+    tessellate_node::serve(listener, orders.credentials, store)
+}
+
+fn prepare(line: &str) -> Result<(Orders, TcpListener, Option<Store>)> {
+    let orders: Orders = serde_json::from_str(line)
+        .context("install the same build of Tessellate on every node, at the same path")?;
+    orders.host.cores.map(confine).transpose().context("cannot choose cores")?;
+    orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
+    let store = open_store(&orders)?;
+    let (listener, address) = listen(&orders.host)?;
+    tell(Report::Listening(address));
+    Ok((orders, listener, store))
+}
+
+fn tell(report: Report) {
+    if io::stdout().write_all(report.to_line().as_bytes()).is_err() {
+        process::exit(0);
+    }
+}
+
+/// Slurm has usually done this already.
+fn confine(count: usize) -> io::Result<()> {
+    let mut allowed = cores::allowed_cores()?;
+    // The kernel put us on a quiet core.
+    let here = rustix::thread::sched_getcpu();
+    let first = allowed.iter().position(|&core| core == here).unwrap_or(0);
+    allowed.rotate_left(first / count * count);
+    allowed.truncate(count);
+    cores::pin(&allowed)
+}
+
+/// A store's fence is raised under a lock, which must hold against a daemon on another machine.
+fn check_sharing(probe: &Path) -> Result<()> {
+    let directory = probe.parent().unwrap_or(probe).display();
+    let file = File::options().write(true).open(probe);
+    let Ok(file) = file else { bail!("it cannot write in {directory}: {USE_OWN_DISKS}") };
+    ensure!(
+        matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
+        "locks in {directory} do not reach from one machine to another: have it mounted with \
+         locking, or keep checkpoints on the nodes' own disks with --store DIR"
+    );
+    Ok(())
+}
+
+fn open_store(Orders { credentials, host, shelf, .. }: &Orders) -> Result<Option<Store>> {
+    let (path, store) = match shelf {
+        Shelf::None => return Ok(None),
+        Shelf::Shared(path) => (path, Store::stand_in(path.as_ref(), credentials.clone())),
+        Shelf::Own(path) => {
+            let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
+            (path, Store::open(path.as_ref(), machine, credentials.clone()))
+        }
+    };
+    store.map(Some).with_context(|| format!("cannot keep checkpoints in {}", path.display()))
+}
+
+fn listen(host: &Host) -> Result<(TcpListener, String)> {
+    let by_ssh = || Some(env::var("SSH_CONNECTION").ok()?.split(' ').nth(2)?.to_owned());
+    let address = host.address.clone().or_else(by_ssh).unwrap_or(host.name.clone());
+    // A machine may take its own name for loopback, so a name cannot say where to listen.
+    let number = address.parse::<IpAddr>().ok();
+    let listener = TcpListener::bind((number.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), 0))
+        .with_context(|| format!("cannot listen on {address}: name an address that it has"))?;
+    let port = listener.local_addr()?.port();
+    let full = number.map(|number| SocketAddr::new(number, port).to_string());
+    Ok((listener, full.unwrap_or(format!("{address}:{port}"))))
+}

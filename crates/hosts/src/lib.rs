@@ -1,0 +1,55 @@
+//! Finds a job's machines, and starts a daemon on each that lasts only as long as the launcher.
+//!
+//! ```text
+//! launcher --pipes--> srun or ssh --> `tessellate hired-node`
+//! ```
+//!
+//! - [`slurm`] reads an allocation, and [`ssh`] a host file. Either gives a [`Venue`].
+//! - A [`Crew`] is the daemons that a launcher has started there, and [`serve_hired`] is each of them.
+//!
+//! Once a daemon has told its address, it is like any other. This crate knows nothing of epochs.
+
+mod crew;
+mod hired;
+mod hostlist;
+mod orders;
+pub mod slurm;
+pub mod ssh;
+mod tether;
+
+use std::ffi::OsString;
+
+use serde::{Deserialize, Serialize};
+
+pub use crew::{Crew, Failure};
+pub use hired::serve_hired;
+pub use orders::Shelf;
+
+/// Machines on which the launcher may start daemons.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Venue {
+    pub access: Access,
+    pub hosts: Vec<Host>,
+    /// What every one of them is sure to allow the job, if there is a limit.
+    pub memory_bytes: Option<u64>,
+    /// A directory on each one's own disk for checkpoints, instead of the job's directory.
+    pub store: Option<OsString>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Access {
+    Srun,
+    /// The program and its first arguments.
+    Ssh(Vec<String>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// As `srun` or `ssh` knows it.
+    pub name: String,
+    /// Where the others reach it. By default, where ssh did.
+    pub address: Option<String>,
+    pub cores: Option<usize>,
+    /// What it counts as, for the two copies of a checkpoint. By default, its kernel.
+    pub machine: Option<String>,
+}

@@ -1,0 +1,52 @@
+//! What passes over a hired daemon's standard input and output: one line of JSON at a time.
+
+use std::ffi::OsString;
+
+use serde::{Deserialize, Serialize};
+use tessellate_net::Credentials;
+
+use crate::Host;
+
+/// Login scripts print things too.
+const MARK: &str = "tessellate-says ";
+
+/// They hold the key, which must be on no command line and in no file.
+#[derive(Serialize, Deserialize)]
+pub struct Orders {
+    pub credentials: Credentials,
+    pub host: Host,
+    pub shelf: Shelf,
+    /// A file beside a shared store, which the launcher has locked.
+    pub probe: Option<OsString>,
+    /// The launcher wants to hear of these.
+    pub signals: Vec<i32>,
+}
+
+/// Where a daemon keeps checkpoints.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Shelf {
+    None,
+    /// On a file system that all share, so that any machine can serve it later.
+    Shared(OsString),
+    /// On the machine's own disk.
+    Own(OsString),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// At this `HOST:PORT`.
+    Listening(String),
+    Refused(String),
+    Signalled(i32),
+    Alive,
+}
+
+impl Report {
+    pub fn to_line(&self) -> String {
+        format!("{MARK}{}\n", serde_json::to_string(self).expect("it is plain data"))
+    }
+
+    pub fn from_line(line: &[u8]) -> Option<Report> {
+        serde_json::from_str(String::from_utf8_lossy(line).split_once(MARK)?.1).ok()
+    }
+}

@@ -1,0 +1,120 @@
+//! The Slurm allocation that this process is in.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{Access, Host, Venue, hostlist};
+
+/// `srun` takes variables that begin like this for options. They describe the user's own tasks.
+const TASK_OPTIONS: [&str; 12] = [
+    "SLURM_NTASKS",
+    "SLURM_NPROCS",
+    "SLURM_CPUS_PER_",
+    "SLURM_TRES_PER_TASK",
+    "SLURM_MEM_",
+    "SLURM_CPU_BIND",
+    "SLURM_DISTRIBUTION",
+    "SLURM_HOSTFILE",
+    "SLURM_LABELIO",
+    "SLURM_UNBUFFEREDIO",
+    "SLURM_STD",
+    "SRUN_",
+];
+
+pub fn is_in_allocation() -> bool {
+    env::var_os("SLURM_JOB_ID").is_some() && env::var_os("SLURM_JOB_NODELIST").is_some()
+}
+
+/// `None` outside Slurm.
+pub fn allocation() -> Result<Option<Venue>> {
+    if !is_in_allocation() {
+        return Ok(None);
+    }
+    let mut venue = describe(|name| env::var(name).ok())?;
+    let mut addresses = addresses(&env::var("SLURM_JOB_NODELIST")?);
+    for host in &mut venue.hosts {
+        host.address = addresses.remove(&host.name).or(Some(host.name.clone()));
+    }
+    Ok(Some(venue))
+}
+
+fn describe(variable: impl Fn(&str) -> Option<String>) -> Result<Venue> {
+    let number = |name| variable(name)?.parse::<u64>().ok().filter(|&number| number > 0);
+    let tasks = number("SLURM_STEP_NUM_TASKS").filter(|_| variable("SLURM_PTY_PORT").is_none());
+    ensure!(
+        tasks.is_none_or(|tasks| tasks == 1),
+        "srun has started several copies of this command: leave srun out, and Tessellate will \
+         start its own nodes"
+    );
+    let unreadable = |name| format!("cannot read {name}: choose nodes with --nodes or --hostfile");
+    let names = variable("SLURM_JOB_NODELIST").and_then(|list| hostlist::expand(&list));
+    let names = names.with_context(|| unreadable("SLURM_JOB_NODELIST"))?;
+    let cores = variable("SLURM_JOB_CPUS_PER_NODE").and_then(|list| hostlist::counts(&list));
+    let cores = cores.filter(|cores| cores.len() == names.len());
+    let cores = cores.with_context(|| unreadable("SLURM_JOB_CPUS_PER_NODE"))?;
+
+    let by_core = || Some(number("SLURM_MEM_PER_CPU")? * *cores.iter().min()? as u64);
+    let memory_bytes = number("SLURM_MEM_PER_NODE").or_else(by_core).map(|it| it << 20);
+    let host = |(name, cores): (String, usize)| Host {
+        machine: Some(name.clone()),
+        name,
+        address: None,
+        cores: Some(cores),
+    };
+    let hosts = names.into_iter().zip(cores).map(host).collect();
+    Ok(Venue { access: Access::Srun, hosts, memory_bytes, store: None })
+}
+
+/// A node's name need not be in the DNS. If Slurm will not say more, we hope that it is.
+fn addresses(list: &str) -> BTreeMap<String, String> {
+    let mut sinfo = Command::new("sinfo");
+    sinfo.args(["--all", "--noheader", "--Node", "--format=%N %o", "--nodes", list]);
+    let listing = sinfo.stdin(Stdio::null()).output().map(|it| it.stdout).unwrap_or_default();
+    let listing = String::from_utf8_lossy(&listing);
+    let pairs = listing.lines().filter_map(|line| line.trim().split_once(' '));
+    pairs.map(|(name, address)| (name.into(), address.into())).collect()
+}
+
+/// A step for each node, so that none shares another's fate.
+pub(crate) fn command(host: &Host, executable: &Path) -> Command {
+    let mut srun = Command::new("srun");
+    srun.args(["--nodes=1", "--ntasks=1", "--nodelist", &host.name]);
+    srun.args(host.cores.map(|cores| format!("--cpus-per-task={cores}")));
+    srun.args(["--overlap", "--mem=0", "--no-kill", "--kill-on-bad-exit=0", "--mpi=none"]);
+    srun.args(["--job-name=tessellate", "--export=ALL", "--chdir=/", "--quiet"]).arg(executable);
+    for (name, _) in env::vars_os() {
+        if TASK_OPTIONS.iter().any(|option| name.to_string_lossy().starts_with(option)) {
+            srun.env_remove(name);
+        }
+    }
+    srun
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn venue(extra: &[(&str, &str)]) -> Result<Venue> {
+        let basic = [("SLURM_JOB_NODELIST", "n[1-3]"), ("SLURM_JOB_CPUS_PER_NODE", "8(x2),4")];
+        let variables = BTreeMap::from_iter(basic.iter().chain(extra).copied());
+        describe(|name| variables.get(name).map(|value| value.to_string()))
+    }
+
+    #[test]
+    fn memory_is_what_the_smallest_node_has() {
+        let memory = |name, value| venue(&[(name, value)]).unwrap().memory_bytes;
+        assert_eq!(memory("SLURM_MEM_PER_NODE", "2048"), Some(2 << 30));
+        assert_eq!(memory("SLURM_MEM_PER_CPU", "1024"), Some(4 << 30));
+        assert_eq!(memory("SLURM_MEM_PER_NODE", "0"), None);
+    }
+
+    #[test]
+    fn only_an_interactive_step_may_have_several_tasks() {
+        assert!(venue(&[("SLURM_STEP_NUM_TASKS", "3")]).is_err());
+        assert!(venue(&[("SLURM_STEP_NUM_TASKS", "3"), ("SLURM_PTY_PORT", "4000")]).is_ok());
+    }
+}

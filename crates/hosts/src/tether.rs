@@ -1,0 +1,107 @@
+//! The `srun` or `ssh` that holds one daemon.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tessellate_sys::outsiders;
+
+use crate::Failure;
+use crate::orders::{Orders, Report};
+
+const POLL: Duration = Duration::from_millis(2);
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// It is killed when this is dropped, or when the thread that started it ends.
+pub struct Tether {
+    process: Child,
+}
+
+pub struct Greeting {
+    /// Closed when the daemon's output is.
+    answer: Receiver<Result<String, Failure>>,
+    complaint: Receiver<String>,
+}
+
+impl Tether {
+    /// Does not wait. `hear` is told of each signal that the daemon gets, and `None` at its end.
+    pub fn start(
+        mut command: Command,
+        orders: &Orders,
+        hear: impl Fn(Option<i32>) + Send + 'static,
+    ) -> Result<(Tether, Greeting)> {
+        command.arg("hired-node").process_group(0);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        outsiders::answer_only_to_parent(&mut command);
+        let program = command.get_program().display().to_string();
+        let mut process = command.spawn().with_context(|| {
+            format!("cannot run {program} (put it on the PATH, or use this host with --nodes 1)")
+        })?;
+        let (stdout, stderr) = process.stdout.take().zip(process.stderr.take()).expect("piped");
+        // If it has failed already, it has said why.
+        let _ = writeln!(process.stdin.as_ref().expect("piped"), "{}", serde_json::json!(orders));
+
+        let ((to_answer, answer), (to_complaint, complaint)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || to_complaint.send(first_complaint(stderr)));
+        thread::spawn(move || {
+            for report in lines(stdout).filter_map(|line| Report::from_line(&line)) {
+                match report {
+                    Report::Listening(address) => drop(to_answer.send(Ok(address))),
+                    Report::Refused(why) => drop(to_answer.send(Err(Failure::Unfit(why)))),
+                    Report::Signalled(signal) => hear(Some(signal)),
+                    Report::Alive => {}
+                }
+            }
+            hear(None);
+        });
+        Ok((Tether { process }, Greeting { answer, complaint }))
+    }
+
+    /// Tells the daemon to end.
+    pub fn release(&mut self) {
+        drop(self.process.stdin.take());
+    }
+
+    pub fn await_end(&mut self, deadline: Instant) {
+        while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
+            thread::sleep(POLL);
+        }
+    }
+}
+
+impl Greeting {
+    pub fn await_address(&self, deadline: Instant) -> Result<String, Failure> {
+        match self.answer.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(answer) => answer,
+            Err(RecvTimeoutError::Timeout) => Err(Failure::Absent("it does not answer".into())),
+            Err(RecvTimeoutError::Disconnected) => {
+                Err(Failure::explain(self.complaint.recv_timeout(LAST_WORDS).unwrap_or_default()))
+            }
+        }
+    }
+}
+
+impl Drop for Tether {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn lines(pipe: impl Read) -> impl Iterator<Item = Vec<u8>> {
+    BufReader::new(pipe).split(b'\n').map_while(Result::ok)
+}
+
+/// ssh's banners and warnings come before its reason, and srun's summary comes after.
+fn first_complaint(stderr: impl Read) -> String {
+    let mut best = String::new();
+    for line in lines(stderr).filter(|line| !line.trim_ascii().is_empty()) {
+        if !best.contains("error:") {
+            best = String::from_utf8_lossy(line.trim_ascii()).into();
+        }
+    }
+    best
+}

@@ -1,0 +1,118 @@
+//! Follows a tree of ordinary processes with `ptrace`, stopping them only to fork, exec or take a
+//! signal. Every call must come from the one thread.
+
+use std::fs::File;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+
+use libc::{c_int, user_regs_struct};
+
+use crate::checked;
+
+#[cfg(target_env = "musl")]
+type Request = c_int;
+#[cfg(not(target_env = "musl"))]
+type Request = libc::c_uint;
+
+const DIE_WITH_US: c_int = libc::PTRACE_O_EXITKILL;
+const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACEEXEC;
+/// `mov eax, SYS_execve; syscall; int3`. The call that is ending would overwrite `rax`.
+const EXECVE: [u8; 8] = [0xb8, 59, 0, 0, 0, 0x0f, 0x05, 0xcc];
+
+/// A thread that we trace. It is killed if we end first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tracee(pub i32);
+
+pub enum Stop {
+    Ended(ExitStatus),
+    /// It has loaded a new program, and run none of it.
+    Executed,
+    /// It is about to take this signal.
+    Signalled(i32),
+    /// By job control.
+    Suspended,
+    Other,
+}
+
+/// `None` once there is no tracee and no child.
+pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
+    let mut status = 0;
+    // SAFETY: the pointer is to a live number.
+    let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WALL) }) {
+        Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => return next_stop(),
+        id => id?,
+    };
+    let stop = match (status >> 16, libc::WSTOPSIG(status)) {
+        _ if !libc::WIFSTOPPED(status) => Stop::Ended(ExitStatus::from_raw(status)),
+        (0, signal) => Stop::Signalled(signal),
+        (libc::PTRACE_EVENT_EXEC, _) => Stop::Executed,
+        (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => Stop::Suspended,
+        _ => Stop::Other,
+    };
+    Ok(Some((Tracee(id), stop)))
+}
+
+impl Tracee {
+    /// Traces a process, and all that it goes on to start.
+    pub fn seize(process: u32) -> io::Result<Tracee> {
+        let tracee = Tracee(process as i32);
+        tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
+    }
+
+    /// Zero is no signal.
+    pub fn resume(self, signal: i32) -> io::Result<()> {
+        self.request(libc::PTRACE_CONT, signal)
+    }
+
+    /// After [`Stop::Suspended`]: it stays so until it gets `SIGCONT`.
+    pub fn leave_suspended(self) -> io::Result<()> {
+        self.request(libc::PTRACE_LISTEN, 0)
+    }
+
+    /// After [`Stop::Executed`]: once resumed, it runs `prefix` instead, with the arguments that it
+    /// has after those. What it then starts is not traced.
+    pub fn divert(self, program: &[u8], prefix: &[&[u8]]) -> io::Result<()> {
+        let memory =
+            File::options().read(true).write(true).open(format!("/proc/{}/mem", self.0))?;
+        let mut registers = MaybeUninit::<user_regs_struct>::zeroed();
+        // SAFETY: the kernel fills the structure, for which zeroes are valid too.
+        let mut registers = unsafe {
+            checked(libc::ptrace(libc::PTRACE_GETREGS, self.0, 0_usize, registers.as_mut_ptr()))?;
+            registers.assume_init()
+        };
+        // The stack holds the count, the arguments, a null, and the environment. The new arguments
+        // go just below the old, and their text below that.
+        let mut count = [0; 8];
+        memory.read_exact_at(&mut count, registers.rsp)?;
+        let old_arguments = registers.rsp + 8;
+        let arguments = old_arguments - 8 * prefix.len() as u64;
+        let mut top = arguments;
+        let mut push = |text: &[u8]| {
+            top -= text.len() as u64 + 1;
+            memory.write_all_at(&[text, b"\0"].concat(), top).map(|()| top)
+        };
+        for (slot, word) in (arguments..).step_by(8).zip(prefix) {
+            memory.write_all_at(&push(word)?.to_ne_bytes(), slot)?;
+        }
+        (registers.rdi, registers.rsi) = (push(program)?, arguments);
+        registers.rdx = old_arguments + 8 * (u64::from_ne_bytes(count) + 1);
+        // SAFETY: the pointer is to a live structure.
+        checked(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0_usize, &registers) })?;
+        let (entry, code) = (registers.rip as usize, u64::from_ne_bytes(EXECVE));
+        // SAFETY: the address is the tracee's, and the word is passed by value.
+        checked(unsafe { libc::ptrace(libc::PTRACE_POKETEXT, self.0, entry, code) })?;
+        self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US)
+    }
+
+    fn request(self, request: Request, number: c_int) -> io::Result<()> {
+        // SAFETY: none of the requests that come here takes a pointer.
+        checked(unsafe { libc::ptrace(request, self.0, 0_usize, number as usize) }).map(drop)
+    }
+}

@@ -1,0 +1,79 @@
+//! Where a job runs and is kept, when the command line does not spell that out.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use libc::{SIGTERM, SIGUSR1, SIGUSR2};
+use tessellate_hosts::{slurm, ssh};
+use tessellate_launcher::{Nodes, Recipe};
+
+use crate::cli::{Launching, Stopping};
+
+const DEFAULT_JOB_DIRS: &str = ".tessellate";
+
+impl Launching {
+    /// Those of the host file, or else of the Slurm allocation. `named` is from the other options.
+    pub fn nodes(&self, named: Option<Nodes>) -> Result<Option<Nodes>> {
+        let venue = match &self.hostfile {
+            Some(hostfile) => Some(ssh::venue(hostfile, &self.ssh)?),
+            None if named.is_none() => slurm::allocation()?,
+            None => None,
+        };
+        let Some(mut venue) = venue else {
+            ensure!(self.store.is_none(), "--store is only for --hostfile and Slurm: leave it out");
+            return Ok(named);
+        };
+        venue.store = self.store.as_ref().map(path::absolute).transpose()?.map(Into::into);
+        Ok(Some(Nodes::Hired(venue)))
+    }
+}
+
+impl Stopping {
+    /// Under Slurm, `--signal` warns of the time limit, usually with one of the user's signals.
+    pub fn signals(&self) -> Vec<i32> {
+        match &self.stop_on {
+            Some(signals) => signals.0.clone(),
+            None if slurm::is_in_allocation() => vec![SIGTERM, SIGUSR1, SIGUSR2],
+            None => vec![SIGTERM],
+        }
+    }
+
+    /// Slurm's log has both streams and the script's own lines, and each submission has a new one.
+    pub fn output_is_log(&self) -> bool {
+        let inode = |number| {
+            fs::metadata(format!("/proc/self/fd/{number}")).ok().map(|it| (it.dev(), it.ino()))
+        };
+        self.stdout_is_log || slurm::is_in_allocation() && inode(1) == inode(2)
+    }
+}
+
+/// A job directory of this command's own, so that the same command finds it again.
+pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
+    let default = Path::new(&recipe.working_directory).join(DEFAULT_JOB_DIRS);
+    let program = Path::new(&recipe.program).file_name().unwrap_or_default().display();
+    let hash = blake3::hash(&recipe.identity()).to_hex();
+    parent.unwrap_or(&default).join(format!("{program}-{}", &hash[..16]))
+}
+
+/// For one from [`job_dir_for`], once it is of no more use. What cannot be removed is left.
+pub fn discard(job_dir: &Path) {
+    // Half of a record must never be found under its name.
+    let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
+    let _ = fs::rename(job_dir, &doomed).and_then(|()| fs::remove_dir_all(&doomed));
+    let _ = job_dir.parent().filter(|it| it.ends_with(DEFAULT_JOB_DIRS)).map(fs::remove_dir);
+}
+
+/// The files that the shell has opened for us to read, as by `<`.
+pub fn redirected_inputs() -> Vec<(OsString, OsString)> {
+    let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let input = |entry: fs::DirEntry| {
+        // The link's own mode says how the file was opened.
+        let is_read_only = entry.metadata().ok()?.permissions().mode() & 0o200 == 0;
+        let target = fs::read_link(entry.path()).ok()?;
+        (is_read_only && entry.path().is_file()).then(|| (entry.file_name(), target.into()))
+    };
+    descriptors.filter_map(input).collect()
+}

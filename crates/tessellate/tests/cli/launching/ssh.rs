@@ -1,0 +1,126 @@
+//! A host file, and a real sshd that stands for every host in it.
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::thread::sched_getaffinity;
+use tessellate_harness::Sshd;
+
+use super::{ACCOUNTS, Desk};
+use crate::live::{DAEMON, WORKER, signal};
+
+fn run(sshd: &Sshd, options: &str) -> String {
+    format!("tessellate run --ssh '{}' --hostfile hosts {options}", sshd.ssh)
+}
+
+#[test]
+fn a_job_survives_a_host_and_moves_to_others() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    let line = run(&sshd, &format!("{ACCOUNTS} > out"));
+    desk.write("hosts", "a[1-5] slots=1\n");
+    let launcher = desk.start(&line);
+    desk.await_progress(5);
+    let worker = Pid::from_raw(desk.pids(0)[WORKER] as i32);
+    assert_eq!(sched_getaffinity(worker).unwrap().count(), 1);
+    desk.checkpoint();
+    signal(desk.pids(0)[DAEMON], Signal::KILL);
+    desk.await_progress(4);
+    desk.signal_every_process(Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    assert_eq!(desk.status()["checkpoints_committed"], 2);
+    desk.await_no_process();
+
+    desk.write("hosts", "b1\nb2\n");
+    let launcher = desk.start(&line);
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+    assert!(!desk.path(".tessellate").exists());
+}
+
+#[test]
+fn checkpoints_on_the_hosts_own_disks_need_those_hosts() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    let line = run(&sshd, &format!("--store disk {ACCOUNTS}"));
+    desk.write("hosts", "a machine=a\nb machine=b\n");
+    let launcher = desk.start(&line);
+    desk.await_progress(2);
+    signal(launcher.0.id(), Signal::TERM);
+    desk.assert_ends(launcher, 143);
+
+    desk.write("hosts", "c machine=c\nd machine=d\n");
+    desk.assert_refuses(&line, &["cannot resume"]);
+    desk.write("hosts", "c machine=c\nb machine=b\n");
+    let launcher = desk.start(&line);
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+}
+
+#[test]
+fn a_paused_launcher_is_fenced_off_from_the_shared_stores() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    desk.write("hosts", "a[1-3]\n");
+    let old = desk.start(&run(&sshd, ACCOUNTS));
+    desk.await_progress(3);
+    desk.checkpoint();
+    signal(old.0.id(), Signal::STOP);
+    desk.write("hosts", "b[1-2]\n");
+    let resume = run(&sshd, ".tessellate/*").replacen("run", "resume", 1);
+    let new = desk.start(&resume);
+    let noted = || std::fs::read_to_string(desk.job_dir().unwrap().join("status.json")).unwrap();
+    let mine = format!("\"launcher_pid\":{},", new.0.id());
+    crate::support::eventually("the takeover", || noted().contains(&mine).then_some(()));
+    desk.await_progress(2);
+    signal(old.0.id(), Signal::TERM);
+    signal(old.0.id(), Signal::CONT);
+    desk.assert_ends(old, 125);
+    desk.checkpoint();
+    signal(desk.pids(1)[WORKER], Signal::KILL);
+    crate::support::eventually("a recovery", || (desk.status()["recoveries"] == 1).then_some(()));
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(new, 0);
+}
+
+#[test]
+fn no_signal_leaves_strays() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    desk.write("hosts", "a\nb\n");
+    let start = || desk.start(&run(&sshd, ACCOUNTS));
+    desk.assert_no_signal_leaves_strays(2, start);
+
+    desk.succeed("rm log");
+    let launcher = start();
+    desk.await_progress(2);
+    kill_process_group(Pid::from_child(&launcher.0), Signal::INT).unwrap();
+    desk.assert_ends(launcher, 130);
+    desk.await_no_process();
+}
+
+#[test]
+fn each_likely_mistake_gets_a_line() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    let line = run(&sshd, "true");
+    desk.assert_refuses(&line, &["host file hosts", "No such file"]);
+    desk.write("hosts", "a\nb:4 8\n");
+    desk.assert_refuses(&line, &["line 2", "slots="]);
+    desk.write("hosts", "a\nb\n");
+    desk.assert_refuses(&line.replace("/user ", "/host "), &["cannot use a", "ssh-copy-id"]);
+    desk.assert_refuses(&line.replace("'ssh ", "'ssh -p 1 "), &["cannot reach a", "leave it out"]);
+    desk.assert_refuses(&line.replace("'ssh ", "'hss "), &["cannot run hss", "PATH"]);
+
+    // An ssh to hosts that see other files than we do.
+    let elsewhere = |script: &str| {
+        desk.write("elsewhere", script);
+        "tessellate run --ssh 'bash elsewhere' --hostfile hosts true"
+    };
+    desk.assert_refuses(elsewhere("exec /elsewhere/tessellate"), &["at the same path"]);
+    let unshared = elsewhere("rm -f .tessellate/*/probe-*; exec tessellate hired-node");
+    desk.assert_refuses(unshared, &["all nodes share", "--store"]);
+    let unlocked =
+        "cd .tessellate/*; for f in probe-*; do rm $f; : > $f; done; exec tessellate hired-node";
+    desk.write("hosts", "a\n");
+    let unlocked = elsewhere(unlocked).replace(" true", " --checkpoint-every 1m true");
+    desk.assert_refuses(&unlocked, &["locks in", "--store"]);
+    desk.await_no_process();
+}

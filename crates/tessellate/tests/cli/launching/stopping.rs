@@ -1,0 +1,115 @@
+//! SIGTERM stops a job, and only the same command goes on with it.
+
+use rustix::process::Signal;
+
+use super::{ACCOUNTS, Desk};
+use crate::live::{WORKER, signal};
+use crate::support::eventually;
+
+const RUN: &str = "tessellate run --job-dir .tessellate/job";
+
+fn stop(desk: &Desk, line: &str, nodes: usize) {
+    let launcher = crate::support::Owned(desk.shell(line).spawn().unwrap());
+    desk.await_progress(nodes);
+    signal(desk.launcher(), Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    desk.await_no_process();
+}
+
+#[test]
+fn a_stopped_job_loses_no_work_and_a_finished_one_starts_afresh() {
+    let desk = Desk::new();
+    for nodes in [3, 2, 4] {
+        let launcher = desk.start(&format!("{RUN} -n {nodes} {ACCOUNTS} > out"));
+        desk.await_progress(nodes);
+        // As a workflow engine does it.
+        desk.signal_every_process(Signal::TERM);
+        desk.assert_ends(launcher, 143);
+        assert!(desk.read("stderr").contains("run the same command"), "{}", desk.read("stderr"));
+        assert_eq!(desk.status()["state"], "stopped");
+        // As one does after that.
+        desk.succeed("rm log");
+    }
+    let launcher = desk.start(&format!("{RUN} -n 2 {ACCOUNTS} > out"));
+    desk.await_progress(2);
+    assert_eq!(desk.status()["checkpoints_committed"], 3);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+
+    desk.assert_ends(desk.start(&format!("{RUN} -n 2 {ACCOUNTS} > out")), 1);
+    assert_eq!(desk.read("out"), "wrong file\n");
+}
+
+#[test]
+fn another_command_or_input_does_not_go_on_with_it() {
+    let desk = Desk::new();
+    desk.succeed("echo one > a; echo one > b");
+    stop(&desk, &format!("{RUN} -n 2 {ACCOUNTS} < a"), 2);
+    for other in ["2 < a", " < b"] {
+        desk.assert_refuses(&format!("{RUN} -n 2 {ACCOUNTS}{other}"), &["another command"]);
+    }
+    desk.write("a", "two\n");
+    desk.assert_refuses(&format!("{RUN} -n 2 {ACCOUNTS} < a"), &["a has changed", "remove"]);
+}
+
+#[test]
+fn a_pipe_that_would_miss_its_start_is_refused() {
+    let (desk, line) = (Desk::new(), format!("{RUN} -n 2 {ACCOUNTS} | cat >> out"));
+    stop(&desk, &line, 2);
+    assert_eq!(desk.read("out"), desk.read("log"));
+    desk.assert_refuses(&line, &["standard output", "--stdout-is-log"]);
+    let line = line.replace(" -n ", " --stdout-is-log -n ");
+    stop(&desk, &line, 2);
+    assert_eq!(desk.read("out"), desk.read("log"));
+}
+
+#[test]
+fn piped_input_is_not_taken_to_be_the_same() {
+    let desk = Desk::new();
+    let program = "bash -c 'read; while :; do echo $REPLY >> log; done'";
+    stop(&desk, &format!("echo one | {RUN} -n 2 -- {program}"), 2);
+    desk.assert_refuses(
+        &format!("echo two | {RUN} -n 2 -- {program}"),
+        &["standard input was a pipe"],
+    );
+}
+
+#[test]
+fn no_checkpoint_holds_a_child_that_the_signal_killed() {
+    let desk = Desk::new();
+    let program = "bash -c 'accounts log; while :; do :; done'";
+    let launcher = desk.start(&format!("{RUN} -n 2 -- {program}"));
+    desk.await_progress(2);
+    desk.signal_every_process(Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    assert_eq!(desk.status()["checkpoints_committed"], 0);
+    desk.await_no_process();
+}
+
+#[test]
+fn a_node_that_is_lost_during_the_stop_leaves_the_last_checkpoint() {
+    let (desk, line) = (Desk::new(), format!("{RUN} -n 3 {ACCOUNTS} > out"));
+    let launcher = desk.start(&line);
+    desk.await_progress(3);
+    desk.checkpoint();
+    let worker = desk.pids(1)[WORKER];
+    signal(worker, Signal::STOP);
+    signal(launcher.0.id(), Signal::TERM);
+    // The signal has been taken once it is no longer pending.
+    let status = || std::fs::read_to_string(format!("/proc/{}/status", launcher.0.id())).unwrap();
+    eventually("the signal", || status().contains("ShdPnd:\t0000000000000000").then_some(()));
+    signal(worker, Signal::KILL);
+    desk.assert_ends(launcher, 143);
+    let launcher = desk.start(&line);
+    desk.await_progress(3);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+}
+
+#[test]
+fn no_signal_leaves_strays() {
+    let desk = Desk::new();
+    desk.assert_no_signal_leaves_strays(2, || desk.start(&format!("{RUN} -n 2 {ACCOUNTS}")));
+}

@@ -1,0 +1,117 @@
+//! Runs a script natively, and hands each run of a chosen binary inside it to Tessellate.
+//!
+//! Scripts find their binaries in every way there is, so we watch for the `exec` itself. The process
+//! that made it becomes the launcher. It keeps its id, descriptors, directory and environment, so the
+//! script waits for it, pipes to it and signals it as it would the binary.
+
+mod choice;
+mod signals;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::process::{self, Pid, Signal, WaitOptions};
+use tessellate_sys::trace::{self, Stop, Tracee};
+
+pub use choice::Choice;
+use signals::Audience;
+
+pub struct Outcome {
+    /// The script's, as a shell would give it; or the signal's, if one of ours stopped it.
+    pub status: u8,
+    pub runs: u32,
+    /// The names of the other binaries that it ran.
+    pub others: BTreeSet<String>,
+}
+
+/// `stand_in` gives Tessellate's arguments for a binary and the number of its run. The binary's own,
+/// with its name first, will follow them. Returns when all that the script started has ended.
+pub fn run(
+    script: &[OsString],
+    choice: &Choice,
+    stop_signals: &[i32],
+    stand_in: impl Fn(&Path, u32) -> Vec<OsString>,
+) -> Result<Outcome> {
+    let (tessellate, script) = (env::current_exe()?, start(script)?);
+    let audience = Arc::new(Mutex::new(Audience::new(script)));
+    signals::pass_on(audience.clone(), stop_signals)?;
+    let mut outcome = Outcome { status: 0, runs: 0, others: BTreeSet::new() };
+    while let Some((tracee, stop)) = trace::next_stop()? {
+        let mut audience = audience.lock();
+        audience.everyone.insert(tracee);
+        // These fail only if it has just been killed, which we will hear of.
+        let _ = match stop {
+            Stop::Ended(status) => {
+                audience.forget(tracee);
+                if tracee == script {
+                    let by_signal = status.signal().map(|signal| 128 + signal);
+                    outcome.status = status.code().or(by_signal).expect("it has ended") as u8;
+                }
+                Ok(())
+            }
+            Stop::Executed => {
+                let binary = fs::read_link(format!("/proc/{}/exe", tracee.0)).unwrap_or_default();
+                if binary != tessellate && choice.matches(&binary) {
+                    outcome.runs += 1;
+                    divert(tracee, &tessellate, &stand_in(&binary, outcome.runs))?;
+                    audience.launchers.insert(tracee);
+                } else {
+                    outcome.others.extend(binary.file_name().map(|it| it.display().to_string()));
+                }
+                tracee.resume(0)
+            }
+            Stop::Signalled(signal) => tracee.resume(signal),
+            Stop::Suspended => tracee.leave_suspended(),
+            Stop::Other => tracee.resume(0),
+        };
+    }
+    if audience.lock().was_stopped {
+        outcome.status = 128 + libc::SIGTERM as u8;
+    }
+    Ok(outcome)
+}
+
+/// Starts [`await_tracer`], so that not even the script's own `exec` is missed.
+fn start(script: &[OsString]) -> Result<Tracee> {
+    let mut command = Command::new("/proc/self/exe");
+    let child = command.arg0("tessellate").args(["await-tracer", "--"]).args(script).spawn()?;
+    let pid = Pid::from_child(&child);
+    process::waitpid(Some(pid), WaitOptions::UNTRACED)?;
+    let tracee = Tracee::seize(child.id()).context(
+        "--binary needs ptrace, which is not allowed here: have the script itself call \
+         `tessellate run -- BINARY`",
+    )?;
+    process::kill_process(pid, Signal::CONT)?;
+    Ok(tracee)
+}
+
+/// For `tessellate await-tracer`.
+pub fn await_tracer(script: &[OsString]) -> Result<Infallible> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    process::kill_process(process::getpid(), Signal::STOP)?;
+    let error = Command::new(&script[0]).args(&script[1..]).exec();
+    Err(error).with_context(|| format!("cannot run {}", script[0].display()))
+}
+
+fn divert(tracee: Tracee, tessellate: &Path, arguments: &[OsString]) -> Result<()> {
+    let words = [OsStr::new("tessellate")].into_iter().chain(arguments.iter().map(|it| &**it));
+    let words = Vec::from_iter(words.map(OsStr::as_bytes));
+    match tracee.divert(tessellate.as_os_str().as_bytes(), &words) {
+        // It is half changed, and must not run. If it is not stopped, it has been killed.
+        Err(error) if is_stopped(tracee) => Err(error).context("cannot take the binary over"),
+        _ => Ok(()),
+    }
+}
+
+fn is_stopped(tracee: Tracee) -> bool {
+    fs::read_to_string(format!("/proc/{}/stat", tracee.0)).is_ok_and(|stat| stat.contains(") t "))
+}
