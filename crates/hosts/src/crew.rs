@@ -38,7 +38,8 @@ pub enum Failure {
     Unfit(String),
 }
 
-/// A scheduler's warning comes to every node. A signal to only some is their own affair.
+/// A scheduler's signal comes to every node. `SIGTERM` or `SIGHUP` to only a few is their machines
+/// shutting down, which the job can survive.
 #[derive(Default)]
 struct Chorus {
     living: usize,
@@ -46,7 +47,7 @@ struct Chorus {
 }
 
 impl Crew {
-    /// If most of the daemons get one of `signals`, it is raised in this process too.
+    /// If the daemons get one of `signals`, it is raised in this process too.
     pub fn new(access: Access, credentials: Credentials, signals: Vec<i32>) -> Crew {
         Crew { access, credentials, signals, tethers: Vec::new(), chorus: Arc::default() }
     }
@@ -67,6 +68,10 @@ impl Crew {
             answers.extend(
                 greetings.collect::<Result<Vec<_>>>()?.iter().map(|it| it.await_address(deadline)),
             );
+        }
+        if matches!(self.access, Access::Srun) {
+            let new = self.tethers.iter_mut().rev().zip(answers.iter().rev());
+            new.filter(|(_, answer)| answer.is_ok()).for_each(|(tether, _)| tether.deafen());
         }
         Ok(answers)
     }
@@ -104,13 +109,16 @@ impl Drop for Crew {
 }
 
 impl Chorus {
-    /// Returns a signal once most have had it. `None` stands for a daemon's end.
+    /// Returns a signal that is meant for the job. `None` stands for a daemon's end.
     fn hear(&mut self, daemon: usize, news: Option<i32>) -> Option<i32> {
         let Some(signal) = news else {
             self.living -= 1;
             self.heard.values_mut().for_each(|daemons| _ = daemons.remove(&daemon));
             return None;
         };
+        if ![libc::SIGTERM, libc::SIGHUP].contains(&signal) {
+            return Some(signal);
+        }
         let daemons = self.heard.entry(signal).or_default();
         daemons.insert(daemon);
         (2 * daemons.len() > self.living).then(|| daemons.clear()).map(|()| signal)
@@ -148,10 +156,11 @@ fn locked_probe(directory: &Path) -> Result<NamedTempFile> {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn a_signal_counts_when_most_living_daemons_have_had_it() {
+    fn sigterm_counts_when_most_living_daemons_have_had_it() {
         let mut chorus = super::Chorus { living: 4, ..Default::default() };
-        let news = [(0, Some(15)), (0, Some(15)), (0, None), (1, Some(15)), (2, Some(10))];
-        assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 5]);
+        let news = [(0, Some(15)), (0, Some(15)), (0, None), (1, Some(15))];
+        assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 4]);
+        assert_eq!(chorus.hear(2, Some(10)), Some(10));
         assert_eq!(chorus.hear(3, Some(15)), Some(15));
     }
 }

@@ -1,11 +1,12 @@
 //! The Slurm allocation that this process is in.
 
 use std::collections::BTreeMap;
-use std::env;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use tessellate_sys::trace::Held;
 
 use crate::{Access, Host, Venue, hostlist};
 
@@ -92,6 +93,19 @@ pub(crate) fn command(host: &Host, executable: &Path) -> Command {
         }
     }
     srun
+}
+
+/// `srun` answers `SIGTERM` by killing its step, just when the last checkpoint needs that. It cannot
+/// be made to ignore the signal, which one of its threads waits for. So we hold that thread still.
+/// Where that is not allowed, a job that gets such a signal goes back to its previous checkpoint.
+pub(crate) fn deafen(srun: u32) -> Option<Held> {
+    let waits_for_signals = |thread: &i32| {
+        let call = fs::read_to_string(format!("/proc/{srun}/task/{thread}/syscall"));
+        call.is_ok_and(|call| call.starts_with(&format!("{} ", libc::SYS_rt_sigtimedwait)))
+    };
+    let threads = fs::read_dir(format!("/proc/{srun}/task")).ok()?.flatten();
+    let threads = threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    Held::new(threads.filter(|&thread| thread != srun as i32).find(waits_for_signals)?).ok()
 }
 
 #[cfg(test)]

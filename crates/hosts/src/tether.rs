@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessellate_sys::outsiders;
+use tessellate_sys::trace::Held;
 
-use crate::Failure;
 use crate::orders::{Orders, Report};
+use crate::{Failure, slurm};
 
 const POLL: Duration = Duration::from_millis(2);
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// It is killed when this is dropped, or when the thread that started it ends.
 pub struct Tether {
     process: Child,
+    deafness: Option<Held>,
 }
 
 pub struct Greeting {
@@ -58,11 +60,17 @@ impl Tether {
             }
             hear(None);
         });
-        Ok((Tether { process }, Greeting { answer, complaint }))
+        Ok((Tether { process, deafness: None }, Greeting { answer, complaint }))
+    }
+
+    /// For an `srun` whose step has started.
+    pub fn deafen(&mut self) {
+        self.deafness = slurm::deafen(self.process.id());
     }
 
     /// Tells the daemon to end.
     pub fn release(&mut self) {
+        self.deafness = None;
         drop(self.process.stdin.take());
     }
 
@@ -87,6 +95,7 @@ impl Greeting {
 
 impl Drop for Tether {
     fn drop(&mut self) {
+        self.release();
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }

@@ -59,6 +59,33 @@ pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
     Ok(Some((Tracee(id), stop)))
 }
 
+/// One thread of a child, which stands still until this is dropped.
+pub struct Held(Tracee);
+
+impl Held {
+    pub fn new(thread: i32) -> io::Result<Held> {
+        Tracee(thread).request(libc::PTRACE_SEIZE, 0)?;
+        let held = Held(Tracee(thread));
+        held.0.request(libc::PTRACE_INTERRUPT, 0)?;
+        held.await_change();
+        Ok(held)
+    }
+
+    fn await_change(&self) {
+        // SAFETY: a null pointer asks for no status.
+        unsafe { libc::waitpid(self.0.0, std::ptr::null_mut(), libc::__WALL) };
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        // Then it has been killed, and its process cannot be reaped until it has been.
+        if self.0.request(libc::PTRACE_DETACH, 0).is_err() {
+            self.await_change();
+        }
+    }
+}
+
 impl Tracee {
     /// Traces a process, and all that it goes on to start.
     pub fn seize(process: u32) -> io::Result<Tracee> {

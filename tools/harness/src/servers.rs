@@ -1,9 +1,11 @@
 //! A private Slurm cluster and a private sshd. Neither needs root, or reads the machine's settings.
 
 use std::fs::{self, File};
-use std::net::TcpStream;
+use std::iter;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{self, Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -80,9 +82,8 @@ impl Drop for SlurmCluster {
 }
 
 fn slurm_settings(here: &str, nodes: usize) -> String {
-    let addresses = free_addresses(1 + nodes);
-    let (address, _) = addresses[0].split_once(':').unwrap();
-    let port = |number: usize| addresses[number].split_once(':').unwrap().1;
+    let (address, ports) = ("127.0.0.1", free_ports(1 + nodes));
+    let port = |number: usize| ports[number];
     let (user, host) =
         (output(Command::new("id").arg("-un")), output(Command::new("uname").arg("-n")));
     let host = host.split('.').next().unwrap();
@@ -104,6 +105,17 @@ fn slurm_settings(here: &str, nodes: usize) -> String {
         port(0),
         (1..=nodes).map(node).collect::<String>()
     )
+}
+
+/// Slurm listens on every address, so these are below the ports that outgoing calls are given.
+fn free_ports(count: usize) -> Vec<u16> {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let next =
+        || 10_000 + (process::id() % 300 * 64 + TRIED.fetch_add(1, Ordering::Relaxed)) as u16;
+    iter::repeat_with(next)
+        .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok())
+        .take(count)
+        .collect()
 }
 
 impl Sshd {

@@ -1,11 +1,17 @@
 //! A host file, and a real sshd that stands for every host in it.
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::Rng;
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::thread::sched_getaffinity;
-use tessellate_harness::Sshd;
+use serde_json::Value;
+use tessellate_harness::{Sshd, repository};
 
 use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, WORKER, signal};
+use crate::support::eventually;
 
 fn run(sshd: &Sshd, options: &str) -> String {
     format!("tessellate run --ssh '{}' --hostfile hosts {options}", sshd.ssh)
@@ -69,17 +75,56 @@ fn a_paused_launcher_is_fenced_off_from_the_shared_stores() {
     let new = desk.start(&resume);
     let noted = || std::fs::read_to_string(desk.job_dir().unwrap().join("status.json")).unwrap();
     let mine = format!("\"launcher_pid\":{},", new.0.id());
-    crate::support::eventually("the takeover", || noted().contains(&mine).then_some(()));
+    eventually("the takeover", || noted().contains(&mine).then_some(()));
     desk.await_progress(2);
     signal(old.0.id(), Signal::TERM);
     signal(old.0.id(), Signal::CONT);
     desk.assert_ends(old, 125);
     desk.checkpoint();
     signal(desk.pids(1)[WORKER], Signal::KILL);
-    crate::support::eventually("a recovery", || (desk.status()["recoveries"] == 1).then_some(()));
+    eventually("a recovery", || (desk.status()["recoveries"] == 1).then_some(()));
     desk.await_progress(2);
     desk.close_accounts();
     desk.assert_ends(new, 0);
+}
+
+#[test]
+fn a_busy_assembler_that_is_cut_short_again_and_again_gives_the_native_answer() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    desk.simulate_reads("-g 40k");
+    let sources = repository().join("workloads/standin");
+    desk.succeed(&format!("make -C {} OUT=$PWD/bin", sources.display()));
+    let standin = "standin --profile lean --threads 4 reads/g_1.fq reads/g_2.fq -o";
+    desk.succeed(&format!("{standin} native.fa"));
+    let options = format!("--placement spread --checkpoint-every 50ms -- {standin} ours.fa");
+    let mut rng = rand::rng();
+    for round in 0.. {
+        desk.write("hosts", &format!("r{round}n[1-{}] slots=1\n", rng.random_range(3..6)));
+        let mut launcher = desk.start(&run(&sshd, &options));
+        let pid = launcher.0.id();
+        let mut has_ended = || launcher.0.try_wait().unwrap().is_some();
+        let runs = |status: Value| status["launcher_pid"] == pid && status["state"] == "running";
+        eventually("the job to run", || (has_ended() || runs(desk.status())).then_some(()));
+        let daemon = desk.status()["nodes"][rng.random_range(0..3)]["pids"][DAEMON].as_i64();
+        if round == 6 || has_ended() {
+            assert!(round > 0, "it is too small to be cut short");
+            desk.assert_ends(launcher, 0);
+            break;
+        }
+        sleep(Duration::from_millis(rng.random_range(0..200)));
+        if let Some(daemon) = daemon.filter(|_| rng.random()) {
+            let _ = kill_process(Pid::from_raw(daemon as i32).unwrap(), Signal::KILL);
+            sleep(Duration::from_millis(rng.random_range(0..500)));
+        }
+        desk.signal_every_process(Signal::TERM);
+        let status = eventually("the launcher to exit", || launcher.0.try_wait().unwrap());
+        desk.await_no_process();
+        if status.success() {
+            break;
+        }
+        desk.assert_ends(launcher, 143);
+    }
+    assert_eq!(desk.read("ours.fa"), desk.read("native.fa"));
 }
 
 #[test]
