@@ -25,8 +25,10 @@ use tessellate_sys::trace::{self, Stop, Tracee};
 pub use choice::Choice;
 use signals::Audience;
 
+const STOPPED: u8 = 128 + libc::SIGTERM as u8;
+
 pub struct Outcome {
-    /// The script's, as a shell would give it; or the signal's, if one of ours stopped it.
+    /// The script's, as a shell would give it; or 143, if it or one of the runs was stopped.
     pub status: u8,
     pub runs: u32,
     /// The names of the other binaries that it ran.
@@ -51,6 +53,9 @@ pub fn run(
         // These fail only if it has just been killed, which we will hear of.
         let _ = match stop {
             Stop::Ended(status) => {
+                // A script that overlooks this must not pass for finished.
+                audience.was_stopped |=
+                    audience.launchers.contains(&tracee) && status.code() == Some(STOPPED.into());
                 audience.forget(tracee);
                 if tracee == script {
                     let by_signal = status.signal().map(|signal| 128 + signal);
@@ -75,7 +80,7 @@ pub fn run(
         };
     }
     if audience.lock().was_stopped {
-        outcome.status = 128 + libc::SIGTERM as u8;
+        outcome.status = STOPPED;
     }
     Ok(outcome)
 }

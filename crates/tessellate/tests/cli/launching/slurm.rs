@@ -102,6 +102,22 @@ fn a_slow_last_checkpoint_outlasts_sigterm_to_every_process() {
 }
 
 #[test]
+fn a_warning_stops_a_script_that_takes_no_notice() {
+    let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
+    desk.write("script", "accounts log; true");
+    let options = ACCOUNTS.replace("accounts log", "bash script");
+    let run = format!("salloc --nodes=2 tessellate run --binary accounts {options}");
+    let allocation = start(&slurm, &desk, &run);
+    desk.await_progress(2);
+    slurm.ask("scancel --me --signal=USR1");
+    desk.assert_ends(allocation, 143);
+    let allocation = start(&slurm, &desk, &run);
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(allocation, 0);
+}
+
+#[test]
 fn the_allocation_decides_cores_and_memory() {
     let (slurm, desk) = (SlurmCluster::start(3), Desk::new());
     desk.install(&guest("machine"), "machine");
