@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use tessellate_types::{Access, EXTENT_PAGES, JobTime, PageSet};
 
-use crate::Bouncing;
+use crate::{Bouncing, Visit};
 
 /// A page counts as in use for this long after a fault in its extent.
 const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
 const GRUDGE: Duration = Duration::from_millis(250);
+/// Faults this many pages apart may belong to one object.
+const ADJACENT: u32 = 4;
 /// A prime, because an extent's words share the count: if two are woken in turn, an even number
 /// would give every fair wake to the same one.
 const FAVOURS_IN_A_ROW: u8 = 127;
@@ -23,6 +25,8 @@ pub struct Heat {
     demanded: PageSet,
     /// Those of them that were to be written.
     written: PageSet,
+    /// When another node last took any but the bouncing page.
+    disturbed_at: Option<JobTime>,
     favours: u8,
     bouncing: Bouncing,
     /// Given up to another node's guess, at `lent_at`.
@@ -48,8 +52,11 @@ impl Heat {
     /// Another node has taken these pages, or the right to write them.
     pub fn on_taken(&mut self, pages: PageSet, now: JobTime) {
         // One page that keeps bouncing says nothing about its neighbours.
-        self.demanded =
-            if pages == self.bouncing.page() { self.demanded - pages } else { PageSet::EMPTY };
+        if pages == self.bouncing.page() {
+            self.demanded -= pages;
+        } else {
+            (self.demanded, self.disturbed_at) = (PageSet::EMPTY, Some(now));
+        }
         self.written &= self.demanded;
         self.bouncing.on_taken(pages, now);
     }
@@ -69,11 +76,28 @@ impl Heat {
     /// so a table that is only read is copied whole in eight faults, and one that is fought over
     /// goes a page at a time.
     pub fn neighbours(&self, slot: u32, access: Access) -> PageSet {
-        let earlier = if access == Access::Write { self.written } else { self.demanded };
-        let doublings = (earlier | PageSet::single(slot)).count().saturating_sub(2);
+        let doublings = (self.earlier(access) | PageSet::single(slot)).count().saturating_sub(2);
         let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
         let start = slot / size * size;
         PageSet::run(start..start + size) - self.bouncing.page()
+    }
+
+    /// What an access that is about to fault says about its instruction.
+    pub fn visit(&self, slot: u32, access: Access, now: JobTime) -> Visit {
+        let near =
+            PageSet::run(slot.saturating_sub(ADJACENT)..EXTENT_PAGES.min(slot + ADJACENT + 1));
+        let earlier = self.earlier(access);
+        if self.bouncing.hot_page().contains(slot) {
+            Visit::Inconclusive
+        } else if self.disturbed_at.is_some_and(|at| now.since(at) < GRUDGE) {
+            Visit::Disturbed
+        } else if earlier.is_empty() {
+            Visit::First
+        } else if earlier.overlaps(near) {
+            Visit::Inconclusive
+        } else {
+            Visit::Scattered
+        }
     }
 
     /// Of the pages that another node merely guesses it will want, those that should stay.
@@ -91,6 +115,11 @@ impl Heat {
     /// Extents are evicted in this order. One that was only taken in for another node goes first.
     pub fn last_fault(&self) -> JobTime {
         self.last_fault
+    }
+
+    /// A table that has just been copied looks densely used, but that is no reason to take it.
+    fn earlier(&self, access: Access) -> PageSet {
+        if access == Access::Write { self.written } else { self.demanded }
     }
 
     fn warm(&self, now: JobTime) -> PageSet {

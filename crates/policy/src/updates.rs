@@ -1,31 +1,26 @@
 use tessellate_types::Addr;
 
-const SITES: usize = 256;
+use crate::sites::Sites;
+
 /// A load that is believed to lead to a store is served as a load this often, to find out again.
 const DOUBT_EVERY: u8 = 32;
 const MOST_EVIDENCE: u8 = 4;
 
 /// Which loads are the first half of an update, and so might as well ask for ownership.
 /// A node's threads learn together, since they run the same code.
-pub struct Updates([Site; SITES]);
+#[derive(Default)]
+pub struct Updates(Sites<Site>);
 
 #[derive(Clone, Copy, Default)]
 struct Site {
-    instruction: Addr,
     evidence: u8,
     trusted: u8,
-}
-
-impl Default for Updates {
-    fn default() -> Updates {
-        Updates([Site::default(); SITES])
-    }
 }
 
 impl Updates {
     /// A load was served as a load. Was its thread's next fault a store to the same page?
     pub fn learn(&mut self, load: Addr, stored: bool) {
-        let site = self.site(load);
+        let site = self.0.at(load);
         site.evidence = match stored {
             true => (site.evidence + 1).min(MOST_EVIDENCE),
             false => site.evidence.saturating_sub(1),
@@ -33,17 +28,9 @@ impl Updates {
     }
 
     pub fn expects_store(&mut self, load: Addr) -> bool {
-        let site = self.site(load);
+        let site = self.0.at(load);
         site.trusted = (site.trusted + 1) % DOUBT_EVERY;
         site.evidence >= 2 && site.trusted != 0
-    }
-
-    fn site(&mut self, instruction: Addr) -> &mut Site {
-        let site = &mut self.0[(instruction.0 ^ instruction.0 >> 8) as usize % SITES];
-        if site.instruction != instruction {
-            *site = Site { instruction, ..Site::default() };
-        }
-        site
     }
 }
 

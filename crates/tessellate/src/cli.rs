@@ -182,6 +182,15 @@ pub struct RunArguments {
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,
+    /// Never fetch what a table of pointers leads to, to measure what that gains
+    #[arg(long)]
+    pub no_follow_pointers: bool,
+    /// Copy a table that is read at random bit by bit, to measure what whole extents gain
+    #[arg(long)]
+    pub no_copy_tables: bool,
+    /// Wake polling threads on time, even if they keep taking pages from busy ones
+    #[arg(long)]
+    pub no_oversleep: bool,
     /// Make every read, write and seek wait for the launching machine
     #[arg(long)]
     pub no_file_loans: bool,

@@ -143,6 +143,9 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             compression: !arguments.no_compression,
             custody: !arguments.no_custody,
             scouts: !arguments.no_scouts,
+            follow_pointers: !arguments.no_follow_pointers,
+            copy_tables: !arguments.no_copy_tables,
+            oversleep: !arguments.no_oversleep,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

@@ -27,6 +27,15 @@ pub struct Registers {
     pub gs_base: u64,
 }
 
+impl Registers {
+    /// The sixteen general-purpose registers.
+    pub fn general(&self) -> [u64; 16] {
+        let Registers { rax, rbx, rcx, rdx, rsi, rdi, rbp, rsp, .. } = *self;
+        let Registers { r8, r9, r10, r11, r12, r13, r14, r15, .. } = *self;
+        [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+    }
+}
+
 /// x87, SSE, AVX and AVX-512 registers, in a form that does not depend on the CPU's vendor.
 ///
 /// It is an uncompacted XSAVE area with Intel's offsets, whichever CPU it came from, so it can be

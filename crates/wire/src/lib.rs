@@ -135,6 +135,12 @@ pub struct Shortcuts {
     pub custody: bool,
     /// A few threads try another node before all are spread.
     pub scouts: bool,
+    /// A loop over a table of pointers has their targets fetched ahead of it.
+    pub follow_pointers: bool,
+    /// A table that is read at random is copied a whole extent at a time.
+    pub copy_tables: bool,
+    /// A thread whose polling takes pages from other nodes sleeps longer than it asks to.
+    pub oversleep: bool,
 }
 
 /// When an access goes to its page, rather than the page to the access.

@@ -1,8 +1,11 @@
 //! Acting on policy's guesses about which pages a fault will be followed by.
 
+use tessellate_policy::Heat;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
-use tessellate_types::{Access, Addr, Backing, Extent, PAGE_SIZE, PageSet, Region, Span, WINDOW};
+use tessellate_types::{
+    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span, WINDOW,
+};
 
 use super::Guest;
 
@@ -16,12 +19,13 @@ pub struct Plan {
     pub need: Need,
     further: Span,
     claims: Vec<Extent>,
+    steps: Vec<Span>,
 }
 
 impl Guest {
     /// For a fault of the guest's own instruction.
-    pub fn plan_fault(&mut self, instruction: Addr, fault: PageFault, region: Region) -> Plan {
-        let page = fault.addr.page();
+    pub fn plan_fault(&mut self, registers: &Registers, fault: PageFault, region: Region) -> Plan {
+        let (instruction, page) = (Addr(registers.rip), fault.addr.page());
         if !self.node.plan.read_ahead {
             return self.plan_access(fault, region, page.span());
         }
@@ -38,14 +42,28 @@ impl Guest {
         let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
 
         let shard = self.node.shard(page.extent());
-        let (has, near) = (
-            shard.holdings(page.extent()),
-            shard.heat(page.extent()).neighbours(page.slot(), access),
-        );
-        // A store takes back what this node has shared out, but not what others are writing.
-        let near = if access == Access::Write { near & has.held } else { near };
+        let (has, heat) = (shard.holdings(page.extent()), shard.heat(page.extent()));
+        drop(shard);
+        let mut near = heat.neighbours(page.slot(), access);
+        if access == Access::Write {
+            // A store takes back what this node has shared out, but not what others are writing.
+            near &= has.held;
+        }
+        if self.node.plan.nodes > 1 && !has.held.contains(page.slot()) {
+            if let Some(steps) = self.foresee_steps(registers, fault.addr) {
+                plan.steps = steps;
+            } else if self.is_lookup(instruction, page, access, &heat) {
+                near = PageSet::ALL - heat.bouncing().page();
+            }
+        }
         plan.need.want |= near & page.extent().pages_in(region.span);
         plan
+    }
+
+    fn is_lookup(&self, instruction: Addr, page: Page, access: Access, heat: &Heat) -> bool {
+        let visit = heat.visit(page.slot(), access, self.node.now());
+        self.node.plan.shortcuts.copy_tables
+            && self.node.memory.lookups.lock().on_fault(instruction, visit)
     }
 
     /// A load may be served as the store that is about to follow it.
@@ -76,7 +94,12 @@ impl Guest {
             false => Vec::new(),
         };
         let further = Span { start: extent.span().end, ..span };
-        Plan { need: Need { extent, goal, pages: page.as_set(), want }, further, claims }
+        Plan {
+            need: Need { extent, goal, pages: page.as_set(), want },
+            further,
+            claims,
+            steps: Vec::new(),
+        }
     }
 
     /// The home cannot refuse a request's first page, so a short run of stores does not go on to
@@ -92,23 +115,28 @@ impl Guest {
     /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
     /// to be a first touch.
     pub fn fetch_further(&self, plan: &Plan, was_blank: bool) {
-        let fetch = |extent: Extent, goal, pages| {
-            let mut shard = self.node.shard(extent);
-            shard.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
-        };
+        self.fetch_steps(&plan.steps, plan.need.goal);
         for extent in Extent::covering(plan.further) {
             let pages = extent.pages_in(plan.further);
             if self.might_overrun_table(plan, extent, pages) {
                 break;
             }
-            fetch(extent, plan.need.goal, pages);
+            self.prefetch(extent, plan.need.goal, pages);
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_blank) {
             let is_new = self.node.shard(extent).holdings(extent).held.is_empty();
             if is_new && WINDOW.covers(extent.span()) {
-                fetch(extent, Goal::Read, PageSet::single(0));
+                self.prefetch(extent, Goal::Read, PageSet::single(0));
             }
         }
+    }
+
+    /// Returns the pages that it asked for. A stop waits for this thread, and then for its
+    /// transfers, so they cannot cross a cut.
+    pub fn prefetch(&self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
+        self.node
+            .shard(extent)
+            .step(extent, |shard, host| shard.prefetch(host, extent, goal, pages))
     }
 }

@@ -22,8 +22,7 @@ impl Guest {
         extents.dedup();
         for extent in extents {
             let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
-            let mut shard = self.node.shard(extent);
-            shard.step(extent, |shard, host| shard.prefetch(host, extent, Goal::Write, pages));
+            self.prefetch(extent, Goal::Write, pages);
         }
     }
 }

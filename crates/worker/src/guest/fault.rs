@@ -59,15 +59,15 @@ impl Guest {
         self.tighten_grip();
         self.sight_fault(registers);
         self.is_spinning = self.looks_like_spinning(registers);
-        let served = self.serve(Addr(registers.rip), fault);
+        let served = self.serve(registers, fault);
         self.is_spinning = false;
         self.loosen_grip();
         served
     }
 
-    fn serve(&mut self, instruction: Addr, fault: PageFault) -> Result<(), Miss> {
+    fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.region_allowing(fault.addr, fault.access, fault.fetch)?;
-        let plan = self.plan_fault(instruction, fault, region);
+        let plan = self.plan_fault(registers, fault, region);
         let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
         self.book_fetch(fault.addr.page(), began);

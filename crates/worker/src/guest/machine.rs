@@ -88,7 +88,10 @@ impl Machine for Guest {
         bitset: u32,
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
-        self.wait_on(word, expected, bitset, deadline)
+        let deadline = self.begin_sleep(deadline);
+        let end = self.wait_on(word, expected, bitset, deadline)?;
+        self.end_sleep(end == WaitEnd::TimedOut);
+        Ok(end)
     }
 
     fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
@@ -119,7 +122,10 @@ impl Machine for Guest {
     }
 
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {
-        self.sleep(Patience::UntilWanted, deadline)
+        let later = self.begin_sleep(deadline);
+        let slept = self.sleep(Patience::UntilWanted, later);
+        self.end_sleep(slept.is_ok());
+        slept
     }
 
     fn yield_now(&mut self) {

@@ -14,8 +14,10 @@ mod grip;
 mod machine;
 mod mappings;
 mod pins;
+mod poll;
 mod profile;
 mod stall;
+mod walk;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -29,7 +31,7 @@ use profile::Profile;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
-use tessellate_policy::{Latency, ReadAhead};
+use tessellate_policy::{Latency, Poller, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
 use tessellate_wire::{Consistency, ToLauncher, Traveller};
@@ -52,6 +54,8 @@ struct Guest {
     cpu_time_elsewhere: Duration,
     moves: u64,
     read_ahead: ReadAhead,
+    walks: Walks,
+    poller: Poller,
     /// The page and instruction of the last fault, if it was served as a load.
     last_load: Option<(Page, Addr)>,
     grip: Option<Grip>,
@@ -124,6 +128,8 @@ impl Guest {
             cpu_time_elsewhere: Duration::ZERO,
             moves: 0,
             read_ahead: ReadAhead::default(),
+            walks: Walks::default(),
+            poller: Poller::default(),
             last_load: None,
             grip: None,
             latency: Latency::default(),

@@ -30,7 +30,7 @@ pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
-use tessellate_policy::{Heat, Readers, Updates};
+use tessellate_policy::{Heat, Lookups, Readers, Updates};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
 use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
@@ -52,6 +52,7 @@ pub struct Memory {
     pub frames: Frames,
     pub hot: HotPages,
     pub updates: Mutex<Updates>,
+    pub lookups: Mutex<Lookups>,
     alarms: Alarms,
     unsettled: Unsettled,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
@@ -97,6 +98,7 @@ impl Memory {
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
             hot: HotPages::default(),
             updates: Mutex::default(),
+            lookups: Mutex::default(),
             alarms: Alarms::default(),
             unsettled: Unsettled::default(),
             refusing_offers: AtomicBool::new(false),
