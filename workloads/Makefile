@@ -2,11 +2,11 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin
+all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/lookups $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin
 
 $(OUT)/%: %.c
 	mkdir -p $(OUT)
-	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS)
+	$(CC) $(CFLAGS) -pthread -Wall -Wextra -o $@ $< $(LDFLAGS) -lm
 
 $(OUT)/digest.py: digest.py
 	install -D $< $@

@@ -118,6 +118,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "origin_calls": total(|node| node.origin_calls),
         "calls_on_loan": total(|node| node.calls_on_loan),
         "delegations": total(|node| node.delegations),
+        "input_bytes_saved": total(|node| node.input_bytes_saved),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),
         "postponed_requests": total(|node| node.postponed),

@@ -18,7 +18,7 @@ mod sites;
 mod updates;
 mod walk;
 
-pub use eviction::Watermarks;
+pub use eviction::{Lap, Watermarks, Worth};
 pub use heat::Heat;
 pub use hold::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD};
 pub use lookups::{Lookups, Visit};

@@ -179,6 +179,9 @@ pub struct RunArguments {
     /// Try spreading with all threads at once, to measure what sending a few ahead gains
     #[arg(long)]
     pub no_scouts: bool,
+    /// Evict the extents that have gone longest without a fault, whatever they are worth
+    #[arg(long)]
+    pub no_ranked_eviction: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -146,6 +146,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             follow_pointers: !arguments.no_follow_pointers,
             copy_tables: !arguments.no_copy_tables,
             oversleep: !arguments.no_oversleep,
+            ranked_eviction: !arguments.no_ranked_eviction,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

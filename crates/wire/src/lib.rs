@@ -141,6 +141,8 @@ pub struct Shortcuts {
     pub copy_tables: bool,
     /// A thread whose polling takes pages from other nodes sleeps longer than it asks to.
     pub oversleep: bool,
+    /// Pages that come straight back after an eviction are kept in preference to others.
+    pub ranked_eviction: bool,
 }
 
 /// When an access goes to its page, rather than the page to the access.
@@ -188,6 +190,8 @@ pub struct NodeStats {
     /// Calls that waited for the origin, and those that a file on loan served instead.
     pub origin_calls: u64,
     pub calls_on_loan: u64,
+    /// What compression took off the input that came to this node.
+    pub input_bytes_saved: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
     /// Requests for pages that had to wait for room to send them.

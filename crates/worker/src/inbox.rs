@@ -41,6 +41,7 @@ impl Handler for Inbox {
             }
             ToWorker::Loan(file, message) => self.node().on_lender(file, message),
             ToWorker::Packed { packing, bytes, len } => {
+                self.node().stats.input_bytes_saved.add((len - bytes.len()) as u32);
                 let bytes = tessellate_net::unpack(packing, bytes, len);
                 self.on_message(from, &bytes.expect("the same build packed it"));
             }

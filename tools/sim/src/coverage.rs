@@ -34,6 +34,7 @@ pub enum Mark {
     NoRoomToAcquire,
     NoRoomToFill,
     SpareDropped,
+    CleanPageBlanked,
     Adopted,
     AdoptedWhileShared,
     Prefetched,

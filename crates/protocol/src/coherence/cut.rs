@@ -1,7 +1,7 @@
 //! A node's part in a checkpoint: the pages that it owned at one moment, saved while it runs on.
 //!
 //! A cut is made when no transfer is under way anywhere, so every page is saved by exactly one
-//! node. Blank pages need no saving. Whatever is about to change or drop a page of the cut has it
+//! node. Blank and clean pages need no saving. Whatever is about to change or drop a page of the cut has it
 //! preserved first, and the same rule tells which extents the next checkpoint can skip.
 
 use tessellate_types::{Extent, PageSet};
@@ -45,14 +45,16 @@ impl<C> Shard<C> {
     /// `can_reuse` says whether the host still has what it preserved of an extent before.
     pub fn cut(&mut self, can_reuse: impl Fn(Extent) -> bool) -> Vec<Piece> {
         let mut pieces = Vec::new();
-        for (&extent, line) in &mut self.lines {
-            assert!(line.transfers.is_empty() && !line.last_cut.owed, "a cut out of turn");
-            assert!(line.parts.split_pages().is_empty(), "a cut of a split page");
-            let (has, last) = (line.has, line.last_cut);
-            let pages = has.owned & has.resident;
+        assert!(self.awaits_nothing(), "a cut during a transfer");
+        let is_whole = |line: &Line<C>| line.parts.split_pages().is_empty();
+        assert!(self.lines.values().all(is_whole), "a cut of a split page");
+        for (&extent, standing) in &mut self.standings {
+            let (has, last) = (standing.has, standing.last_cut);
+            assert!(!last.owed, "a cut out of turn");
+            let pages = has.precious();
             let unchanged = pages == last.pages && !last.changed && can_reuse(extent);
             let owed = !unchanged && !pages.is_empty();
-            line.last_cut =
+            standing.last_cut =
                 LastCut { pages, owed, changed: false, sealed: has.writable & has.resident };
             if !pages.is_empty() {
                 pieces.push(Piece { extent, pages, unchanged });

@@ -238,6 +238,13 @@ impl Entry {
         self.active.is_empty() && self.queued.is_empty() && self.visits.is_empty()
     }
 
+    /// Most entries are used a few times and then only kept.
+    pub fn shrink(&mut self) {
+        if self.is_settled() {
+            (self.active, self.queued, self.visits) = Default::default();
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.is_settled() && self.holders.all().is_empty()
     }

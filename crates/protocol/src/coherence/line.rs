@@ -22,6 +22,8 @@ pub struct Holdings {
     pub writable: PageSet,
     /// Held, and not blank.
     pub resident: PageSet,
+    /// Resident, not Modified, and still as their mapping filled them. They can be filled again.
+    pub clean: PageSet,
 }
 
 impl Holdings {
@@ -35,6 +37,11 @@ impl Holdings {
         }
     }
 
+    /// The pages whose content would be lost with this node.
+    pub fn precious(self) -> PageSet {
+        (self.owned & self.resident) - self.clean
+    }
+
     pub fn blank(self) -> PageSet {
         self.held - self.resident
     }
@@ -45,6 +52,13 @@ pub(super) struct Pin {
     pub ticket: Ticket,
     pub goal: Goal,
     pub pages: PageSet,
+}
+
+/// All that is left of a line while nothing happens to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Standing {
+    pub has: Holdings,
+    pub last_cut: LastCut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -91,14 +105,22 @@ impl<C> Line<C> {
         let (need, want) = (need & self.has.blank(), want & self.has.blank());
         let pages = site.reserve(need, want)?;
         self.install(site, pages, content);
+        self.has.clean |= pages - self.has.writable;
         Ok(())
+    }
+
+    pub fn expect_only_reads(&mut self, pages: PageSet) {
+        let writing = self.pins.iter().filter(|pin| pin.goal == Goal::Write).map(|pin| pin.pages);
+        self.has.writable -= (pages & self.has.blank()) - writing.collect();
     }
 
     pub fn drop_spares<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) -> PageSet {
         let in_use = self.asked() | self.pins.iter().map(|pin| pin.pages).collect();
         let spare = pages & (self.has.held - self.has.owned - in_use);
         self.invalidate(site, spare);
-        spare
+        let blanked = pages & (self.has.clean - in_use);
+        self.drop_frames(site, blanked);
+        spare | blanked
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.
@@ -135,6 +157,7 @@ impl<C> Line<C> {
             site.host.unprotect(site.extent, protected);
         }
         self.has.writable |= pages;
+        self.has.clean -= pages;
     }
 
     pub fn stop_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
@@ -146,15 +169,21 @@ impl<C> Line<C> {
         self.last_cut.sealed -= pages;
     }
 
-    pub fn invalidate<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+    fn drop_frames<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
         let resident = pages & self.has.resident;
         if !resident.is_empty() {
             self.before_change(site, resident);
             site.host.remove(site.extent, resident);
             site.host.unreserve(resident.count());
         }
-        let Holdings { held, owned, writable, resident } = &mut self.has;
-        [held, owned, writable, resident].into_iter().for_each(|set| *set -= pages);
+        self.has.resident -= pages;
+        self.has.clean -= pages;
+    }
+
+    pub fn invalidate<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+        self.drop_frames(site, pages);
+        let Holdings { held, owned, writable, .. } = &mut self.has;
+        [held, owned, writable].into_iter().for_each(|set| *set -= pages);
         self.last_cut.sealed -= pages;
     }
 
@@ -164,7 +193,8 @@ impl<C> Line<C> {
     }
 
     pub fn check(&self) {
-        let Holdings { held, owned, writable, resident } = self.has;
+        let Holdings { held, owned, writable, resident, clean } = self.has;
+        assert!((resident - writable).covers(clean), "{:?}", self.has);
         assert!(held.covers(owned | resident) && owned.covers(writable), "{:?}", self.has);
         assert!(self.pins.iter().all(|pin| self.has.meeting(pin.goal).covers(pin.pages)));
     }
@@ -175,6 +205,23 @@ impl<C> Line<C> {
             && self.recalls.is_empty()
             && self.relays.is_empty()
             && !self.parts.holds_visits()
+    }
+
+    /// Whether its [`Standing`] says everything.
+    pub fn is_at_rest(&self) -> bool {
+        // Every field is named, so that a new one cannot be overlooked.
+        let Line {
+            has: _,
+            last_cut: _,
+            queue,
+            pins,
+            waiting: _,
+            transfers: _,
+            recalls: _,
+            relays: _,
+            parts,
+        } = self;
+        self.is_settled() && pins.is_empty() && parts.is_empty() && *queue == Queue::default()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -8,7 +8,8 @@
 //! copy unasked; a sharer may do so silently, and the directory's list of sharers is a superset.
 //!
 //! A copy may be *blank*: held, but with no frame behind it, because nobody has given the page
-//! content yet. Blank pages cost no memory and travel without data.
+//! content yet. Blank pages cost no memory and travel without data. One that is filled
+//! while it is Shared is *clean* until it is next Modified, and may be made blank again.
 //!
 //! # A transfer
 //!
@@ -57,7 +58,7 @@ pub use cut::Piece;
 use directory::Entry;
 pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;
-use line::Line;
+use line::{Line, Standing};
 pub use message::{Body, Goal, Message, Need, Request};
 pub use split::{Delegation, Ran, SplitMessage};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, PageSet};
@@ -74,6 +75,9 @@ pub struct Shard<C> {
     me: NodeId,
     nodes: u16,
     fan_out: FanOut,
+    /// For every extent that is held. With a large heap this is most of the runtime's memory.
+    standings: BTreeMap<Extent, Standing>,
+    /// Only those with something under way. Their standings count, rather than their own copies.
     lines: BTreeMap<Extent, Line<C>>,
     directory: BTreeMap<Extent, Entry>,
     custody: Custody,
@@ -98,7 +102,8 @@ impl<H: Host> Site<'_, H> {
 impl<C> Shard<C> {
     pub fn new(me: NodeId, nodes: u16, fan_out: FanOut) -> Self {
         let custody = Custody::of_own(me);
-        Shard { me, nodes, fan_out, lines: BTreeMap::new(), directory: BTreeMap::new(), custody }
+        let (standings, lines, directory) = Default::default();
+        Shard { me, nodes, fan_out, standings, lines, directory, custody }
     }
 
     /// Asks for pages. The host's `resolve` tells when they are here, perhaps before this returns.
@@ -143,8 +148,19 @@ impl<C> Shard<C> {
         self.with_line(host, extent, |line, site| line.fill(site, need, want, content))
     }
 
-    /// Drops those of `pages` that another node owns and nobody here is using, and returns them.
-    /// To be rid of a page that it owns, a node has another one prefetch it with [`Goal::Adopt`].
+    /// Gives up the right to write those of `pages` that are blank, so that they are clean once
+    /// they are filled. A store to one then costs a request.
+    pub fn expect_only_reads(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        extent: Extent,
+        pages: PageSet,
+    ) {
+        self.with_line(host, extent, |line, _| line.expect_only_reads(pages));
+    }
+
+    /// Of the `pages` that nobody here is using, drops those that another node owns, makes clean
+    /// ones blank again, and returns both. To be rid of any other page, a node has another one prefetch it with [`Goal::Adopt`].
     pub fn drop_spares(
         &mut self,
         host: &mut impl Host<Content = C>,
@@ -234,11 +250,11 @@ impl<C> Shard<C> {
     }
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
-        self.lines.get(&extent).map(|line| line.has).unwrap_or_default()
+        self.standings.get(&extent).map(|standing| standing.has).unwrap_or_default()
     }
 
     pub fn all_holdings(&self) -> impl Iterator<Item = (Extent, Holdings)> {
-        self.lines.iter().map(|(extent, line)| (*extent, line.has))
+        self.standings.iter().map(|(extent, standing)| (*extent, standing.has))
     }
 
     /// Whether another node is waiting for a pin in this extent to be released.
@@ -272,13 +288,19 @@ impl<C> Shard<C> {
         change: impl FnOnce(&mut Line<C>, &mut Site<H>) -> T,
     ) -> T {
         let site = &mut self.site(host, extent);
+        let standing = self.standings.entry(extent).or_default();
         let line = self.lines.entry(extent).or_default();
+        (line.has, line.last_cut) = (standing.has, standing.last_cut);
         let result = change(line, site);
         line.serve_parts(site);
         line.serve_recalls(site);
         line.serve_waiters(site);
         line.check();
+        *standing = Standing { has: line.has, last_cut: line.last_cut };
         if line.is_empty() {
+            self.standings.remove(&extent);
+        }
+        if line.is_at_rest() {
             self.lines.remove(&extent);
         }
         result
@@ -299,6 +321,8 @@ impl<C> Shard<C> {
         entry.start_transfers(site);
         if entry.is_empty() {
             self.directory.remove(&extent);
+        } else {
+            entry.shrink();
         }
     }
 }

@@ -108,6 +108,11 @@ impl<C> Parts<C> {
     pub fn borrows(&self) -> bool {
         !self.borrowed.is_empty()
     }
+
+    pub fn is_empty(&self) -> bool {
+        let Parts { splits, borrowed, held } = self;
+        splits.is_empty() && borrowed.is_empty() && held.is_empty()
+    }
 }
 
 impl<C> Split<C> {

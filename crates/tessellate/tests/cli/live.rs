@@ -36,13 +36,18 @@ impl LiveJob {
     }
 
     pub fn start(options: &[&str]) -> LiveJob {
+        LiveJob::of("tally", options)
+    }
+
+    /// For another guest that says "ready", and then waits for its input to end.
+    pub fn of(name: &str, options: &[&str]) -> LiveJob {
         let scratch = TempDir::new().unwrap();
         // Too long for a socket's address, as a workflow engine's often are.
         let job_dir = format!("{}/{}", scratch.path().display(), "deep/".repeat(30));
         let file = |name| File::create(scratch.path().join(name)).unwrap();
         let mut command = Command::new(TESSELLATE);
         command.args(["run", "--placement", "spread", "--job-dir", &job_dir]).args(options);
-        command.arg("--").arg(guest("tally")).process_group(0);
+        command.arg("--").arg(guest(name)).process_group(0);
         command.stdin(Stdio::piped()).stdout(file("stdout")).stderr(file("stderr"));
         let launcher = Owned(command.spawn().unwrap());
 
@@ -97,7 +102,7 @@ impl LiveJob {
         eventually("the nodes' processes to end", || all_gone().then_some(()));
     }
 
-    fn read(&self, name: &str) -> String {
+    pub fn read(&self, name: &str) -> String {
         fs::read_to_string(self.scratch.path().join(name)).unwrap()
     }
 }

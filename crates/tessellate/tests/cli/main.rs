@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bank;
+mod capacity;
 mod control;
 mod failures;
 mod file_loans;

@@ -29,7 +29,8 @@ impl Guest {
         if !self.node.plan.read_ahead {
             return self.plan_access(fault, region, page.span());
         }
-        if !region.mapping.prot.allows(Access::Write) {
+        let is_squeezed = self.node.is_squeezed(page.extent());
+        if !region.mapping.prot.allows(Access::Write) && !is_squeezed {
             // Nobody can be writing it, so more of it can do no harm.
             let mut plan = self.plan_access(fault, region, page.extent().span());
             plan.need.want = page.extent().pages_in(region.span);
@@ -41,6 +42,9 @@ impl Guest {
         let ahead = Span::at(page.addr(), u64::from(pages) * PAGE_SIZE);
         let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
 
+        if is_squeezed {
+            return plan;
+        }
         let shard = self.node.shard(page.extent());
         let (has, heat) = (shard.holdings(page.extent()), shard.heat(page.extent()));
         drop(shard);

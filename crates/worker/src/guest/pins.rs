@@ -7,7 +7,7 @@ use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_linux::{Interrupted, Machine};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
-use tessellate_types::{Access, Backing, Extent, Page, PageSet};
+use tessellate_types::{Access, Backing, Extent, Page, PageSet, Region};
 
 use super::fault::{Miss, Refusal};
 use super::{Guest, Patience};
@@ -143,6 +143,8 @@ impl Guest {
         let (node, extent) = (self.node, page.extent());
         let region = node.view.region(page.addr()).ok_or(Setback::Remapped)?;
 
+        let is_worth_refilling = is_large_input(region, node.plan.memory_budget_bytes);
+
         let (region, want, content) = match region.mapping.backing {
             Backing::Zeroes => {
                 let region = region.clip(extent.span());
@@ -167,10 +169,23 @@ impl Guest {
         let mut shard = node.shard(extent);
         let filled = node.view.while_mapped(region, || {
             let need = page.as_set();
-            shard.step(extent, |shard, host| shard.fill(host, extent, need, want, &content))
+            shard.step(extent, |shard, host| {
+                if is_worth_refilling {
+                    shard.expect_only_reads(host, extent, want);
+                }
+                shard.fill(host, extent, need, want, &content)
+            })
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
     }
+}
+
+/// Its pages are kept clean, so that they need be neither handed over nor saved. That costs them
+/// their huge frames, so a file that fits easily is left alone.
+fn is_large_input(region: Region, budget_bytes: u64) -> bool {
+    matches!(region.mapping.backing, Backing::File { .. })
+        && !region.mapping.prot.allows(Access::Write)
+        && region.span.len() > budget_bytes / 4
 }
 
 fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
 
+use super::victims::{Choice, Hand, Victims, Visit};
 use crate::mailbox::{Mailbox, unpack};
 use crate::node::Node;
 use crate::peer::{Peer, Response};
@@ -26,7 +27,8 @@ type Batch = Vec<(Extent, PageSet)>;
 pub fn evict(node: &'static Node) {
     let frames = &node.memory.frames;
     frames.evictor.get_or_init(thread::current);
-    let mut evictor = Evictor { node, mailbox: node.post.open(), last_taker: node.id };
+    let giver = Giver { node, mailbox: node.post.open(), last_taker: node.id };
+    let mut evictor = Evictor { node, hand: Hand::default(), giver };
     let mut hopeless_rounds = 0;
     loop {
         let stuck = frames.take_stuck();
@@ -68,58 +70,61 @@ pub fn adopt(node: &'static Node, offered: Batch, stuck: bool) -> Batch {
 
 struct Evictor {
     node: &'static Node,
+    hand: Hand,
+    giver: Giver,
+}
+
+/// Finds other nodes for the pages that have no other copy.
+struct Giver {
+    node: &'static Node,
     mailbox: Mailbox<'static>,
     /// It is asked first next time.
     last_taker: NodeId,
 }
 
 impl Evictor {
-    /// Evicts the coldest pages down to the low mark, if it can. Returns how many went.
+    /// Evicts down to the low mark, if it can. Returns how many pages went.
     fn round(&mut self, stuck: bool) -> u32 {
-        let frames = &self.node.memory.frames;
-        let excess = || frames.reserved().saturating_sub(frames.marks.low());
-        let (mut evicted, mut anyone_has_room) = (0, true);
-        let mut victims = self.coldest_first().into_iter().peekable();
-
-        while excess() > 0 && victims.peek().is_some() {
-            let (mut batch, mut batched) = (Batch::new(), 0);
-            while batched < excess().min(OFFER_PAGES)
-                && let Some(extent) = victims.next()
-            {
-                let mut shard = self.node.shard(extent);
-                let resident = shard.holdings(extent).resident;
-                let dropped = shard.step(extent, |s, host| s.drop_spares(host, extent, resident));
-                evicted += dropped.count();
-                let owned = resident & shard.holdings(extent).owned;
-                if anyone_has_room && !owned.is_empty() {
-                    batch.push((extent, owned));
-                    batched += u64::from(owned.count());
-                }
-            }
-            if !batch.is_empty() {
-                let handed_over = self.hand_over(&batch, stuck);
-                anyone_has_room = handed_over > 0;
-                evicted += handed_over;
-            }
+        let is_choosy = self.node.plan.shortcuts.ranked_eviction;
+        let mut evicted = if is_choosy { self.sweep(Choice::ByWorth, stuck) } else { 0 };
+        if evicted == 0 && (stuck || !is_choosy) {
+            evicted = self.sweep(Choice::Oldest, stuck);
         }
         self.node.stats.evicted_pages.add(evicted);
         evicted
     }
 
-    fn coldest_first(&self) -> Vec<Extent> {
-        let mut extents = Vec::new();
-        for shard in &self.node.memory.shards {
-            let shard = shard.lock();
-            let resident =
-                shard.protocol.all_holdings().filter(|(_, has)| !has.resident.is_empty());
-            extents.extend(resident.map(|(extent, _)| {
-                (shard.notes.heat.get(&extent).copied().unwrap_or_default().last_fault(), extent)
-            }));
-        }
-        extents.sort_unstable();
-        extents.into_iter().map(|(_, extent)| extent).collect()
-    }
+    fn sweep(&mut self, choice: Choice, stuck: bool) -> u32 {
+        let node = self.node;
+        let excess =
+            || node.memory.frames.reserved().saturating_sub(node.memory.frames.marks.low());
+        let mut victims = Victims::new(node, choice, &mut self.hand);
+        let (mut evicted, mut anyone_has_room, mut is_over) = (0, true, false);
 
+        while excess() > 0 && !is_over {
+            let (mut batch, mut batched) = (Batch::new(), 0);
+            while batched < excess().min(OFFER_PAGES) {
+                let Some(Visit { extent, dropped, precious }) = victims.next() else {
+                    is_over = true;
+                    break;
+                };
+                evicted += dropped.count();
+                if anyone_has_room && !precious.is_empty() {
+                    batch.push((extent, precious));
+                    batched += u64::from(precious.count());
+                }
+            }
+            if !batch.is_empty() {
+                let handed_over = self.giver.hand_over(&batch, stuck);
+                anyone_has_room = handed_over > 0;
+                evicted += handed_over;
+            }
+        }
+        evicted
+    }
+}
+
+impl Giver {
     /// Returns how many pages another node agreed to take.
     fn hand_over(&mut self, batch: &Batch, stuck: bool) -> u32 {
         let (node, nodes) = (self.node, self.node.plan.nodes);
@@ -132,6 +137,9 @@ impl Evictor {
             let taken = unpack!(self.mailbox.response(), Response::Adopting(taken) => taken);
             if !taken.is_empty() {
                 self.await_departure(&taken);
+                taken
+                    .iter()
+                    .for_each(|&(extent, pages)| node.shard(extent).on_evicted(extent, pages));
                 return taken.iter().map(|(_, pages)| pages.count()).sum();
             }
         }

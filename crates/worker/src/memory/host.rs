@@ -38,7 +38,7 @@ impl Driver<'_> {
     /// A page that is protected and then dropped was taken once.
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
-            self.notes.heat.entry(extent).or_default().on_taken(pages, self.node.now());
+            self.notes.heat.entry(extent).and_modify(|it| it.on_taken(pages, self.node.now()));
             self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
         }
     }

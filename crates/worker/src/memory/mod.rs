@@ -9,6 +9,7 @@ mod host;
 mod hot;
 mod huge;
 mod reclaim;
+mod victims;
 mod view;
 
 use std::collections::VecDeque;
@@ -30,7 +31,7 @@ pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
-use tessellate_policy::{Heat, Lookups, Readers, Updates};
+use tessellate_policy::{Heat, Lookups, Readers, Updates, Worth};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
 use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
@@ -46,6 +47,10 @@ const SHARDS: usize = 128;
 pub const MOST_NEEDED_PAGES: u32 = 16;
 /// How long to give the evictor before asking for room again.
 pub const ROOM_RETRY: Duration = Duration::from_micros(250);
+
+/// What is known of an extent that has had no fault for this long can be forgotten.
+const COLD: Duration = Duration::from_secs(20);
+const COLD_IF_GONE: Duration = Duration::from_secs(1);
 
 pub struct Memory {
     shards: Vec<Mutex<ShardState>>,
@@ -74,6 +79,8 @@ struct ShardState {
 /// What policy has learnt about the shard's extents.
 #[derive(Default)]
 struct Notes {
+    /// Only for extents that the evictor has been to.
+    worth: FxHashMap<Extent, Worth>,
     heat: FxHashMap<Extent, Heat>,
     locks: FxHashMap<Extent, Locks>,
     /// Only of those that have their home here.
@@ -208,6 +215,7 @@ impl Locked {
     }
 
     pub fn heat_mut(&mut self, extent: Extent) -> &mut Heat {
+        self.forget_cold_before_growing();
         self.state.notes.heat.entry(extent).or_default()
     }
 
@@ -218,5 +226,19 @@ impl Locked {
     pub fn note_lock(&mut self, word: Addr) {
         let locks = self.state.notes.locks.entry(word.page().extent()).or_default();
         locks.on_wait(word, self.node.now());
+    }
+
+    /// Or every extent that was ever here would cost memory until the job ends.
+    fn forget_cold_before_growing(&mut self) {
+        let ShardState { protocol, notes: Notes { heat, .. }, .. } = &mut *self.state;
+        if heat.len() == heat.capacity() {
+            let now = self.node.now();
+            heat.retain(|&extent, heat| {
+                let is_gone = protocol.holdings(extent).held.is_empty();
+                now.since(heat.last_fault()) < if is_gone { COLD_IF_GONE } else { COLD }
+            });
+            // Otherwise a few removals would bring us straight back.
+            heat.reserve(heat.len() / 4 + 1);
+        }
     }
 }

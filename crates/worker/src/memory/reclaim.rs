@@ -24,7 +24,7 @@ impl Memory {
         let of_shard = |shard: &antidote::Mutex<super::ShardState>| -> u64 {
             let shard = shard.lock();
             let holdings = shard.protocol.all_holdings();
-            holdings.map(|(_, has)| u64::from((has.owned & has.resident).count())).sum()
+            holdings.map(|(_, has)| u64::from(has.precious().count())).sum()
         };
         self.shards.iter().map(of_shard).sum()
     }

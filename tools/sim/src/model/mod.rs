@@ -212,8 +212,12 @@ impl Step<'_> {
     }
 
     fn drop_spares(&mut self, node: NodeId, extent: Extent, pages: PageSet) {
-        let dropped =
-            self.call(node, &[extent], |shard, host| shard.drop_spares(host, extent, pages));
+        let had = self.nodes[node.index()].shard.holdings(extent);
+        let dropped = self.call(node, &[extent], |shard, host| {
+            shard.expect_only_reads(host, extent, pages);
+            shard.drop_spares(host, extent, pages)
+        });
+        self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageBlanked);
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);
     }
 

@@ -1,0 +1,7 @@
+//! When a node makes room, and which pages go.
+
+mod watermarks;
+mod worth;
+
+pub use watermarks::Watermarks;
+pub use worth::{Lap, Worth};
