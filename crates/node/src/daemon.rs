@@ -24,6 +24,8 @@ use crate::wards::Wards;
 
 const SECOND: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const REMEMBERED_ENDINGS: usize = 16;
+/// Less than a launcher waits for a new worker.
+const EXIT_PATIENCE: Timespec = Timespec { tv_sec: 8, tv_nsec: 0 };
 
 struct Daemon {
     credentials: Credentials,
@@ -110,10 +112,25 @@ impl Daemon {
         Ok(())
     }
 
+    /// Their launcher may have died just now. A new worker measures the free memory as it starts,
+    /// and gigabytes take seconds to free.
+    fn end_predecessors(&self, seat: Seat) {
+        let is_outdated =
+            |old: &&Arc<Tenant>| old.seat.job == seat.job && old.seat.epoch < seat.epoch;
+        let outdated: Vec<_> = self.workers.lock().values().filter(is_outdated).cloned().collect();
+        for tenant in outdated {
+            let _ = pidfd_send_signal(&tenant.pidfd, Signal::KILL);
+            let _ = poll(&mut [PollFd::new(&tenant.pidfd, PollFlags::IN)], Some(&EXIT_PATIENCE));
+        }
+    }
+
     /// Also says whether it is new.
     fn find_or_start(&self, claim: &Claim) -> Result<(Arc<Tenant>, bool)> {
         let &Claim { ref assignment, token, may_start } = claim;
         let seat = assignment.membership.seat(assignment.node);
+        if may_start {
+            self.end_predecessors(seat);
+        }
         let mut workers = self.workers.lock();
         match workers.get(&seat) {
             Some(tenant) if tenant.token == token => return Ok((tenant.clone(), false)),
@@ -124,12 +141,6 @@ impl Daemon {
             },
             None => {}
         }
-        // Their launcher may have died just now, and the new worker needs their memory.
-        let is_outdated = |old: &Seat| old.job == seat.job && old.epoch < seat.epoch;
-        for tenant in workers.values().filter(|tenant| is_outdated(&tenant.seat)) {
-            let _ = pidfd_send_signal(&tenant.pidfd, Signal::KILL);
-        }
-
         let mut command = child::command("worker");
         tessellate_sys::leave_room_for_window(&mut command);
         let store = self.store.as_ref().map(|store| store.path().as_os_str());

@@ -12,13 +12,15 @@ use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
 use tessellate_wire::{Load, Share};
 
 use super::in_parallel;
-use super::index::Index;
+use super::index::{Chunk, Index};
 use crate::mailbox::{Mail, unpack};
 use crate::memory::{Content, MOST_NEEDED_PAGES, ROOM_RETRY};
 use crate::node::Node;
 
 /// Each loader waits for a store and then for a home, so there are more of them than cores.
 const LOADERS_PER_CORE: usize = 2;
+/// On all nodes together: enough to fill a link, and far fewer than a store lets dial at once.
+const LOADERS_PER_SHARED_PART: usize = 96;
 
 /// Returns the copies that were found damaged.
 pub fn load(
@@ -36,23 +38,37 @@ pub fn load(
     let reader = store.reader(load.catalog);
     let read = |block: &_| reader.read(block).map_err(|error| error.to_string());
 
-    let mut chunks = Vec::new();
+    // A part that many nodes share out comes from one store, over one link. So it is begun at
+    // once, beside this node's own, and few loaders are enough.
+    let loaders = node.cores.len() * LOADERS_PER_CORE;
+    let (mut own, mut shared_out, mut sharing_loaders) = (Vec::new(), Vec::new(), 0);
     for share in shares {
         let index: Index = postcard::from_bytes(&read(&share.index)?)
             .map_err(|error| format!("cannot understand {}: {error}", share.index.segment))?;
         // Neighbours stay together, since one thread probably uses them all.
         let bound = |number| index.chunks.len() * usize::from(number) / usize::from(share.of);
         let (start, end) = (bound(share.number), bound(share.number + 1));
+        let chunks = if share.of == 1 { &mut own } else { &mut shared_out };
         chunks.extend(index.chunks.into_iter().take(end).skip(start));
+        if share.of > 1 {
+            sharing_loaders =
+                loaders.min(sharing_loaders + LOADERS_PER_SHARED_PART.div_ceil(share.of.into()));
+        }
     }
-    chunks.sort_unstable_by_key(|(_, chunk)| chunk.block);
+    for chunks in [&mut own, &mut shared_out] {
+        chunks.sort_unstable_by_key(|(_, chunk)| chunk.block);
+    }
 
-    in_parallel(node.cores.len() * LOADERS_PER_CORE, &chunks, |(extent, chunk)| {
+    let load_one = |(extent, chunk): &(Extent, Chunk)| {
         let len = chunk.stored.count() as usize * PAGE_SIZE as usize;
         let bytes = tessellate_net::unpack(chunk.packing, read(&chunk.block)?, len)
             .map_err(|error| format!("cannot understand {}: {error}", chunk.block.segment))?;
         install(node, *extent, chunk.pages, &Content::from_parts(chunk.stored, bytes));
         Ok(())
+    };
+    let groups = [(loaders, own), (sharing_loaders, shared_out)];
+    in_parallel(groups.len(), &groups, |(threads, chunks)| {
+        in_parallel(*threads, chunks, load_one)
     })?;
     Ok(reader.damaged())
 }
