@@ -150,8 +150,10 @@ impl Guest {
                 let region = region.clip(extent.span());
                 (region, want & extent.pages_in(region.span), Content::default())
             }
-            // The origin is far away, so take the whole blank run.
+            // The origin is far away, so take the whole blank run, if there is room for it.
             Backing::File { .. } => {
+                let blank =
+                    if node.is_squeezed(extent) { blank & (want | page.as_set()) } else { blank };
                 let run = blank.runs().find(|run| run.contains(&page.slot())).expect("it is blank");
                 let region = region.clip(extent.span_of(run));
                 let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
