@@ -119,6 +119,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "calls_on_loan": total(|node| node.calls_on_loan),
         "delegations": total(|node| node.delegations),
         "input_bytes_saved": total(|node| node.input_bytes_saved),
+        "calls_on_lines": total(|node| node.calls_on_lines),
         "evicted_pages": total(|node| node.evicted_pages),
         "migrations": total(|node| node.migrations),
         "postponed_requests": total(|node| node.postponed),

@@ -5,7 +5,8 @@
 //! - A [`Session`] is one connection whose ends have proved that they hold the cluster's [`Key`].
 //!   One end dials; the other waits at a [`Gate`], a node's only listening port.
 //! - A [`Mesh`] is one process's connections to the rest of its job. It dials them on demand, or is
-//!   handed them by the node's daemon through a [`Hatch`].
+//!   handed them by the node's daemon through a [`Hatch`]. On the launcher's machine, a [`Line`] is
+//!   a short cut through shared memory.
 
 mod error;
 #[cfg(any(test, fuzzing))]
@@ -18,8 +19,8 @@ mod secure;
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
-    Batch, Handler, Introduction, IoThreads, Lane, Limits, Loss, Membership, Mesh, Seat, SlowLink,
-    monotonic_now,
+    Batch, Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership, Mesh, Seat,
+    SlowLink, Switchboard, monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};

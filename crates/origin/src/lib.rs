@@ -142,7 +142,7 @@ impl Origin {
             Call::Process(call) => !process::may_block(call),
         };
         if is_quick {
-            match job.serve(key.0, caller, call, None) {
+            match job.serve(Asker::Far(key.0), caller, call, None) {
                 Served::Done(result) => {
                     drop(is_retired);
                     return reply(result);
@@ -150,16 +150,21 @@ impl Origin {
                 Served::WouldWait(same) => call = same,
             }
         }
-        let cancel = Arc::<Cancel>::default();
-        job.in_flight.lock().insert(key, cancel.clone());
-        self.0.pool.run(move || {
-            let Served::Done(result) = job.serve(key.0, caller, call, Some(&cancel)) else {
-                unreachable!("it may wait")
-            };
-            job.in_flight.lock().remove(&key);
-            job.call_ended.notify_all();
-            reply(result);
-        });
+        let cancel = job.admit(key);
+        self.0
+            .pool
+            .run(move || reply(job.serve_admitted(key, Asker::Far(key.0), caller, call, &cancel)));
+    }
+
+    /// As [`Origin::submit`], for a node whose calls are cheap, on a thread that can block.
+    pub fn serve(&self, key: CallKey, caller: Caller, call: Call) -> Result<Reply, Interrupted> {
+        let is_retired = self.0.is_retired.read();
+        if *is_retired {
+            return Err(Interrupted);
+        }
+        let cancel = self.0.admit(key);
+        drop(is_retired);
+        self.0.serve_admitted(key, Asker::Near(key.0), caller, call, &cancel)
     }
 
     /// From now on, files may be lent to the nodes that use them. `post` must not block, and must
@@ -207,6 +212,14 @@ impl Origin {
     }
 }
 
+/// The node that made a call.
+#[derive(Clone, Copy)]
+enum Asker {
+    /// On this machine, and not through the network.
+    Near(NodeId),
+    Far(NodeId),
+}
+
 enum Served {
     Done(Result<Reply, Interrupted>),
     /// Nothing was done, because a loan must come back first.
@@ -214,18 +227,39 @@ enum Served {
 }
 
 impl Job {
+    /// The origin must not be retired, or retire meanwhile. From now on that waits for the call.
+    fn admit(&self, key: CallKey) -> Arc<Cancel> {
+        self.in_flight.lock().entry(key).or_default().clone()
+    }
+
+    fn serve_admitted(
+        self: &Arc<Job>,
+        key: CallKey,
+        asker: Asker,
+        caller: Caller,
+        call: Call,
+        cancel: &Cancel,
+    ) -> Result<Reply, Interrupted> {
+        let Served::Done(result) = self.serve(asker, caller, call, Some(cancel)) else {
+            unreachable!("it may wait")
+        };
+        self.in_flight.lock().remove(&key);
+        self.call_ended.notify_all();
+        result
+    }
+
     /// Only a call that can be cancelled may wait.
     fn serve(
         self: &Arc<Job>,
-        node: NodeId,
+        asker: Asker,
         caller: Caller,
         call: Call,
         cancel: Option<&Cancel>,
     ) -> Served {
         let call = match call {
-            Call::File(call) => return self.files.serve(self, node, caller, call, None, cancel),
+            Call::File(call) => return self.files.serve(self, asker, caller, call, None, cancel),
             Call::FileAgain(groundwork, call) => {
-                return self.files.serve(self, node, caller, *call, Some(groundwork), cancel);
+                return self.files.serve(self, asker, caller, *call, Some(groundwork), cancel);
             }
             Call::Process(call) => call,
         };

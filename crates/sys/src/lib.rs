@@ -25,6 +25,7 @@ pub mod outsiders;
 pub mod padding;
 mod self_test;
 mod signals;
+mod slate;
 pub mod thread;
 pub mod trace;
 mod vcpu;
@@ -34,6 +35,7 @@ mod window;
 pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
+pub use slate::Slate;
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{HUGE_PAGE_SIZE, OutOfMappings, Window, leave_room_for_window};
 

@@ -182,6 +182,9 @@ pub struct RunArguments {
     /// Evict the extents that have gone longest without a fault, whatever they are worth
     #[arg(long)]
     pub no_ranked_eviction: bool,
+    /// Send calls over TCP even from a node on this machine, to measure what shared memory gains
+    #[arg(long)]
+    pub no_lines: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

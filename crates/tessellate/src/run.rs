@@ -147,6 +147,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             copy_tables: !arguments.no_copy_tables,
             oversleep: !arguments.no_oversleep,
             ranked_eviction: !arguments.no_ranked_eviction,
+            lines: !arguments.no_lines,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

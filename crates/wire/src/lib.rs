@@ -133,6 +133,8 @@ pub struct Shortcuts {
     pub compression: bool,
     /// While threads are gathered on one node, the whole directory is kept there too.
     pub custody: bool,
+    /// If node 0 is on the launcher's machine, its calls go through shared memory.
+    pub lines: bool,
     /// A few threads try another node before all are spread.
     pub scouts: bool,
     /// A loop over a table of pointers has their targets fetched ahead of it.
@@ -192,6 +194,8 @@ pub struct NodeStats {
     pub calls_on_loan: u64,
     /// What compression took off the input that came to this node.
     pub input_bytes_saved: u64,
+    /// Those of the first that went through shared memory.
+    pub calls_on_lines: u64,
     /// Running threads that arrived from another node.
     pub migrations: u64,
     /// Requests for pages that had to wait for room to send them.

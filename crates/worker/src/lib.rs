@@ -19,6 +19,7 @@ pub mod fuzz;
 mod guest;
 mod inbox;
 mod lease;
+mod lines;
 mod loans;
 mod mailbox;
 mod memory;

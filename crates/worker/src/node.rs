@@ -18,6 +18,7 @@ use tessellate_wire::{Plan, Step, ToLauncher};
 use crate::checkpoint;
 use crate::errands::{self, Courier};
 use crate::lease::Lease;
+use crate::lines::Lines;
 use crate::loans::Loans;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
@@ -65,6 +66,7 @@ pub struct Node {
     pub post: PostOffice,
     pub courier: Courier,
     pub loans: Loans,
+    pub lines: Lines,
     pub stats: Stats,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
@@ -92,6 +94,7 @@ impl Node {
             post: PostOffice::default(),
             courier: Courier::default(),
             loans: Loans::default(),
+            lines: Lines::new(mesh.clone()),
             stats: Stats::default(),
             lease,
             relay,

@@ -17,6 +17,7 @@ pub struct Stats {
     pub origin_calls: Counter,
     pub calls_on_loan: Counter,
     pub input_bytes_saved: Counter,
+    pub calls_on_lines: Counter,
     pub migrations: Counter,
     pub postponed: Counter,
     pub peak_overhead: Mutex<Overhead>,
@@ -65,6 +66,7 @@ impl Stats {
             origin_calls: self.origin_calls.get(),
             input_bytes_saved: self.input_bytes_saved.get(),
             calls_on_loan: self.calls_on_loan.get(),
+            calls_on_lines: self.calls_on_lines.get(),
             migrations: self.migrations.get(),
             postponed: self.postponed.get(),
         }

@@ -5,6 +5,7 @@ mod deal;
 mod fleet;
 mod job;
 mod leases;
+mod lines;
 mod origin_events;
 mod plan;
 mod roster;
@@ -89,6 +90,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     }
     job.mesh
         .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
+    let _switchboard = driver.recipe.shortcuts.lines.then(|| lines::take_lines(&job));
     show(driver, &members, &fleet);
 
     let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());

@@ -23,6 +23,8 @@ const READ_BYTES: usize = 512 << 10;
 pub struct Tally {
     /// In the peer's stream: the end of the last whole frame.
     pub received: AtomicU64,
+    /// The same, once the handler has returned.
+    pub handled: AtomicU64,
     /// Counts the reads that brought any of the peer's stream.
     pub heard: AtomicU64,
     /// Counts the arrivals that the peer is waiting to hear of.
@@ -146,6 +148,7 @@ impl Inbox {
                 tally.owed.fetch_add(1, Release);
             }
             deliver(stamp, kind, message);
+            tally.handled.store(position, Release);
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ mod connect;
 pub(crate) mod header;
 pub(crate) mod inbox;
 mod limits;
+mod line;
 mod loss;
 mod outbox;
 mod poller;
@@ -38,6 +39,7 @@ pub use batch::Batch;
 pub use clock::monotonic_now;
 pub use connect::Introduction;
 pub use limits::Limits;
+pub use line::{HungUp, Knock, Line, Switchboard};
 pub use loss::Loss;
 pub use slow_link::SlowLink;
 

@@ -76,6 +76,11 @@ impl Outbox {
         !self.is_closed && (self.connection.is_none() || self.dial.is_suspect)
     }
 
+    /// Where in the stream the last message ends.
+    pub fn sent(&self) -> u64 {
+        self.awaited
+    }
+
     pub fn is_waiting(&self, tally: &Tally) -> bool {
         !self.is_closed && tally.acknowledged.load(Relaxed) < self.awaited
     }

@@ -35,7 +35,7 @@ use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
-use tessellate_types::{NodeId, Tid};
+use tessellate_types::Tid;
 
 use self::loans::Loans;
 use self::mapped::MappedFiles;
@@ -43,7 +43,7 @@ use self::request::{Request, Stop};
 use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
-use crate::{Job, Served};
+use crate::{Asker, Job, Served};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
@@ -113,7 +113,7 @@ impl Files {
     pub fn serve(
         &self,
         job: &Job,
-        node: NodeId,
+        asker: Asker,
         caller: Caller,
         call: FileCall,
         groundwork: Option<Groundwork>,
@@ -144,7 +144,7 @@ impl Files {
         request.embargoes.lock().clear();
         let reply = match outcome {
             Ok(reply) => {
-                request.consider_loan(node, &call, &reply);
+                request.consider_loan(asker, &call, &reply);
                 reply
             }
             Err(Stop::Failed(errno)) => FileReply::Failed(errno),

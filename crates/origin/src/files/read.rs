@@ -7,6 +7,7 @@ use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rustix::buffer::spare_capacity;
 use rustix::fs::{SeekFrom, seek, tell};
 use rustix::io::{ReadWriteFlags, pread, preadv2};
 use rustix::net::{RecvFlags, recv};
@@ -148,12 +149,14 @@ fn take_unread(file: &Description, at: Position, len: usize) -> Option<Vec<u8>> 
 }
 
 pub fn read_once(file: &Description, at: Position, len: usize) -> rustix::io::Result<Vec<u8>> {
-    let mut bytes = vec![0; len];
-    let count = match at {
-        Position::Current => rustix::io::read(file, &mut bytes)?,
-        Position::At(offset) => pread(file, &mut bytes, offset)?,
-        Position::Socket(flags) => recv(file, &mut bytes, RecvFlags::from_bits_retain(flags))?.0,
+    // Not zeroed: a large read of a small file would spend all its time on that.
+    let mut bytes = Vec::with_capacity(len);
+    assert_eq!(bytes.capacity(), len);
+    let room = spare_capacity(&mut bytes);
+    match at {
+        Position::Current => rustix::io::read(file, room)?,
+        Position::At(offset) => pread(file, room, offset)?,
+        Position::Socket(flags) => recv(file, room, RecvFlags::from_bits_retain(flags))?.0,
     };
-    bytes.truncate(count);
     Ok(bytes)
 }

@@ -8,6 +8,7 @@ mod failures;
 mod file_loans;
 mod hosts;
 mod launching;
+mod lines;
 mod live;
 mod placement;
 mod recovery;

@@ -5,13 +5,12 @@ use std::time::Duration;
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
-use tessellate_protocol::loan::Attempt;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
-use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
-use tessellate_wire::{CallId, Consistency, ToLauncher, Traveller};
+use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+use tessellate_wire::{Consistency, Traveller};
 
 use super::{Guest, Patience};
-use crate::mailbox::{Mail, unpack};
+use crate::mailbox::unpack;
 use crate::peer::{Peer, Response};
 
 impl Machine for Guest {
@@ -181,39 +180,5 @@ impl Machine for Guest {
 
     fn call_blocking(&mut self, caller: Caller, call: Call) -> Result<Reply, Interrupted> {
         self.call_origin(caller, call, Patience::UntilWanted)
-    }
-}
-
-impl Guest {
-    fn call_origin(
-        &self,
-        caller: Caller,
-        call: Call,
-        patience: Patience,
-    ) -> Result<Reply, Interrupted> {
-        // Node 0 is where threads are gathered, so its calls take no longer than they must.
-        let stall = || (self.node.id != NodeId(0)).then(|| self.attention.activity.stall());
-        while let Call::File(call) = &call {
-            match self.node.try_on_loan(caller, call) {
-                Attempt::Served(reply) => {
-                    self.node.stats.calls_on_loan.add(1);
-                    return Ok(Reply::File(reply));
-                }
-                Attempt::Wait => {
-                    let _stalled = stall();
-                    self.mailbox.doze(None);
-                }
-                Attempt::Forward => break,
-            }
-        }
-        let _stalled = stall();
-        self.node.stats.origin_calls.add(1);
-        let id = CallId(self.mailbox.ticket().0);
-        self.node.tell_launcher(&ToLauncher::Call(id, caller, call));
-        let mail = self.wait(patience).unwrap_or_else(|Interrupted| {
-            self.node.tell_launcher(&ToLauncher::Cancel(id));
-            self.mailbox.wait()
-        });
-        unpack!(mail, Mail::Origin(reply) => reply)
     }
 }

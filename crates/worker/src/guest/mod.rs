@@ -13,6 +13,7 @@ mod futex;
 mod grip;
 mod machine;
 mod mappings;
+mod origin;
 mod pins;
 mod poll;
 mod profile;

@@ -13,6 +13,7 @@ pub use census::Activity;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 use stop::Fork;
+use tessellate_net::Knock;
 use tessellate_sys::Kicker;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::Traveller;
@@ -49,6 +50,8 @@ pub struct Attention {
     pub activity: Activity,
     kicker: Kicker,
     sleeper: thread::Thread,
+    /// Wakes it instead, while it sleeps on a line.
+    knock: Mutex<Option<Knock>>,
     poked: AtomicBool,
     must_stop: AtomicBool,
     must_move: AtomicBool,
@@ -91,6 +94,23 @@ impl Attention {
         flag.store(true, SeqCst);
         self.kicker.kick();
         self.sleeper.unpark();
+        self.knock.lock().iter().for_each(Knock::knock);
+    }
+
+    /// The thread may then see whether it is wanted, and sleep, until it drops the result.
+    pub fn doze_on_line(&self, knock: Knock) -> DozingOnLine<'_> {
+        *self.knock.lock() = Some(knock);
+        self.activity.set_dozing(true);
+        DozingOnLine(self)
+    }
+}
+
+pub struct DozingOnLine<'a>(&'a Attention);
+
+impl Drop for DozingOnLine<'_> {
+    fn drop(&mut self) {
+        *self.0.knock.lock() = None;
+        self.0.activity.set_dozing(false);
     }
 }
 
@@ -123,6 +143,7 @@ impl Roster {
             activity,
             kicker,
             sleeper: thread::current(),
+            knock: Mutex::new(None),
             poked: AtomicBool::new(false),
             must_stop: AtomicBool::new(state.stops(tid)),
             must_move: AtomicBool::new(false),

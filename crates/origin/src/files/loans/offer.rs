@@ -13,6 +13,7 @@ use tessellate_types::NodeId;
 
 use super::habit::Use;
 use super::{Lent, Loans};
+use crate::Asker;
 use crate::files::request::Request;
 use crate::files::{Description, Files, Kind};
 
@@ -20,6 +21,8 @@ use crate::files::{Description, Files, Kind};
 const MOST_LOANS_PER_NODE: usize = 32;
 /// Closer to the end of a file, a loan would be over before it paid.
 const LEAST_TO_READ: u64 = 16 << 10;
+/// A loan's bytes go through the network. For larger calls that costs a near node more than it saves.
+const LARGEST_NEAR_CALL: u64 = 16 << 10;
 /// On a fuller disk every write waits for its result, so that `ENOSPC` reaches the program.
 const LEAST_ROOM: u64 = 1 << 30;
 /// How long another process's change to bytes that were read ahead can go unnoticed.
@@ -57,13 +60,22 @@ fn use_of(call: &FileCall, reply: &FileReply) -> Option<(Fd, Option<(Use, Use)>)
 
 impl Request<'_> {
     /// Called after a call has succeeded, and has lifted its embargoes.
-    pub fn consider_loan(&self, node: NodeId, call: &FileCall, reply: &FileReply) {
+    pub fn consider_loan(&self, asker: Asker, call: &FileCall, reply: &FileReply) {
+        let (node, is_cheaper_unlent) = match (asker, call) {
+            (
+                Asker::Near(node),
+                &FileCall::Read { len, .. } | &FileCall::Write { total: len, .. },
+            ) => (node, len > LARGEST_NEAR_CALL),
+            (Asker::Near(node) | Asker::Far(node), _) => (node, false),
+        };
         if self.files.loans.post.get().is_some()
             && self.caller.process == self.job.pid
             && let Some((fd, change)) = use_of(call, reply)
             && let Ok(file) = self.with_table(|table| table.get(fd))
         {
-            let Some((before, after)) = change else { return file.habit.lock().interrupt() };
+            let Some((before, after)) = change.filter(|_| !is_cheaper_unlent) else {
+                return file.habit.lock().interrupt();
+            };
             let has_earned = file.habit.lock().note(node, before, after);
             if has_earned {
                 self.offer(node, fd, file, after);

@@ -1,0 +1,38 @@
+//! The node's [`Line`]s to a launcher on the same machine. A thread takes one for each call.
+
+use parking_lot::Mutex;
+use tessellate_net::{Line, Mesh};
+
+/// Each costs both ends two descriptors, and the launcher a thread. Further calls use the mesh.
+const MOST_LINES: usize = 64;
+
+pub struct Lines {
+    mesh: Mesh,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The last is the most likely to have its thread still awake.
+    idle: Vec<Line>,
+    may_open: usize,
+}
+
+impl Lines {
+    pub fn new(mesh: Mesh) -> Lines {
+        Lines { mesh, state: Mutex::new(State { idle: Vec::new(), may_open: MOST_LINES }) }
+    }
+
+    pub fn take(&self) -> Option<Line> {
+        let mut state = self.state.lock();
+        if let Some(line) = state.idle.pop() {
+            return Some(line);
+        }
+        state.may_open = state.may_open.checked_sub(1)?;
+        drop(state);
+        self.mesh.open_line().inspect_err(|_| self.state.lock().may_open = 0).ok()
+    }
+
+    pub fn put_back(&self, line: Line) {
+        self.state.lock().idle.push(line);
+    }
+}
