@@ -116,6 +116,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "directory_requests": total(|node| node.directory_requests),
         "page_transfers": total(|node| node.page_transfers),
         "origin_calls": total(|node| node.origin_calls),
+        "huge_first_touches": total(|node| node.huge_first_touches),
         "calls_on_loan": total(|node| node.calls_on_loan),
         "delegations": total(|node| node.delegations),
         "input_bytes_saved": total(|node| node.input_bytes_saved),

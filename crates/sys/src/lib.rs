@@ -37,7 +37,7 @@ pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
-pub use window::{HUGE_PAGE_SIZE, OutOfMappings, Window, leave_room_for_window};
+pub use window::{HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, leave_room_for_window};
 
 /// Turns the C convention, -1 and `errno`, into a `Result`.
 fn checked<T: From<i8> + PartialEq>(result: T) -> std::io::Result<T> {

@@ -146,6 +146,9 @@ pub struct RunArguments {
     /// Keep all memory in 4 KiB frames, to measure what huge ones gain
     #[arg(long)]
     pub no_huge_pages: bool,
+    /// Give huge frames only to memory that is full already, and never at its first touch
+    #[arg(long)]
+    pub no_huge_first: bool,
     /// Never use idle cores to wait for messages, which is faster but costs CPU time
     #[arg(long)]
     pub no_polling: bool,
@@ -185,6 +188,9 @@ pub struct RunArguments {
     /// Send calls over TCP even from a node on this machine, to measure what shared memory gains
     #[arg(long)]
     pub no_lines: bool,
+    /// Start a host thread for each thread that reaches a node, to measure what reusing them gains
+    #[arg(long)]
+    pub no_spare_threads: bool,
     /// Fetch only the page that was touched, to measure what read-ahead gains
     #[arg(long)]
     pub no_read_ahead: bool,

@@ -132,6 +132,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
         shortcuts: Shortcuts {
             vdso: !arguments.no_vdso,
             huge_pages: !arguments.no_huge_pages,
+            huge_first: !arguments.no_huge_pages && !arguments.no_huge_first,
             polling: !arguments.no_polling,
             batching: !arguments.no_batching,
             guest_nice: arguments.guest_nice,
@@ -148,6 +149,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             oversleep: !arguments.no_oversleep,
             ranked_eviction: !arguments.no_ranked_eviction,
             lines: !arguments.no_lines,
+            spare_threads: !arguments.no_spare_threads,
         },
         memory_per_node: arguments.memory_per_node,
         placement: match arguments.placement {

@@ -113,6 +113,8 @@ pub struct Shortcuts {
     pub vdso: bool,
     /// Memory that has settled on a node is given huge frames.
     pub huge_pages: bool,
+    /// So is a large mapping at its first touch. Only with `huge_pages`.
+    pub huge_first: bool,
     /// While there are idle cores, threads that expect a message look for it before they sleep.
     pub polling: bool,
     /// Messages share system calls, and on a crowded node guest threads leave the sending to another.
@@ -135,6 +137,8 @@ pub struct Shortcuts {
     pub custody: bool,
     /// If node 0 is on the launcher's machine, its calls go through shared memory.
     pub lines: bool,
+    /// A host thread whose guest has left waits for another.
+    pub spare_threads: bool,
     /// A few threads try another node before all are spread.
     pub scouts: bool,
     /// A loop over a table of pointers has their targets fetched ahead of it.
@@ -189,6 +193,8 @@ pub struct NodeStats {
     /// Accesses that were made without their page being mapped here.
     pub delegations: u64,
     pub evicted_pages: u64,
+    /// First touches that were answered with a huge frame.
+    pub huge_first_touches: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.
     pub origin_calls: u64,
     pub calls_on_loan: u64,

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use antidote::Mutex;
+use antidote::{Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::{Outcome, Ran};
@@ -166,19 +166,25 @@ impl Mailbox<'_> {
 
     /// Sleeps until there is mail, the thread is unparked or `limit` passes. May return early.
     pub fn doze(&self, limit: Option<Duration>) {
-        let mut letters = self.letters.lock();
-        if !letters.mail.is_empty() {
-            return;
+        let letters = self.letters.lock();
+        if letters.mail.is_empty() {
+            self.doze_in(letters, || limit.map_or_else(thread::park, thread::park_timeout));
         }
+    }
+
+    /// The thread counts as dozing during a sleep that is not for mail.
+    pub fn doze_elsewhere<T>(&self, sleep: impl FnOnce() -> T) -> T {
+        self.doze_in(self.letters.lock(), sleep)
+    }
+
+    fn doze_in<T>(&self, mut letters: MutexGuard<Letters>, sleep: impl FnOnce() -> T) -> T {
         letters.sleeper = Some(thread::current());
         letters.dozing.store(true, Ordering::Relaxed);
         self.office.awake.fetch_sub(letters.weight, Ordering::Relaxed);
         drop(letters);
-        match limit {
-            Some(limit) => thread::park_timeout(limit),
-            None => thread::park(),
-        }
+        let result = sleep();
         self.office.rouse(&mut self.letters.lock());
+        result
     }
 
     pub fn dozing(&self) -> Arc<AtomicBool> {

@@ -17,6 +17,7 @@ use tessellate_wire::{Plan, Step, ToLauncher};
 
 use crate::checkpoint;
 use crate::errands::{self, Courier};
+use crate::guest::SpareHosts;
 use crate::lease::Lease;
 use crate::lines::Lines;
 use crate::loans::Loans;
@@ -67,6 +68,7 @@ pub struct Node {
     pub courier: Courier,
     pub loans: Loans,
     pub lines: Lines,
+    pub spare_hosts: SpareHosts,
     pub stats: Stats,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
@@ -94,6 +96,7 @@ impl Node {
             post: PostOffice::default(),
             courier: Courier::default(),
             loans: Loans::default(),
+            spare_hosts: SpareHosts::default(),
             lines: Lines::new(mesh.clone()),
             stats: Stats::default(),
             lease,

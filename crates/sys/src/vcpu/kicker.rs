@@ -12,7 +12,7 @@ pub struct Kicker(Arc<Mutex<Target>>);
 /// It is locked while in use, so that the thread's id cannot meanwhile pass to another thread.
 #[derive(Debug)]
 enum Target {
-    Thread { process: i32, thread: i32 },
+    Thread { process: i32, thread: i32, used_before: Duration },
     Gone { cpu_time: Duration },
 }
 
@@ -20,7 +20,8 @@ impl Kicker {
     pub(super) fn for_this_thread() -> Kicker {
         // SAFETY: neither call takes an argument or can fail.
         let (process, thread) = unsafe { (libc::getpid(), libc::gettid()) };
-        Kicker(Arc::new(Mutex::new(Target::Thread { process, thread })))
+        let used_before = thread_cpu_time(thread);
+        Kicker(Arc::new(Mutex::new(Target::Thread { process, thread, used_before })))
     }
 
     pub(super) fn retire(&self) {
@@ -32,16 +33,16 @@ impl Kicker {
     /// otherwise before its next instruction. Kicks that are not yet seen count as one.
     /// The runtime's own system calls are never interrupted.
     pub fn kick(&self) {
-        if let Target::Thread { process, thread } = *self.0.lock() {
+        if let Target::Thread { process, thread, .. } = *self.0.lock() {
             // SAFETY: the call takes only numbers, and the signal has a handler.
             unsafe { libc::syscall(libc::SYS_tgkill, process, thread, signals::KICK) };
         }
     }
 
-    /// What the host thread has used since it started, in the guest and in the runtime.
+    /// What the host thread has used since this was made, in the guest and in the runtime.
     pub fn cpu_time(&self) -> Duration {
         match *self.0.lock() {
-            Target::Thread { thread, .. } => thread_cpu_time(thread),
+            Target::Thread { thread, used_before, .. } => thread_cpu_time(thread) - used_before,
             Target::Gone { cpu_time } => cpu_time,
         }
     }

@@ -74,6 +74,11 @@ impl Vcpu {
         self.kicker.clone()
     }
 
+    /// For another guest: earlier kickers reach it no more, and its CPU time starts from zero.
+    pub fn start_afresh(&mut self) {
+        std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
+    }
+
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.
     pub fn run(&mut self, registers: &mut Registers) -> Trap {
         loop {

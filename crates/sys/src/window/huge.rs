@@ -13,8 +13,11 @@ pub const HUGE_PAGE_SIZE: u64 = 2 << 20;
 const MADV_COLLAPSE: i32 = 25;
 /// Before this, a collapse could race with a write-protection and undo it.
 const FIRST_SAFE_KERNEL: [u32; 2] = [6, 3];
+/// Before this, an empty page table is never freed, and would split a frame that is moved there.
+const FIRST_KERNEL_TO_MOVE: [u32; 2] = [6, 14];
 
 pub struct Huge {
+    kernel: [u32; 2],
     scratch: Reservation,
     /// The part of `scratch` that can have a huge frame.
     aligned: Span,
@@ -35,7 +38,11 @@ impl Huge {
         let aligned = Span::at(start, HUGE_PAGE_SIZE);
         scratch.protect(aligned, libc::PROT_READ | libc::PROT_WRITE).ok()?;
         scratch.advise(aligned, libc::MADV_HUGEPAGE).ok()?;
-        Some(Huge { scratch, aligned })
+        Some(Huge { kernel: version, scratch, aligned })
+    }
+
+    pub fn can_move(&self) -> bool {
+        self.kernel >= FIRST_KERNEL_TO_MOVE
     }
 
     pub fn collapse(&self, window: &Reservation, span: Span) -> bool {

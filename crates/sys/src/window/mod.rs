@@ -6,6 +6,7 @@
 
 pub(crate) mod access;
 mod huge;
+mod nursery;
 mod reservation;
 mod userfault;
 
@@ -14,11 +15,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use tessellate_types::{Addr, Extent, Prot, Span, WINDOW};
+use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
 
 use crate::{Cause, PageFault, PartialCopy, signals};
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
+pub use nursery::HugeFrame;
+use nursery::Nursery;
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
@@ -34,6 +37,7 @@ pub struct Window {
     own_memory: File,
     zeroes: Box<[u8]>,
     huge: Option<Huge>,
+    nursery: Option<Nursery>,
 }
 
 /// The host allows this process no more separately protected ranges.
@@ -82,7 +86,8 @@ impl Window {
             // Or the kernel might make some of its own accord. Only one without them refuses.
             let _ = reservation.advise(reservation.span(), libc::MADV_NOHUGEPAGE);
         }
-        let window = Window { reservation, userfault, own_memory, zeroes, huge };
+        let nursery = Nursery::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
+        let window = Window { reservation, userfault, own_memory, zeroes, huge, nursery };
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
@@ -148,6 +153,29 @@ impl Window {
     pub fn collapse(&self, start: Addr) -> bool {
         let span = Span::at(start, HUGE_PAGE_SIZE);
         self.huge.as_ref().is_some_and(|huge| huge.collapse(&self.reservation, span))
+    }
+
+    /// `None` if the kernel could not install it whole. This is the slow part, at 0.1 ms or more.
+    pub fn fresh_huge_frame(&self) -> Option<HugeFrame<'_>> {
+        self.nursery.as_ref()?.take()
+    }
+
+    /// Fills an aligned [`HUGE_PAGE_SIZE`] of absent pages with writable zeroes, in small frames
+    /// if it must.
+    pub fn install_huge(&self, start: Addr, frame: HugeFrame) {
+        let span = Span::at(start, HUGE_PAGE_SIZE);
+        // A fault leaves an empty page table in the way, and this frees it.
+        self.drop_pages(span);
+        if frame.move_to(&self.userfault, start) {
+            return;
+        }
+        // The kernel's count of what it moved cannot be relied on after an error.
+        for page in (span.start.0..span.end.0).step_by(PAGE_SIZE as usize).map(Addr) {
+            match self.userfault.copy(page, &self.zeroes[..PAGE_SIZE as usize], true) {
+                Err(error) if error.raw_os_error() == Some(libc::EEXIST) => {}
+                result => must("install", page, result),
+            }
+        }
     }
 
     /// Reads pages that are present, whatever their protection.

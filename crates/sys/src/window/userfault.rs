@@ -12,6 +12,8 @@ use crate::checked;
 const API_VERSION: u64 = 0xaa;
 const REGISTER_MISSING_AND_PROTECTED: u64 = 0b11;
 const COPY_PROTECTED: u64 = 1 << 1;
+/// `_IOWR(0xaa, 5, struct uffdio_move)`, which our bindings lack.
+const UFFDIO_MOVE: u32 = 0xc028_aa05;
 const PROTECT: u64 = 1 << 0;
 
 /// Its requests reach only the memory that was registered with it.
@@ -51,6 +53,15 @@ impl Userfault {
                 _ => Ok(copy.copy as u64),
             }
         })
+    }
+
+    /// Moves frames to absent pages. It may fail half done.
+    ///
+    /// # Safety
+    /// No Rust object may live in them.
+    pub unsafe fn take_from(&self, from: Addr, to: Span) -> io::Result<()> {
+        let (src, dst, len) = (from.0, to.start.0, to.len());
+        self.request(UFFDIO_MOVE, &mut abi::uffdio_move { dst, src, len, mode: 0, move_: 0 })
     }
 
     pub fn set_protected(&self, span: Span, protected: bool) -> io::Result<()> {

@@ -4,7 +4,7 @@ use tessellate_policy::Heat;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
-    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span, WINDOW,
+    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span, WINDOW,
 };
 
 use super::Guest;
@@ -13,6 +13,8 @@ use super::Guest;
 const BUDGET_SHARE: u64 = 64;
 /// A stream that has earned this much read-ahead gains more from it than its overrun can cost.
 const LONG_STREAM: u64 = 2 * Extent::SIZE;
+/// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
+const LARGEST_STACK: u64 = 8 << 20;
 
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct Plan {
@@ -68,6 +70,16 @@ impl Guest {
         let visit = heat.visit(page.slot(), access, self.node.now());
         self.node.plan.shortcuts.copy_tables
             && self.node.memory.lookups.lock().on_fault(instruction, visit)
+    }
+
+    /// May serve a first touch, and the 511 that would follow it, with one huge frame.
+    pub fn bet_on_block(&self, fault: PageFault, region: Region) {
+        let is_plain =
+            (region.mapping.backing, region.mapping.prot) == (Backing::Zeroes, Prot::READ_WRITE);
+        // A forked child's stores must each be seen.
+        if is_plain && region.span.len() > LARGEST_STACK && self.undo.is_none() {
+            self.node.bet_on_block(region, fault.addr);
+        }
     }
 
     /// A load may be served as the store that is about to follow it.

@@ -67,6 +67,7 @@ impl Guest {
 
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.region_allowing(fault.addr, fault.access, fault.fetch)?;
+        self.bet_on_block(fault, region);
         let plan = self.plan_fault(registers, fault, region);
         let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;

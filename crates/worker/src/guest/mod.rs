@@ -11,6 +11,7 @@ mod fault;
 mod fork;
 mod futex;
 mod grip;
+mod hosts;
 mod machine;
 mod mappings;
 mod origin;
@@ -28,6 +29,8 @@ use delegate::Experience;
 use fault::Miss;
 use fork::UndoLog;
 use grip::Grip;
+use hosts::Host;
+pub use hosts::SpareHosts;
 use profile::Profile;
 use stall::Stall;
 use tessellate_linux::calls::Caller;
@@ -35,9 +38,8 @@ use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
 use tessellate_policy::{Latency, Poller, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
-use tessellate_wire::{Consistency, ToLauncher, Traveller};
+use tessellate_wire::{ToLauncher, Traveller};
 
-use crate::errands::{self, Role};
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peer::Peer;
@@ -81,8 +83,8 @@ enum Patience {
 pub fn launch(node: &'static Node, program: Program) {
     node.roster.expect(false);
     node.spawn("guest", move || {
-        let mut guest =
-            Guest::new(node, Caller { process: program.pid, thread: program.pid }, false);
+        let caller = Caller { process: program.pid, thread: program.pid };
+        let mut guest = Guest::new(node, Host::new(node), caller, false);
         let thread = Thread::launch(&program, &mut guest);
         guest.run(thread);
     });
@@ -92,30 +94,18 @@ pub fn launch(node: &'static Node, program: Program) {
 pub fn receive(node: &'static Node, traveller: Traveller) {
     node.roster.expect(true);
     node.stats.migrations.add(u32::from(traveller.moves > 0));
-    node.spawn("guest", move || Guest::carry_on(node, traveller));
+    hosts::lodge(node, traveller);
 }
 
 /// Runs a thread from a checkpoint.
 pub fn restore(node: &'static Node, traveller: Traveller) {
     node.roster.expect(false);
-    node.spawn("guest", move || Guest::carry_on(node, traveller));
+    hosts::lodge(node, traveller);
 }
 
 impl Guest {
-    fn new(node: &'static Node, caller: Caller, placed_by_hand: bool) -> Guest {
-        sys::thread::mark_ordinary();
-        if node.plan.nodes > 1 {
-            sys::thread::step_back(node.plan.shortcuts.guest_nice);
-        }
-        errands::take_role(Role::Guest);
-        if node.plan.consistency == Consistency::Sequential
-            && let Err(error) = sys::thread::pin(&node.cores[..1])
-        {
-            node.fail(format!("cannot confine threads to one core: {error}"));
-        }
-        let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
-        let lease_end = Deadline::for_this_thread()
-            .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
+    fn new(node: &'static Node, host: Host, caller: Caller, placed_by_hand: bool) -> Guest {
+        let Host { vcpu, lease_end } = host;
         let mailbox = node.post.open_for_guest();
         let activity = Activity::new(mailbox.dozing(), placed_by_hand);
         Guest {
@@ -141,21 +131,23 @@ impl Guest {
         }
     }
 
-    fn carry_on(node: &'static Node, traveller: Traveller) {
+    /// Returns when the thread has left this node.
+    fn carry_on(node: &'static Node, host: Host, traveller: Traveller) -> Host {
         let Traveller { thread, vector_state, cpu_time, moves, placed_by_hand } = traveller;
-        let mut guest = Guest::new(node, thread.caller(), placed_by_hand);
+        let mut guest = Guest::new(node, host, thread.caller(), placed_by_hand);
         (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
         if guest.vcpu.set_vector_state(&vector_state).is_err() {
             node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
         }
         guest.run(thread);
+        Host { vcpu: guest.vcpu, lease_end: guest.lease_end }
     }
 
     fn tid(&self) -> Tid {
         self.caller.thread
     }
 
-    fn run(mut self, mut thread: Thread) {
+    fn run(&mut self, mut thread: Thread) {
         let node = self.node;
         node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
         self.check_lease();
@@ -172,7 +164,7 @@ impl Guest {
                 return self.depart(thread, to);
             }
             let flow = match self.attention.is_poked() {
-                true => thread.on_poke(&mut self),
+                true => thread.on_poke(self),
                 false => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {
@@ -219,7 +211,7 @@ impl Guest {
         Traveller { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
     }
 
-    fn depart(mut self, thread: Thread, to: NodeId) {
+    fn depart(&mut self, thread: Thread, to: NodeId) {
         self.moves += 1;
         let traveller = Box::new(self.capture(thread));
         self.node.roster.note_sent(to);

@@ -59,12 +59,14 @@ impl Guest {
     fn await_answer(&self, line: &mut Line, id: CallId, patience: Patience) -> Option<Answer> {
         idle::poll(&mut || line.has_message());
         while !line.has_message() {
-            let _dozing = self.attention.doze_on_line(line.knock());
-            let is_wanted = patience == Patience::UntilWanted && self.attention.is_wanted();
-            if is_wanted {
-                self.node.tell_launcher(&ToLauncher::Cancel(id));
-            }
-            line.sleep(is_wanted.then_some(CANCEL_AGAIN)).ok()?;
+            let sleep = || {
+                let is_wanted = patience == Patience::UntilWanted && self.attention.is_wanted();
+                if is_wanted {
+                    self.node.tell_launcher(&ToLauncher::Cancel(id));
+                }
+                self.mailbox.doze_elsewhere(|| line.sleep(is_wanted.then_some(CANCEL_AGAIN)))
+            };
+            self.attention.with_knock(line.knock(), sleep).ok()?;
         }
         line.receive().ok()
     }

@@ -19,6 +19,8 @@ pub struct Driver<'a> {
     pub(super) last_taken: Option<(Extent, PageSet)>,
     pub(super) wakes: &'a mut u64,
     pub(super) diverted: Option<Vec<(NodeId, Message<Content>)>>,
+    /// The next pages to be installed are there already, in frames that were reserved.
+    pub(super) in_place: bool,
     /// Delivered when the step is over.
     pub(super) to_self: VecDeque<Message<Content>>,
 }
@@ -82,7 +84,7 @@ impl Host for Driver<'_> {
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
-        self.node.memory.frames.reserve(least, most)
+        if self.in_place { Ok(most) } else { self.node.memory.frames.reserve(least, most) }
     }
 
     fn unreserve(&mut self, frames: u32) {
@@ -91,6 +93,9 @@ impl Host for Driver<'_> {
 
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
         self.node.memory.frames.occupy(pages.count());
+        if std::mem::take(&mut self.in_place) {
+            return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
+        }
         content.install(self.node.window, extent, pages, access);
         if access == Access::Write {
             self.note_writable(extent, pages);

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use tessellate_sys::HUGE_PAGE_SIZE;
 use tessellate_types::{Addr, Extent, PageSet, Span};
 
+use super::blocks::block_of;
 use crate::node::Node;
 
 /// A block must go this long without gaining a page. Short-lived buffers are not worth a copy.
@@ -33,7 +34,7 @@ impl Unsettled {
         if wants_huge_pages(node) {
             let mut changes = self.0.lock();
             changes.count = changes.count.saturating_add(1);
-            changes.blocks.insert(Addr(extent.span().start.0 / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE));
+            changes.blocks.insert(block_of(extent.span().start).start);
         }
     }
 }
@@ -50,6 +51,7 @@ pub fn make_huge_pages(node: &'static Node) {
     let mut waiting = FxHashSet::default();
     while wants_huge_pages(node) {
         let began = Instant::now();
+        node.review_bets();
         let changes = std::mem::take(&mut *node.memory.unsettled.0.lock());
         let settled = waiting.extract_if(|block| !changes.blocks.contains(block));
         let mut settled = settled.filter(|&block| is_whole(node, block));

@@ -1,5 +1,6 @@
 //! The node's pages: the coherence protocol, driven against the window and the network.
 
+mod blocks;
 mod content;
 pub mod custody;
 mod evictor;
@@ -31,7 +32,7 @@ pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
-use tessellate_policy::{Heat, Lookups, Readers, Updates, Worth};
+use tessellate_policy::{Heat, HugeBets, Lookups, Readers, Updates, Worth};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
 use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
@@ -58,6 +59,7 @@ pub struct Memory {
     pub hot: HotPages,
     pub updates: Mutex<Updates>,
     pub lookups: Mutex<Lookups>,
+    bets: Mutex<HugeBets>,
     alarms: Alarms,
     unsettled: Unsettled,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
@@ -106,6 +108,9 @@ impl Memory {
             hot: HotPages::default(),
             updates: Mutex::default(),
             lookups: Mutex::default(),
+            bets: Mutex::new(HugeBets::new(
+                plan.memory_budget_bytes / tessellate_sys::HUGE_PAGE_SIZE,
+            )),
             alarms: Alarms::default(),
             unsettled: Unsettled::default(),
             refusing_offers: AtomicBool::new(false),
@@ -187,6 +192,7 @@ impl Locked {
             wakes,
             last_taken: None,
             diverted: None,
+            in_place: false,
             to_self: VecDeque::new(),
         };
         let result = step(protocol, &mut driver);

@@ -43,11 +43,6 @@ impl Activity {
         Stalled(self)
     }
 
-    /// For a sleep that the mailbox knows nothing of.
-    pub(super) fn set_dozing(&self, dozing: bool) {
-        self.dozing.store(dozing, Relaxed);
-    }
-
     fn is_busy(&self) -> bool {
         (self.history.load(Relaxed) & RECENT_TICKS).count_ones() >= 2
     }

@@ -97,20 +97,12 @@ impl Attention {
         self.knock.lock().iter().for_each(Knock::knock);
     }
 
-    /// The thread may then see whether it is wanted, and sleep, until it drops the result.
-    pub fn doze_on_line(&self, knock: Knock) -> DozingOnLine<'_> {
+    /// A flag that is raised during `sleep` knocks. It must look at them first.
+    pub fn with_knock<T>(&self, knock: Knock, sleep: impl FnOnce() -> T) -> T {
         *self.knock.lock() = Some(knock);
-        self.activity.set_dozing(true);
-        DozingOnLine(self)
-    }
-}
-
-pub struct DozingOnLine<'a>(&'a Attention);
-
-impl Drop for DozingOnLine<'_> {
-    fn drop(&mut self) {
-        *self.0.knock.lock() = None;
-        self.0.activity.set_dozing(false);
+        let result = sleep();
+        *self.knock.lock() = None;
+        result
     }
 }
 

@@ -1,0 +1,89 @@
+//! Whether a first touch should be answered with a huge frame.
+//!
+//! That is a bet that the rest of the block will be used. Few bets may be open at once, and one is
+//! closed only when the block is seen to be full, so sparse memory wastes a bounded amount.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessellate_types::{Addr, JobTime};
+
+/// Open bets may cover this share of the node's memory.
+const BUDGET_SHARE: u64 = 64;
+/// About what a block costs in small frames. A huge one is five times cheaper, unless the kernel
+/// has to compact memory or a hypervisor has to find the frame.
+const FAIR_COST: Duration = Duration::from_micros(700);
+/// How much of what quick frames have saved may be spent on slow ones.
+const MOST_SAVED: Duration = Duration::from_millis(20);
+/// Beyond that, slow frames lose no more than one part in this many of one thread's time.
+const REST_PER_LOSS: u32 = 64;
+
+pub struct HugeBets {
+    /// The next to be looked at comes first.
+    open: VecDeque<Addr>,
+    most_open: usize,
+    saved: Duration,
+    rests_until: JobTime,
+}
+
+impl HugeBets {
+    pub fn new(budget_blocks: u64) -> HugeBets {
+        let most_open = (budget_blocks / BUDGET_SHARE) as usize;
+        HugeBets {
+            open: VecDeque::new(),
+            most_open,
+            saved: Duration::ZERO,
+            rests_until: JobTime(0),
+        }
+    }
+
+    pub fn may_bet(&self, now: JobTime) -> bool {
+        self.open.len() < self.most_open && now >= self.rests_until
+    }
+
+    pub fn on_bet(&mut self, block: Addr, cost: Duration, now: JobTime) {
+        self.open.push_back(block);
+        let income = self.saved + FAIR_COST;
+        self.saved = income.saturating_sub(cost).min(MOST_SAVED);
+        self.rests_until = self.rests_until.max(now) + cost.saturating_sub(income) * REST_PER_LOSS;
+    }
+
+    /// Looks at up to `most` blocks in turn. `is_settled` says whether one is full, or gone.
+    pub fn review(&mut self, most: usize, mut is_settled: impl FnMut(Addr) -> bool) {
+        for _ in 0..most.min(self.open.len()) {
+            let block = self.open.pop_front().filter(|&block| !is_settled(block));
+            self.open.extend(block);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers a block every millisecond for ten seconds, and returns how many were bet on.
+    fn bets_made(cost: Duration, fill_up: bool) -> u32 {
+        let (mut bets, mut made) = (HugeBets::new(10 * BUDGET_SHARE), 0);
+        for step in 0..10_000 {
+            let now = JobTime(0) + Duration::from_millis(step);
+            if bets.may_bet(now) {
+                bets.on_bet(Addr(step), cost, now);
+                made += 1;
+            }
+            bets.review(1, |_| fill_up);
+        }
+        made
+    }
+
+    #[test]
+    fn betting_goes_on_only_while_blocks_fill_up() {
+        assert_eq!(bets_made(FAIR_COST / 2, true), 10_000);
+        assert_eq!(bets_made(FAIR_COST / 2, false), 10);
+    }
+
+    #[test]
+    fn slow_frames_lose_little_time() {
+        let lost = bets_made(FAIR_COST * 11, true) * FAIR_COST * 10;
+        assert!((100..200).contains(&lost.as_millis()), "{lost:?}");
+    }
+}
