@@ -74,6 +74,11 @@ impl Driver {
         loop {
             let members = opened.scribe.members.clone();
             let goes_on = match epoch::run(self, opened) {
+                // The same signal may have killed whoever was reading its output.
+                Ok(End::Exited(status, origin)) if status != 0 && self.board.is_stopping() => {
+                    origin.retire();
+                    return Err(self.step_down());
+                }
                 Ok(End::Exited(status, origin)) => {
                     return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin);
                 }

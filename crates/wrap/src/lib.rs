@@ -47,14 +47,23 @@ pub fn run(
     let audience = Arc::new(Mutex::new(Audience::new(script)));
     signals::pass_on(audience.clone(), stop_signals)?;
     let mut outcome = Outcome { status: 0, runs: 0, others: BTreeSet::new() };
+    let mut has_unfinished_run = false;
     while let Some((tracee, stop)) = trace::next_stop()? {
+        let stop = match stop {
+            Stop::Signalled(signal)
+                if signals::must_wait(&audience, tracee, signal, stop_signals) =>
+            {
+                Stop::Other
+            }
+            stop => stop,
+        };
         let mut audience = audience.lock();
         audience.everyone.insert(tracee);
         // These fail only if it has just been killed, which we will hear of.
         let _ = match stop {
             Stop::Ended(status) => {
                 // A script that overlooks this must not pass for finished.
-                audience.was_stopped |=
+                has_unfinished_run |=
                     audience.launchers.contains(&tracee) && status.code() == Some(STOPPED.into());
                 audience.forget(tracee);
                 if tracee == script {
@@ -79,7 +88,7 @@ pub fn run(
             Stop::Other => tracee.resume(0),
         };
     }
-    if audience.lock().was_stopped {
+    if has_unfinished_run || audience.lock().was_stopped {
         outcome.status = STOPPED;
     }
     Ok(outcome)

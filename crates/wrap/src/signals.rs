@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
@@ -11,6 +12,9 @@ use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use tessellate_sys::child::kill;
 use tessellate_sys::trace::Tracee;
+
+/// A signal that was sent to the whole job reaches us too within this time.
+const OWN_COPY_PATIENCE: Duration = Duration::from_millis(200);
 
 pub struct Audience {
     script: Option<Tracee>,
@@ -28,24 +32,48 @@ impl Audience {
     pub fn forget(&mut self, tracee: Tracee) {
         self.script.take_if(|script| *script == tracee);
         self.everyone.remove(&tracee);
-        self.launchers.remove(&tracee);
+        if self.launchers.remove(&tracee) {
+            self.end_script_if_due();
+        }
     }
 
     fn hear(&mut self, signal: i32, is_stop: bool) {
         self.was_stopped |= is_stop;
-        for tracee in &self.everyone {
-            let signal = match signal {
-                _ if is_stop && !self.launchers.contains(tracee) => SIGTERM,
-                // A script that dies of one of these would leave its children behind.
-                SIGHUP | SIGINT | SIGQUIT | SIGTERM => signal,
-                _ if is_stop || self.script == Some(*tracee) => signal,
-                _ => continue,
-            };
-            if is_process(*tracee) {
-                // It may have just ended.
-                let _ = kill(tracee.0, signal);
-            }
+        if is_stop {
+            send(&self.launchers, signal);
+            self.end_script_if_due();
+        } else if [SIGUSR1, SIGUSR2].contains(&signal) {
+            send(&self.script, signal);
+        } else {
+            // A script that dies of it would leave its children behind.
+            send(&self.everyone, signal);
         }
+    }
+
+    /// Not before the runs have stopped: they may be writing to it, and would die of `SIGPIPE`.
+    fn end_script_if_due(&self) {
+        if self.was_stopped && self.launchers.is_empty() {
+            send(&self.everyone, SIGTERM);
+        }
+    }
+}
+
+/// Whether `signal`, on its way to `tracee`, is part of a stop that has yet to end the runs.
+pub fn must_wait(audience: &Mutex<Audience>, tracee: Tracee, signal: i32, stops: &[i32]) -> bool {
+    let launchers = audience.lock().launchers.clone();
+    if !stops.contains(&signal) || launchers.is_empty() || launchers.contains(&tracee) {
+        return false;
+    }
+    if !audience.lock().was_stopped {
+        thread::sleep(OWN_COPY_PATIENCE);
+    }
+    audience.lock().was_stopped
+}
+
+fn send<'a>(tracees: impl IntoIterator<Item = &'a Tracee>, signal: i32) {
+    for tracee in tracees.into_iter().filter(|&&tracee| is_process(tracee)) {
+        // It may have just ended.
+        let _ = kill(tracee.0, signal);
     }
 }
 

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use super::{ACCOUNTS, Desk};
-use crate::live::{WORKER, signal};
+use crate::live::{DAEMON, WORKER, signal};
 use crate::support::eventually;
 
 const RUN: &str = "tessellate run --job-dir .tessellate/job";
@@ -100,6 +100,25 @@ fn a_node_that_is_lost_during_the_stop_leaves_the_last_checkpoint() {
     let status = || std::fs::read_to_string(format!("/proc/{}/status", launcher.0.id())).unwrap();
     eventually("the signal", || status().contains("ShdPnd:\t0000000000000000").then_some(()));
     signal(worker, Signal::KILL);
+    desk.assert_ends(launcher, 143);
+    let launcher = desk.start(&line);
+    desk.await_progress(3);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+}
+
+#[test]
+fn a_program_that_fails_during_the_stop_keeps_its_checkpoint() {
+    let (desk, line) = (Desk::new(), format!("{RUN} -n 3 {ACCOUNTS} > out"));
+    let launcher = desk.start(&line);
+    desk.await_progress(3);
+    desk.checkpoint();
+    // The last checkpoint begins by asking this daemon, and the threads run on meanwhile.
+    signal(desk.pids(1)[DAEMON], Signal::STOP);
+    signal(launcher.0.id(), Signal::TERM);
+    desk.await_progress(3);
+    signal(launcher.0.id(), Signal::ALARM);
     desk.assert_ends(launcher, 143);
     let launcher = desk.start(&line);
     desk.await_progress(3);

@@ -103,6 +103,26 @@ fn a_stopped_run_goes_on_when_the_script_comes_to_it_again() {
 }
 
 #[test]
+fn a_run_is_stopped_before_the_script_that_reads_its_complaints() {
+    for is_to_group in [false, true] {
+        let desk = Desk::new();
+        desk.write(
+            "script",
+            "dash -c 'while :; do echo x >&2; echo x >> log; done' 2>&1 >&- | cat",
+        );
+        let script =
+            desk.start("tessellate run -n 2 --job-dir .tessellate --binary dash bash script");
+        desk.await_progress(2);
+        match is_to_group {
+            true => kill_process_group(Pid::from_child(&script.0), Signal::TERM).unwrap(),
+            false => signal(script.0.id(), Signal::TERM),
+        }
+        desk.assert_ends(script, 143);
+        assert_eq!(desk.status()["checkpoints_committed"], 1);
+    }
+}
+
+#[test]
 fn no_signal_leaves_strays() {
     for sent in [Signal::INT, Signal::HUP, Signal::KILL] {
         for is_to_group in [false, true] {
