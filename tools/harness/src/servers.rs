@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::etcd::free_addresses;
@@ -77,6 +78,19 @@ impl Drop for SlurmCluster {
         let started = Instant::now();
         while steps().is_ok_and(|it| !it.stdout.is_empty()) && started.elapsed().as_secs() < 10 {
             sleep(Duration::from_millis(100));
+        }
+        self.servers.clear();
+        // One that has yet to report to its slurmd would keep trying for ever.
+        let ours = format!("SLURM_CONF={}/", self.directory.path().display());
+        for process in fs::read_dir("/proc").unwrap().flatten() {
+            let read = |name| fs::read(process.path().join(name)).unwrap_or_default();
+            if read("comm") == b"slurmstepd\n"
+                && String::from_utf8_lossy(&read("environ")).contains(&ours)
+            {
+                let pid =
+                    process.file_name().to_string_lossy().parse().ok().and_then(Pid::from_raw);
+                let _ = pid.map(|pid| kill_process(pid, Signal::KILL));
+            }
         }
     }
 }
