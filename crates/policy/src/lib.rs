@@ -6,6 +6,7 @@
 
 pub mod delegation;
 mod eviction;
+mod flood;
 mod heat;
 mod hold;
 mod huge;
@@ -20,6 +21,7 @@ mod updates;
 mod walk;
 
 pub use eviction::{Lap, Watermarks, Worth};
+pub use flood::Flood;
 pub use heat::Heat;
 pub use hold::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD};
 pub use huge::HugeBets;

@@ -155,6 +155,12 @@ pub struct RunArguments {
     /// Send each message by itself, from the thread that made it, to measure what batching gains
     #[arg(long)]
     pub no_batching: bool,
+    /// Copy long runs of pages on the threads that receive, to measure what porters gain
+    #[arg(long)]
+    pub no_porters: bool,
+    /// Let messages pile up for this long on a node that is flooded with them
+    #[arg(long, value_name = "TIME", value_parser = values::time, default_value = "100us")]
+    pub flood_nap: Duration,
     /// Run the program's threads this much nicer than those that serve pages
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub guest_nice: u8,

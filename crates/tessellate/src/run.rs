@@ -135,6 +135,8 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             huge_first: !arguments.no_huge_pages && !arguments.no_huge_first,
             polling: !arguments.no_polling,
             batching: !arguments.no_batching,
+            porters: !arguments.no_porters,
+            nap: arguments.flood_nap,
             guest_nice: arguments.guest_nice,
             prompt_waiters: arguments.prompt_waiters,
             spare_tables: !arguments.no_spare_tables,

@@ -119,6 +119,10 @@ pub struct Shortcuts {
     pub polling: bool,
     /// Messages share system calls, and on a crowded node guest threads leave the sending to another.
     pub batching: bool,
+    /// Long runs of pages are copied by threads of their own.
+    pub porters: bool,
+    /// How long a flooded node lets messages pile up.
+    pub nap: Duration,
     /// Guest threads are this much nicer than those that serve messages.
     pub guest_nice: u8,
     /// A thread that has waited for a page gets a core ahead of those that only compute.

@@ -11,10 +11,11 @@ use std::sync::OnceLock;
 use std::thread::{self, Thread};
 
 use antidote::Mutex;
-use tessellate_net::Batch;
+use tessellate_net::{Batch, Lane};
+use tessellate_policy::Flood;
 use tessellate_types::NodeId;
 
-use crate::node::Node;
+use crate::node::{Node, lane_for};
 use crate::peer::Peer;
 
 /// A receiver holds nothing back for more steps than this.
@@ -29,12 +30,15 @@ struct Errands {
     sleepers: Vec<Thread>,
     batch: Batch,
     saved_steps: u32,
+    /// In this round.
+    sent: u32,
+    flood: Flood,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Role {
     Guest,
-    /// It promises to call [`run`] before it next waits.
+    /// It promises to call [`on_lull`] before it next waits.
     Receiver,
     #[default]
     Other,
@@ -66,12 +70,17 @@ pub fn run(node: &Node) {
     ERRANDS.with_borrow_mut(|errands| errands.run(node));
 }
 
+/// A receiver has dealt with all that has come.
+pub fn on_lull(node: &Node) {
+    ERRANDS.with_borrow_mut(|errands| errands.end_round(node));
+}
+
 impl Drop for Due {
     fn drop(&mut self) {
         let node = self.0;
         ERRANDS.with_borrow_mut(|errands| match errands.role {
             _ if !node.plan.shortcuts.batching => errands.run(node),
-            Role::Receiver if errands.saved_steps < MOST_SAVED_STEPS => {
+            Role::Receiver if errands.saved_steps < MOST_SAVED_STEPS && !errands.has_bulk() => {
                 errands.saved_steps += 1;
                 errands.queue_messages(node);
             }
@@ -85,7 +94,21 @@ impl Drop for Due {
 }
 
 impl Errands {
+    fn has_bulk(&self) -> bool {
+        self.messages.iter().any(|(_, message)| lane_for(message) == Lane::Bulk)
+    }
+
+    /// In a flood, each round costs less if the last was a while ago. Guests use the core meanwhile.
+    fn end_round(&mut self, node: &Node) {
+        self.run(node);
+        let is_flooded = self.flood.note(mem::take(&mut self.sent), node.now());
+        if is_flooded && node.is_crowded() && node.plan.shortcuts.batching {
+            thread::sleep(node.plan.shortcuts.nap);
+        }
+    }
+
     fn queue_messages(&mut self, node: &Node) {
+        self.sent = self.sent.saturating_add(self.messages.len() as u32);
         for (to, message) in self.messages.drain(..) {
             node.queue(&mut self.batch, to, &message);
         }
@@ -114,7 +137,7 @@ pub fn carry(node: &'static Node) {
     let mut errands = Errands::default();
     loop {
         mem::swap(&mut errands.messages, &mut node.courier.bag.lock());
-        errands.run(node);
+        errands.end_round(node);
         thread::park();
     }
 }

@@ -55,7 +55,7 @@ impl Handler for Inbox {
     }
 
     fn on_lull(&self) {
-        self.node.get().inspect(|node| errands::run(node));
+        self.node.get().inspect(|node| errands::on_lull(node));
     }
 
     fn on_lost(&self, peer: NodeId, loss: Loss) {
@@ -114,11 +114,7 @@ fn decode<T: DeserializeOwned>(from: NodeId, bytes: &[u8]) -> T {
 impl Node {
     pub fn on_peer(&'static self, from: NodeId, message: Peer) {
         match message {
-            Peer::Coherence(message) => {
-                let extent = message.extent;
-                self.stats.note_arrival(&message);
-                self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
-            }
+            Peer::Coherence(message) => self.on_coherence(from, message),
 
             Peer::Down(_) | Peer::Up(_) => unreachable!("the inbox keeps these"),
 

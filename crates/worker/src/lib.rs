@@ -27,6 +27,7 @@ mod node;
 mod overhead;
 mod peer;
 mod placement;
+mod porters;
 mod postponed;
 mod relay;
 mod stats;

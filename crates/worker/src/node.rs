@@ -26,6 +26,7 @@ use crate::memory::{self, Memory, View};
 use crate::overhead;
 use crate::peer::{Peer, Response};
 use crate::placement::{self, Placer};
+use crate::porters::Porters;
 use crate::postponed::Postponed;
 use crate::relay::Relay;
 use crate::stats::Stats;
@@ -34,7 +35,7 @@ use crate::threads::Roster;
 /// A message with more pages than this would hold up the faults behind it.
 pub const MOST_URGENT_PAGES: u32 = 4;
 
-fn lane_for(message: &Peer) -> Lane {
+pub fn lane_for(message: &Peer) -> Lane {
     match message {
         Peer::Coherence(part) if part.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
         _ => Lane::Urgent,
@@ -66,6 +67,7 @@ pub struct Node {
     pub placer: Placer,
     pub post: PostOffice,
     pub courier: Courier,
+    pub porters: Porters,
     pub loans: Loans,
     pub lines: Lines,
     pub spare_hosts: SpareHosts,
@@ -94,6 +96,7 @@ impl Node {
             roster: Roster::new(plan.nodes),
             placer: Placer::new(&plan),
             post: PostOffice::default(),
+            porters: Porters::default(),
             courier: Courier::default(),
             loans: Loans::default(),
             spare_hosts: SpareHosts::default(),
@@ -118,6 +121,7 @@ impl Node {
         {
             node.fail(format!("cannot watch for idle cores: {error}"));
         }
+        node.start_porters();
         node.spawn("courier", || errands::carry(node));
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("huge-pages", || memory::make_huge_pages(node));

@@ -78,6 +78,17 @@ pub enum Body<C> {
 }
 
 impl<C> Message<C> {
+    /// The most pages that its receiver may have to send or to install.
+    pub fn pages_to_copy(&self) -> u32 {
+        match &self.body {
+            Body::Request(request) if request.goal != Goal::Discard => {
+                ((request.need | request.want) - request.has).count()
+            }
+            Body::Recall(recall) | Body::Supply { recall, .. } => recall.send.count(),
+            _ => self.content_pages(),
+        }
+    }
+
     /// How many pages' content it carries.
     pub fn content_pages(&self) -> u32 {
         match &self.body {
