@@ -3,16 +3,16 @@
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Addr, Extent, Registers, Span, WINDOW};
 
-use super::Guest;
+use crate::node::Node;
 
 /// How far to either side of the stack pointer, and of the thread pointer, is likely to be used.
 const REACH: u64 = 1024;
 
-impl Guest {
+impl Node {
     /// Asks for the top of the stack and the thread's own variables at once. Faults would fetch
     /// them one after another, each after asking for rights.
-    pub fn fetch_belongings(&self, registers: &Registers) {
-        if !self.node.plan.read_ahead || self.node.plan.nodes == 1 {
+    pub fn fetch_belongings(&'static self, registers: &Registers) {
+        if !self.plan.read_ahead || self.plan.nodes == 1 {
             return;
         }
         let around = |at: u64| Span::at(Addr(at.saturating_sub(REACH)), 2 * REACH);
@@ -22,7 +22,8 @@ impl Guest {
         extents.dedup();
         for extent in extents {
             let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
-            self.prefetch(extent, Goal::Write, pages);
+            self.shard(extent)
+                .step(extent, |shard, host| shard.prefetch(host, extent, Goal::Write, pages));
         }
     }
 }

@@ -94,6 +94,9 @@ pub fn launch(node: &'static Node, program: Program) {
 pub fn receive(node: &'static Node, traveller: Traveller) {
     node.roster.expect(true);
     node.stats.migrations.add(u32::from(traveller.moves > 0));
+    // They come while its host thread wakes. A stop waits for the thread, and then for its
+    // transfers, so they cannot cross a cut.
+    node.fetch_belongings(&traveller.thread.registers);
     hosts::lodge(node, traveller);
 }
 
@@ -151,8 +154,6 @@ impl Guest {
         let node = self.node;
         node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
         self.check_lease();
-        // A stop waits for this thread, and then for its transfers, so they cannot cross a cut.
-        self.fetch_belongings(&thread.registers);
         loop {
             if self.attention.must_stop() {
                 node.roster.park(node, &self.attention, self.capture(thread.clone()));
