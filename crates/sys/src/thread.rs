@@ -1,6 +1,5 @@
 //! Hints to the host's scheduler about the calling thread. Threads that it starts inherit them.
 
-use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
@@ -16,14 +15,6 @@ pub fn mark_latency_critical() {
     const SHORTEST_SLICE: Duration = Duration::from_micros(100);
     set_policy(libc::SCHED_OTHER, SHORTEST_SLICE);
     set_timer_slack(Duration::from_nanos(1));
-}
-
-/// For a guest thread that waits for pages: when it wakes it goes ahead of those that never do.
-pub fn mark_prompt() {
-    thread_local!(static IS_MARKED: Cell<bool> = const { Cell::new(false) });
-    if !IS_MARKED.replace(true) {
-        set_policy(libc::SCHED_OTHER, Duration::from_micros(500));
-    }
 }
 
 /// Makes the thread this much nicer than the process's first. Without privilege that is for good.

@@ -164,9 +164,6 @@ pub struct RunArguments {
     /// Run the program's threads this much nicer than those that serve pages
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub guest_nice: u8,
-    /// Give threads that wait for pages a shorter scheduler slice
-    #[arg(long)]
-    pub prompt_waiters: bool,
     /// Let a writer's read-ahead take pages that several nodes are reading
     #[arg(long)]
     pub no_spare_tables: bool,

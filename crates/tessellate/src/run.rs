@@ -138,7 +138,6 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             porters: !arguments.no_porters,
             nap: arguments.flood_nap,
             guest_nice: arguments.guest_nice,
-            prompt_waiters: arguments.prompt_waiters,
             spare_tables: !arguments.no_spare_tables,
             lock_holds: !arguments.no_lock_holds,
             rousing: !arguments.no_rousing,

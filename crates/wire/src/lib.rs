@@ -125,8 +125,6 @@ pub struct Shortcuts {
     pub nap: Duration,
     /// Guest threads are this much nicer than those that serve messages.
     pub guest_nice: u8,
-    /// A thread that has waited for a page gets a core ahead of those that only compute.
-    pub prompt_waiters: bool,
     /// A writer's read-ahead stops short of pages that several nodes are reading.
     pub spare_tables: bool,
     /// A mutex's page waits for the end of a critical section before it leaves.

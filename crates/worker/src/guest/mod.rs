@@ -252,9 +252,6 @@ impl Guest {
 
     fn wait(&self, patience: Patience) -> Result<Mail, Interrupted> {
         self.mailbox.linger();
-        if self.node.plan.shortcuts.prompt_waiters && self.node.is_crowded() {
-            sys::thread::mark_prompt();
-        }
         self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
     }
 
