@@ -7,7 +7,7 @@ use tessellate_net::{Lane, Mesh, encode, encoded_size, pack};
 use tessellate_types::NodeId;
 use tessellate_wire::ToWorker;
 
-/// With this much waiting to leave, the time that packing takes delays nothing.
+/// With this much on its way, the time that packing takes delays nothing.
 const BACKLOG_BYTES: u64 = 8 << 20;
 /// Less may be sent by one of the network's own threads, which must not wait.
 const LEAST_PACKED_BYTES: usize = 128 << 10;

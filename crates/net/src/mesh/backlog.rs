@@ -26,6 +26,10 @@ impl Backlog {
         Backlog { limit, bytes: 0.into(), spare: Mutex::default(), drained: Condvar::new() }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes.load(Relaxed) >= self.limit
     }

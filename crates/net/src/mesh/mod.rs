@@ -264,11 +264,9 @@ impl Mesh {
         outbox
     }
 
-    /// How many bytes of the bulk lane are waiting for the link, to all peers together.
+    /// How many bytes of the bulk lane have yet to arrive, at all peers together.
     pub fn backlog(&self) -> u64 {
-        let bulk = self.0.channels.iter().filter(|channel| channel.route.lane == Lane::Bulk);
-        let unwritten: u64 = bulk.map(|channel| channel.outbox.lock().unwritten()).sum();
-        unwritten + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
+        self.0.backlog.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
     }
 
     /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.

@@ -85,12 +85,6 @@ impl Outbox {
         !self.is_closed && tally.acknowledged.load(Relaxed) < self.awaited
     }
 
-    /// What the connection has had no room for yet.
-    pub fn unwritten(&self) -> u64 {
-        let both = self.stream.as_ref().zip(self.connection.as_ref());
-        both.map_or(0, |(stream, connection)| stream.end() - connection.written)
-    }
-
     /// Sends an acknowledgement by itself, if one is owed.
     pub fn acknowledge(&mut self, tally: &Tally) {
         if tally.owed.load(Relaxed) > self.answered {

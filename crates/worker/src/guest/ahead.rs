@@ -31,7 +31,7 @@ impl Guest {
         if !self.node.plan.read_ahead {
             return self.plan_access(fault, region, page.span());
         }
-        let is_squeezed = self.node.is_squeezed(page.extent());
+        let is_squeezed = self.node.is_squeezed(page.extent(), region);
         if !region.mapping.prot.allows(Access::Write) && !is_squeezed {
             // Nobody can be writing it, so more of it can do no harm.
             let mut plan = self.plan_access(fault, region, page.extent().span());

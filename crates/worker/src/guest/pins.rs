@@ -152,8 +152,11 @@ impl Guest {
             }
             // The origin is far away, so take the whole blank run, if there is room for it.
             Backing::File { .. } => {
-                let blank =
-                    if node.is_squeezed(extent) { blank & (want | page.as_set()) } else { blank };
+                let blank = if node.is_squeezed(extent, region) {
+                    blank & (want | page.as_set())
+                } else {
+                    blank
+                };
                 let run = blank.runs().find(|run| run.contains(&page.slot())).expect("it is blank");
                 let region = region.clip(extent.span_of(run));
                 let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));

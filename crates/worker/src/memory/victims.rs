@@ -1,7 +1,7 @@
 //! The evictor's way round the node's extents. [`tessellate_policy::Worth`] explains the laps.
 
 use tessellate_policy::Lap;
-use tessellate_types::{Extent, PageSet};
+use tessellate_types::{Extent, PageSet, Region};
 
 use super::Locked;
 use crate::node::Node;
@@ -81,11 +81,13 @@ impl Iterator for Victims<'_> {
 }
 
 impl Node {
-    /// Whether pages of this extent are being evicted, so that more of it is no bargain.
-    pub fn is_squeezed(&'static self, extent: Extent) -> bool {
+    /// Whether pages of this extent are being evicted, or are bound to be, so that more of it is no
+    /// bargain.
+    pub fn is_squeezed(&'static self, extent: Extent, region: Region) -> bool {
         let frames = &self.memory.frames;
         frames.reserved() > frames.marks.budget / 4 * 3
-            && self.shard(extent).state.notes.worth.contains_key(&extent)
+            && (region.span.len() > self.plan.memory_budget_bytes
+                || self.shard(extent).state.notes.worth.contains_key(&extent))
     }
 }
 
