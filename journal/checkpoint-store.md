@@ -67,5 +67,5 @@ deletes first in that case. A test fills a real 8 MiB file system.
 
 - A segment that is being written when its connection breaks fails, and its checkpoint must be tried again. Other calls
   are repeated.
-- Segments are not encrypted or compressed on disk.
+- Segments are not encrypted on disk. Workers compress large parts: see [capacity.md](capacity.md).
 - Machines are told apart by boot id. Virtual machines restored from one snapshot share it, and need `--machine`.
