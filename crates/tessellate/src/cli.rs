@@ -182,6 +182,9 @@ pub struct RunArguments {
     /// Leave the directory on all nodes while threads are gathered, to measure what moving it gains
     #[arg(long)]
     pub no_custody: bool,
+    /// Wait for each step of munmap and mprotect in turn, to measure what overlapping them gains
+    #[arg(long)]
+    pub no_pipelined_mappings: bool,
     /// Try spreading with all threads at once, to measure what sending a few ahead gains
     #[arg(long)]
     pub no_scouts: bool,

@@ -144,6 +144,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             room_to_grow: !arguments.no_room_to_grow,
             compression: !arguments.no_compression,
             custody: !arguments.no_custody,
+            pipelined_mappings: !arguments.no_pipelined_mappings,
             scouts: !arguments.no_scouts,
             follow_pointers: !arguments.no_follow_pointers,
             copy_tables: !arguments.no_copy_tables,

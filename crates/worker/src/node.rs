@@ -1,7 +1,7 @@
 //! What all of a worker's threads share.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
 use std::time::Duration;
 
@@ -76,6 +76,7 @@ pub struct Node {
     pub relay: Arc<Relay>,
     pub postponed: Postponed,
     pub checkpoint_steps: Sender<Step>,
+    pub sweeps: SyncSender<memory::Sweep>,
     /// What the process used in the epochs before this one.
     pub earlier_cpu_time: Mutex<Duration>,
     pub mesh: Mesh,
@@ -86,6 +87,7 @@ impl Node {
     pub fn start(surroundings: Surroundings, plan: Plan) -> &'static Node {
         let Surroundings { mesh, store, window, cores, lease, relay } = surroundings;
         let (id, (checkpoint_steps, steps)) = (mesh.id(), mpsc::channel());
+        let (sweeps, to_sweep) = mpsc::sync_channel(memory::MOST_SWEEPS);
         let node: &Node = Box::leak(Box::new(Node {
             id,
             cores,
@@ -106,6 +108,7 @@ impl Node {
             relay,
             postponed: Postponed::default(),
             checkpoint_steps,
+            sweeps,
             plan,
             mesh,
             earlier_cpu_time: Mutex::default(),
@@ -125,6 +128,7 @@ impl Node {
         node.spawn("courier", || errands::carry(node));
         node.spawn("holds", || memory::end_holds(node));
         node.spawn("huge-pages", || memory::make_huge_pages(node));
+        node.spawn("sweeper", || memory::sweep(node, to_sweep));
         node.spawn("evictor", || memory::evict(node));
         node.spawn("placement", || placement::watch(node));
         node.spawn("checkpoints", || checkpoint::serve(node, store, steps));

@@ -45,7 +45,7 @@ impl Guest {
     }
 
     pub fn move_touched_pages(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
-        for extent in self.maybe_touched(from) {
+        for extent in self.node.maybe_touched(&self.mailbox, &[from]) {
             let mut left = extent.pages_in(from);
             while !left.is_empty() {
                 let pages = left.take(MOST_NEEDED_PAGES);
@@ -66,7 +66,7 @@ impl Guest {
                     self.copy_to(to + (start - from.start), &bytes)?;
                 }
             }
-            self.discard_pages(extent.span().intersect(from));
+            self.node.discard(&self.mailbox, &[extent.span().intersect(from)]);
         }
         Ok(())
     }

@@ -1,18 +1,15 @@
 //! The caller's part in changing mappings: see [`tessellate_protocol::mapping`].
 
+use std::sync::mpsc::TrySendError;
+
 use tessellate_linux::{Errno, Place};
-use tessellate_protocol::coherence::{Goal, Need, Outcome};
 use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
-use tessellate_types::{Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span, WINDOW};
+use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 
 use super::Guest;
-use crate::mailbox::{Mail, unpack};
-use crate::memory::custody::Search;
+use crate::mailbox::unpack;
+use crate::memory::Sweep;
 use crate::peer::{Peer, Response};
-
-/// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
-const FEW_EXTENTS: u64 = 4;
-const DISCARDS_IN_FLIGHT: usize = 256;
 
 impl Guest {
     /// The region at `addr`. By the time this returns, the node has cached its rights.
@@ -82,8 +79,12 @@ impl Guest {
     }
 
     pub fn discard_exposed(&self, span: Span) {
+        // Whatever this node has rights to is exposed.
+        if self.node.view.region(span.start).is_some_and(|region| region.span.covers(span)) {
+            return self.node.discard(&self.mailbox, &[span]);
+        }
         for reply in self.ask_all(span, Request::Exposed(span)) {
-            unpack!(reply, Reply::Spans(spans) => spans.into_iter().for_each(|s| self.discard_pages(s)));
+            unpack!(reply, Reply::Spans(spans) => self.node.discard(&self.mailbox, &spans));
         }
     }
 
@@ -100,6 +101,7 @@ impl Guest {
         let _stalled = self.attention.activity.stall();
         let asker = self.node.asker(self.mailbox.ticket());
         self.node.tell(authority, Peer::Mapping(asker, request));
+        self.ask_rights_ahead(authority, request);
 
         // Revocations can be confirmed before the authority has said how many there are.
         let mut revoked = 0;
@@ -113,51 +115,37 @@ impl Guest {
         for _ in revoked..revocations {
             unpack!(self.mailbox.response(), Response::Ack => ());
         }
-        discard.into_iter().for_each(|span| self.discard_pages(span));
-        self.node.tell(authority, Peer::FinishMapping(asker));
+        let sweep = Sweep { authority, asker, spans: discard };
+        if let Some(Sweep { spans, .. }) = self.leave_to_sweeper(request, sweep) {
+            self.node.discard(&self.mailbox, &spans);
+            self.node.tell(authority, Peer::FinishMapping(asker));
+        }
         Reply::Done
     }
 
-    pub fn discard_pages(&self, span: Span) {
-        for batch in self.maybe_touched(span).chunks(DISCARDS_IN_FLIGHT) {
-            let ticket = self.mailbox.ticket();
-            for &extent in batch {
-                let pages = extent.pages_in(span);
-                let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
-                let mut shard = self.node.shard(extent);
-                shard.cut_holds_short(extent, pages);
-                shard.step(extent, |shard, host| shard.acquire(host, ticket, need));
-            }
-            for _ in batch {
-                unpack!(self.mailbox.wait(), Mail::Pages(Outcome::Discarded) => ());
-            }
+    /// Nobody can reach unmapped pages, so their end need not be waited for. Returns the sweep if the
+    /// caller must do it after all.
+    fn leave_to_sweeper(&self, request: Request, sweep: Sweep) -> Option<Sweep> {
+        let node = self.node;
+        let is_unmap = matches!(request, Request::Replace(_, None)) && !sweep.spans.is_empty();
+        if !is_unmap || !node.plan.shortcuts.pipelined_mappings || node.keeps_directory() {
+            return Some(sweep);
         }
+        let (TrySendError::Full(sweep) | TrySendError::Disconnected(sweep)) =
+            node.sweeps.try_send(sweep).err()?;
+        Some(sweep)
     }
 
-    /// The extents of `span`, less some or all of those that nobody has touched. Ascending.
-    pub fn maybe_touched(&self, span: Span) -> Vec<Extent> {
-        let (node, nodes) = (self.node, self.node.plan.nodes);
-        if span.len() <= FEW_EXTENTS * Extent::SIZE {
-            return Extent::covering(span).collect();
+    /// Memory that is opened up is about to be used, so one round trip may as well bring its rights.
+    fn ask_rights_ahead(&self, authority: NodeId, request: Request) {
+        let node = self.node;
+        if let Request::Protect(span, Prot::READ_WRITE) = request
+            && authority != node.id
+            && node.plan.shortcuts.pipelined_mappings
+        {
+            // The node caches the answer, and no thread is told.
+            let asker = node.asker(node.post.open().ticket());
+            node.tell(authority, Peer::Mapping(asker, Request::Rights(span.start)));
         }
-        let mut homes: Vec<NodeId> = match span.len() / Extent::SIZE < u64::from(nodes) * 4 {
-            true => Extent::covering(span).map(|extent| extent.home(nodes)).collect(),
-            false => node.all().collect(),
-        };
-        homes.sort_unstable();
-        homes.dedup();
-
-        let searches: Vec<Search> = homes.into_iter().map(Search::of).collect();
-        let (mut left, mut touched) = (Search::size(&searches), Vec::new());
-        node.list_touched(node.asker(self.mailbox.ticket()), span, searches);
-        while left > 0 {
-            unpack!(self.mailbox.response(), Response::Touched { extents, searched } => {
-                touched.extend(extents);
-                left -= searched;
-            });
-        }
-        touched.sort_unstable();
-        touched.dedup();
-        touched
     }
 }

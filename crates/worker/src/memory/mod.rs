@@ -3,6 +3,7 @@
 mod blocks;
 mod content;
 pub mod custody;
+mod discard;
 mod evictor;
 mod frames;
 mod holds;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use antidote::{Mutex, MutexGuard};
 pub use content::Content;
+pub use discard::{MOST_SWEEPS, Sweep, sweep};
 pub use evictor::{adopt, evict};
 use frames::Frames;
 pub use holds::end_holds;

@@ -184,6 +184,11 @@ impl Step<'_> {
         if change.to_discard.is_empty() {
             return self.finish_change(id);
         }
+        // The worker's `munmap` may return here.
+        if let (Request::Replace(span, None), authority) = (change.request, change.authorities[0]) {
+            self.oracle.on_unmapped((authority, self.nodes.len() as u16), span);
+        }
+        let change = self.change(id);
         for span in std::mem::take(&mut change.to_discard) {
             for extent in Extent::covering(span) {
                 self.change(id).awaited += 1;

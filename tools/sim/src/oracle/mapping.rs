@@ -49,6 +49,11 @@ impl Oracle {
         }
     }
 
+    /// Nobody may use the span from now on, although its pages are still there.
+    pub fn on_unmapped(&mut self, scope: Scope, span: Span) {
+        self.pages_in(scope, span).into_iter().for_each(|page| self.truth(page).mapping = None);
+    }
+
     fn on_mapped(&mut self, scope: Scope, region: Region) {
         for page in self.pages_in(scope, region.span) {
             let old = self.truth(page).mapping.replace(mapping_at(page, region));
