@@ -141,7 +141,7 @@ pub struct Shortcuts {
     pub lines: bool,
     /// A host thread whose guest has left waits for another.
     pub spare_threads: bool,
-    /// `munmap` returns before distant pages are dropped, and `mprotect` brings its rights with it.
+    /// `munmap` returns before distant pages are dropped, and `mprotect` brings rights and room to grow.
     pub pipelined_mappings: bool,
     /// A few threads try another node before all are spread.
     pub scouts: bool,

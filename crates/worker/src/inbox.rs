@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use serde::de::DeserializeOwned;
 use tessellate_net::{Handler, Lane, Loss};
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Authority, Effect, Reply};
+use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
@@ -124,6 +124,10 @@ impl Node {
             Peer::FinishMapping(asker) => {
                 self.with_authority(|zones, effects| zones.on_finish(asker, effects));
             }
+            Peer::Reclaim(asker) => self.surrender(Some(asker)),
+            Peer::Surrender(surrender) => {
+                self.with_authority(|zones, effects| zones.on_surrender(surrender, effects));
+            }
             Peer::Revoke(asker, span) => {
                 self.view.revoke(span);
                 self.respond(asker, Response::Ack);
@@ -142,6 +146,9 @@ impl Node {
             Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),
             Peer::Thaw => self.roster.thaw(),
 
+            Peer::Response(ticket, Response::Mapping(Reply::Sublet(region))) => {
+                self.tenant.lock().on_sublet(from, self.asker(ticket), region);
+            }
             Peer::Response(ticket, response) => {
                 // Here and not in the thread that asked, or a revocation could come between.
                 if let Response::Mapping(Reply::Rights(Some(region))) = response {
@@ -152,6 +159,12 @@ impl Node {
         }
     }
 
+    /// See [`tessellate_protocol::mapping::Tenant::surrender`].
+    pub fn surrender(&'static self, which: Option<Asker>) {
+        let surrenders = self.tenant.lock().surrender(which);
+        surrenders.into_iter().for_each(|(to, it)| self.tell(to, Peer::Surrender(it)));
+    }
+
     /// The effects are sent under the lock, which keeps them in order.
     fn with_authority(&'static self, step: impl FnOnce(&mut Authority, &mut Vec<Effect>)) {
         let (mut authority, mut effects) = (self.authority.lock(), Vec::new());
@@ -159,6 +172,7 @@ impl Node {
         for effect in effects {
             match effect {
                 Effect::Reply(asker, reply) => self.respond(asker, Response::Mapping(reply)),
+                Effect::Reclaim(asker) => self.tell(asker.node, Peer::Reclaim(asker)),
                 Effect::Revoke { node, span, asker } => self.tell(node, Peer::Revoke(asker, span)),
             }
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tessellate_net::{Batch, Lane, Mesh};
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Asker, Authority};
+use tessellate_protocol::mapping::{Asker, Authority, Tenant};
 use tessellate_store::Home;
 use tessellate_sys::Window;
 use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
@@ -61,6 +61,7 @@ pub struct Node {
     pub cores: Vec<usize>,
     pub window: &'static Window,
     pub authority: Mutex<Authority>,
+    pub tenant: Mutex<Tenant>,
     pub view: View,
     pub memory: Memory,
     pub roster: Roster,
@@ -93,6 +94,7 @@ impl Node {
             cores,
             window,
             authority: Mutex::new(Authority::new(id, plan.nodes)),
+            tenant: Mutex::default(),
             view: View::new(window),
             memory: Memory::new(id, &plan),
             roster: Roster::new(plan.nodes),

@@ -18,6 +18,9 @@ pub enum Peer {
     FinishMapping(Asker),
     /// From a zone's authority. Answered by `Ack`.
     Revoke(Asker, Span),
+    /// From a zone's authority to its tenant, and back.
+    Reclaim(Asker),
+    Surrender(mapping::Surrender),
 
     Custody(custody::Message),
     /// Please adopt these pages, as far as there is room.

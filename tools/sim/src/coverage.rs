@@ -76,6 +76,9 @@ pub enum Mark {
     AccessRefused,
     MappingRequestHeldUp,
     ChangeAtTwoAuthorities,
+    TenantAnswered,
+    SubletReclaimed,
+    SurrenderedForCut,
 
     StoppedInFault,
     StoppedInWait,

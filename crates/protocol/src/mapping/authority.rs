@@ -5,10 +5,13 @@ use tessellate_types::{Addr, Extent, Mapping, NodeId, PAGE_SIZE, Prot, Region, S
 
 use super::regions::{Regions, range, span};
 use super::zones::{COMMONS_SPAN, zones};
-use super::{Area, Asker, Reply, Request};
+use super::{Area, Asker, Reply, Request, Surrender};
 
 /// Mappings in the commons start here, which leaves the `brk` heap 16 TiB to grow in.
 const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
+
+/// Threads that open up one large reservation at different places can each have a part.
+const LARGEST_SUBLET: u64 = 64 << 20;
 
 /// The true mappings of one node's zones.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,6 +43,10 @@ enum Then {
     Nothing,
     Vacate,
     Map(Mapping),
+    /// It ends with a surrender, and not with `Finish`.
+    Sublet {
+        reclaimed: bool,
+    },
 }
 
 /// A message that the authority wants sent. They must be sent in the order given.
@@ -52,6 +59,8 @@ pub enum Effect {
         span: Span,
         asker: Asker,
     },
+    /// The asker's node must surrender what was sublet to it.
+    Reclaim(Asker),
 }
 
 impl Authority {
@@ -92,6 +101,10 @@ impl Authority {
 
     pub fn on_request(&mut self, asker: Asker, request: Request, effects: &mut Vec<Effect>) {
         if self.changes.iter().any(|change| change.span.overlaps(subject(request))) {
+            if let Request::Sublet(_) = request {
+                return effects.push(Effect::Reply(asker, Reply::Refused));
+            }
+            self.reclaim(subject(request), effects);
             return self.held_up.push((asker, request));
         }
         let reply = match request {
@@ -105,6 +118,7 @@ impl Authority {
             Request::Replace(span, mapping) => self.replace(asker, span, mapping, effects),
             Request::Protect(span, prot) => self.protect(asker, span, prot, effects),
             Request::Exposed(span) => Reply::Spans(parts(&self.exposed, span)),
+            Request::Sublet(addr) => self.sublet(asker, addr).map_or(Reply::Refused, Reply::Sublet),
             Request::Heap => Reply::Spans(vec![self.heap]),
             Request::SetHeap(heap) => {
                 self.heap = heap;
@@ -118,7 +132,7 @@ impl Authority {
         let index = self.changes.iter().position(|change| change.asker == asker);
         let Change { span, then, .. } = self.changes.remove(index.expect("no change was begun"));
         match then {
-            Then::Nothing => {}
+            Then::Nothing | Then::Sublet { .. } => {}
             Then::Vacate => self.vacant.extend(parts(&self.mine, span).into_iter().map(range)),
             Then::Map(mapping) => self.insert(Region { span, mapping }),
         }
@@ -127,13 +141,44 @@ impl Authority {
         }
     }
 
+    pub fn on_surrender(&mut self, surrender: Surrender, effects: &mut Vec<Effect>) {
+        for region in surrender.regions {
+            self.regions.insert(region);
+            // The tenant may have given itself these rights.
+            self.note_lent(surrender.asker.node, region);
+        }
+        self.on_finish(surrender.asker, effects);
+    }
+
+    fn sublet(&mut self, asker: Asker, from: Addr) -> Option<Region> {
+        let region = self.regions.at(from)?.clip(Span::at(from, LARGEST_SUBLET));
+        let is_busy = self.changes.iter().any(|change| change.span.overlaps(region.span));
+        if region.mapping.prot != Prot::NONE || is_busy {
+            return None;
+        }
+        let then = Then::Sublet { reclaimed: false };
+        self.changes.push(Change { asker, span: region.span, then });
+        Some(region)
+    }
+
+    fn reclaim(&mut self, span: Span, effects: &mut Vec<Effect>) {
+        for change in self.changes.iter_mut().filter(|change| change.span.overlaps(span)) {
+            if let Then::Sublet { reclaimed: reclaimed @ false } = &mut change.then {
+                *reclaimed = true;
+                effects.push(Effect::Reclaim(change.asker));
+            }
+        }
+    }
+
     fn lend(&mut self, node: NodeId, addr: Addr) -> Option<Region> {
-        let region = self.regions.at(addr)?;
+        self.regions.at(addr).inspect(|region| self.note_lent(node, *region))
+    }
+
+    fn note_lent(&mut self, node: NodeId, region: Region) {
         if region.mapping.prot != Prot::NONE {
             self.watchers.entry(node).or_default().insert(range(region.span));
             self.exposed.insert(range(region.span));
         }
-        Some(region)
     }
 
     /// First fit. A mapping of an extent or more starts on one, so that fewer homes share it.
@@ -221,9 +266,9 @@ impl Authority {
 }
 
 /// The addresses that a request must not see half changed.
-fn subject(request: Request) -> Span {
+pub(super) fn subject(request: Request) -> Span {
     match request {
-        Request::Rights(addr) => Span::at(addr, 1),
+        Request::Rights(addr) | Request::Sublet(addr) => Span::at(addr, 1),
         Request::MapVacant(Region { span, .. })
         | Request::Regions(span)
         | Request::Replace(span, _)

@@ -21,11 +21,13 @@
 
 mod authority;
 mod regions;
+mod tenant;
 mod zones;
 
 pub use authority::{Authority, Effect};
 pub use regions::Regions;
 use serde::{Deserialize, Serialize};
+pub use tenant::{Surrender, Tenant};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span};
 pub use zones::{COMMONS, authorities};
 
@@ -65,6 +67,8 @@ pub enum Request {
     Protect(Span, Prot),
     /// Which parts of the span can have content.
     Exposed(Span),
+    /// Leave to the asker the region without rights that goes on from here. This never has to wait.
+    Sublet(Addr),
     Heap,
     SetHeap(Span),
 }
@@ -75,6 +79,7 @@ pub enum Reply {
     Rights(Option<Region>),
     Regions(Vec<Region>),
     Mapped(Addr),
+    Sublet(Region),
     Spans(Vec<Span>),
     /// The asker must wait for this many `Revoked`, discard these spans, and send `Finish`.
     Begun {

@@ -3,7 +3,7 @@
 use std::sync::mpsc::TrySendError;
 
 use tessellate_linux::{Errno, Place};
-use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Area, Asker, COMMONS, Reply, Request, authorities};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 
 use super::Guest;
@@ -98,10 +98,12 @@ impl Guest {
 
     /// If the request begins a change, this also sees it through.
     pub fn ask(&self, authority: NodeId, request: Request) -> Reply {
+        if let Some(reply) = self.answer_as_tenant(authority, request) {
+            return reply;
+        }
         let _stalled = self.attention.activity.stall();
         let asker = self.node.asker(self.mailbox.ticket());
-        self.node.tell(authority, Peer::Mapping(asker, request));
-        self.ask_rights_ahead(authority, request);
+        self.send_request(authority, asker, request);
 
         // Revocations can be confirmed before the authority has said how many there are.
         let mut revoked = 0;
@@ -136,16 +138,34 @@ impl Guest {
         Some(sweep)
     }
 
-    /// Memory that is opened up is about to be used, so one round trip may as well bring its rights.
-    fn ask_rights_ahead(&self, authority: NodeId, request: Request) {
+    fn answer_as_tenant(&self, authority: NodeId, request: Request) -> Option<Reply> {
+        let mut tenant = (authority != self.node.id).then(|| self.node.tenant.lock())?;
+        let reply = tenant.answer(request)?;
+        if let Reply::Rights(Some(region)) = reply {
+            self.node.view.grant(region);
+        }
+        Some(reply)
+    }
+
+    /// Memory that is opened up is about to be used, so the same round trip brings its rights. If it
+    /// is a heap that is growing, it also brings the room to grow further.
+    fn send_request(&self, authority: NodeId, asker: Asker, request: Request) {
         let node = self.node;
-        if let Request::Protect(span, Prot::READ_WRITE) = request
-            && authority != node.id
-            && node.plan.shortcuts.pipelined_mappings
-        {
-            // The node caches the answer, and no thread is told.
-            let asker = node.asker(node.post.open().ticket());
-            node.tell(authority, Peer::Mapping(asker, Request::Rights(span.start)));
+        let send = |asker, request| node.tell(authority, Peer::Mapping(asker, request));
+        // The node acts on the answer, and no thread is told.
+        let nobody = || node.asker(node.post.open().ticket());
+        match request {
+            Request::Protect(span, Prot::READ_WRITE)
+                if authority != node.id && node.plan.shortcuts.pipelined_mappings =>
+            {
+                // First, so that it is answered before this thread can stop for a checkpoint.
+                if node.view.region(span.start - 1).is_some() {
+                    send(nobody(), Request::Sublet(span.end));
+                }
+                send(asker, request);
+                send(nobody(), Request::Rights(span.start));
+            }
+            _ => send(asker, request),
         }
     }
 }

@@ -94,6 +94,11 @@ impl Scenario {
         Scenario { delegations: Some(true), ..self }
     }
 
+    pub(super) fn subletting(mut self) -> Scenario {
+        self.plan.sublets = true;
+        self
+    }
+
     pub(super) fn without_rights(self) -> Scenario {
         Scenario { rights_lent: false, ..self }
     }

@@ -1,6 +1,6 @@
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Ledger, Message};
-use tessellate_protocol::mapping::{Asker, Reply, Request};
+use tessellate_protocol::mapping::{Asker, Reply, Request, Surrender};
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use super::page::Content;
@@ -74,6 +74,8 @@ pub enum Note {
     IsTouched(Asker, Extent, PageSet),
     Touched(Ticket, Extent, PageSet, bool),
     Finish(Asker),
+    Reclaim(Asker),
+    Surrender(Surrender),
 }
 
 /// Whatever drives the cluster: it is told what can happen next, and makes the policy's choices.

@@ -1,5 +1,6 @@
 //! Fetching rights, and changing mappings.
 
+use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, towards};
 use tessellate_protocol::mapping::{Asker, Effect, Reply, Request, authorities};
 use tessellate_types::{Access, Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span};
@@ -8,6 +9,9 @@ use super::thread::{State, owner_of, ticket};
 use super::{Cluster, Event, Note, Step, ThreadId};
 use crate::coverage::Mark;
 use crate::oracle::require;
+
+/// Tickets above this are no thread's.
+const SUBLET_TICKETS: u64 = 1 << 63;
 
 /// A thread's progress through one change.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -64,7 +68,7 @@ impl Step<'_> {
     pub(super) fn ask_for_rights(&mut self, id: ThreadId, word: Addr, access: Access) {
         self.threads[id].state = State::AwaitingRights(word, access);
         let authority = authorities(word.page().span(), self.node_count())[0];
-        self.tell_for(id, authority, |asker| Note::Request(asker, Request::Rights(word)));
+        self.ask(id, authority, Request::Rights(word));
     }
 
     pub(super) fn begin_change(&mut self, id: ThreadId, request: Request) {
@@ -81,10 +85,37 @@ impl Step<'_> {
 
     fn ask_first(&mut self, id: ThreadId, request: Request, authorities: Vec<NodeId>) {
         let Some(&first) = authorities.first() else { return self.retire(id) };
-        self.tell_for(id, first, |asker| Note::Request(asker, request));
         let (replied, begun, to_discard) = (false, false, Vec::new());
         let change = Change { request, authorities, replied, begun, awaited: 0, to_discard };
         self.threads[id].state = State::Changing(change);
+        self.ask(id, first, request);
+    }
+
+    fn ask(&mut self, id: ThreadId, authority: NodeId, request: Request) {
+        let (me, count) = (self.threads[id].node, self.node_count());
+        if let Some(reply) = self.nodes[me.index()].tenant.answer(request) {
+            self.driver.note(Mark::TenantAnswered);
+            self.oracle.on_reply((authority, count), request, &reply);
+            return self.on_note(me, Note::Reply(ticket(id, 0), reply));
+        }
+        // The worker asks only for what follows a heap that it is growing.
+        if let Request::Protect(span, _) = request
+            && authority != me
+            && self.plan.sublets
+        {
+            let node = &mut self.nodes[me.index()];
+            node.sublets_asked += 1;
+            let asker = Asker { node: me, ticket: Ticket(SUBLET_TICKETS + node.sublets_asked) };
+            self.tell(me, authority, Note::Request(asker, Request::Sublet(span.end)));
+        }
+        self.tell_for(id, authority, |asker| Note::Request(asker, request));
+    }
+
+    pub(super) fn surrender(&mut self, me: NodeId, which: Option<Asker>) {
+        for (to, surrender) in self.nodes[me.index()].tenant.surrender(which) {
+            self.driver.note(which.map_or(Mark::SurrenderedForCut, |_| Mark::SubletReclaimed));
+            self.tell(me, to, Note::Surrender(surrender));
+        }
     }
 
     pub(super) fn on_note(&mut self, me: NodeId, note: Note) {
@@ -96,6 +127,13 @@ impl Step<'_> {
                 self.driver.note_if(effects.is_empty(), Mark::MappingRequestHeldUp);
             }
             Note::Finish(asker) => node.authority(me, count).on_finish(asker, &mut effects),
+            Note::Reclaim(asker) => self.surrender(me, Some(asker)),
+            Note::Surrender(it) => node.authority(me, count).on_surrender(it, &mut effects),
+            Note::Reply(ticket, Reply::Sublet(region)) => {
+                let authority = authorities(region.span, count)[0];
+                node.tenant.on_sublet(authority, Asker { node: me, ticket }, region);
+            }
+            Note::Reply(ticket, _) if ticket.0 > SUBLET_TICKETS => {}
             Note::Reply(ticket, Reply::Rights(region)) => self.on_rights(owner_of(ticket), region),
             Note::Reply(ticket, reply) => self.on_reply(owner_of(ticket), reply),
             Note::Revoke(asker, span) => {
@@ -124,6 +162,10 @@ impl Step<'_> {
     fn carry_out(&mut self, me: NodeId, effect: Effect) {
         match effect {
             Effect::Revoke { node, span, asker } => self.tell(me, node, Note::Revoke(asker, span)),
+            Effect::Reclaim(asker) => self.tell(me, asker.node, Note::Reclaim(asker)),
+            Effect::Reply(asker, reply) if asker.ticket.0 > SUBLET_TICKETS => {
+                self.tell(me, asker.node, Note::Reply(asker.ticket, reply));
+            }
             Effect::Reply(asker, reply) => {
                 let id = owner_of(asker.ticket);
                 let request = match self.threads[id].state {

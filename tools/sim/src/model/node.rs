@@ -7,7 +7,7 @@ use tessellate_protocol::coherence::{
     Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Ran, Shard, SplitMessage,
 };
 use tessellate_protocol::futex::{Answer, Queue};
-use tessellate_protocol::mapping::{Authority, Regions};
+use tessellate_protocol::mapping::{Authority, Regions, Tenant};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet, Update, Word};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, pair, word};
@@ -24,6 +24,8 @@ pub struct Node {
     pub claims: BTreeMap<Ticket, Claim>,
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
+    pub tenant: Tenant,
+    pub sublets_asked: u64,
     pub keeper: Keeper,
 }
 
@@ -35,6 +37,8 @@ impl Node {
             memory: Memory { budget, ..Memory::default() },
             claims: BTreeMap::new(),
             authority: None,
+            tenant: Tenant::default(),
+            sublets_asked: 0,
             keeper: Keeper::default(),
         });
         nodes.map(Memo::new).collect()

@@ -103,7 +103,10 @@ impl Step<'_> {
         keeper.refusing_offers = matches!(order, Order::Settle | Order::Cut);
         match order {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
-            Order::Settle => self.mend_all(me),
+            Order::Settle => {
+                self.surrender(me, None);
+                self.mend_all(me);
+            }
             Order::Cut => self.cut(me),
             Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
         }
@@ -153,7 +156,7 @@ impl Step<'_> {
 
     fn cut(&mut self, me: NodeId) {
         let base = self.launcher.committed.as_ref().map(|image| image.round);
-        let Node { keeper, shard, memory, claims, authority } = &mut *self.nodes[me.index()];
+        let Node { keeper, shard, memory, claims, authority, .. } = &mut *self.nodes[me.index()];
         self.driver.note_if(!shard.is_settled(), Mark::CutBeforeDone);
         self.driver.note_if(!claims.is_empty(), Mark::CutDuringHold);
 

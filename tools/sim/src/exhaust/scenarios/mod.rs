@@ -164,6 +164,7 @@ fn mappings() -> Vec<Scenario> {
     let span = |first: Addr, last: Addr| Span { start: first, end: last.page().span().end };
     let backing = Backing::File { file: FileId(7), offset: 0 };
     let file = Some(Mapping { backing, ..Mapping::anonymous(Prot::READ_WRITE) });
+    let open = |word| Change(Protect(span(word, word), Prot::READ_WRITE));
     vec![
         shared("discard", 3)
             .thread(0, [Change(Exposed(span(P, P)))])
@@ -189,6 +190,13 @@ fn mappings() -> Vec<Scenario> {
             .thread(1, [Load(P), Load(P)])
             .thread(2, [Increment(P), Increment(P)])
             .reaching([RightsRevoked, AccessRefused]),
+        Scenario::new("growing-heap", 3, &[P, Q])
+            .without_rights()
+            .subletting()
+            .first(1, [Change(Protect(span(P, Q), Prot::NONE))])
+            .thread(0, [open(P), open(Q), Increment(Q), Increment(Q)])
+            .thread(2, [Load(Q), Change(Replace(span(Q, Q), None))])
+            .reaching([TenantAnswered, SubletReclaimed, RightsRevoked, AccessRefused]),
         Scenario::new("map-over", 3, &[P])
             .without_rights()
             .thread(0, [Change(Replace(span(P, P), file)), Load(P)])
