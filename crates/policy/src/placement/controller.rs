@@ -20,6 +20,9 @@ const TEMPTATION: f64 = 0.25;
 /// Below this speed, with threads enough stalled to fill the first node, a job is not in a mere lull.
 const SWAMPED: f64 = 0.5;
 
+/// With useful threads on this many times the first node's cores, a job cannot be losing.
+const WELL_MANNED: f64 = 1.5;
+
 /// For the price of gathering: pages come back at about this many bytes a second, and a thread's
 /// journey there and back takes about this long.
 const GATHER_RATE: f64 = 5e8;
@@ -76,6 +79,8 @@ struct Tick {
     /// The first node, and the others.
     home: Sample,
     away: Sample,
+    /// How many cores have a thread to run.
+    manned: f64,
 }
 
 /// The next mode, and the reason if it is of the other kind.
@@ -100,7 +105,18 @@ impl Controller {
     /// `samples` has each node's latest.
     pub fn on_tick(&mut self, elapsed: Duration, samples: &[Sample]) -> Orders {
         let (seconds, all) = (elapsed.as_secs_f64(), samples.iter().sum::<Sample>());
-        let tick = Tick { seconds, home: samples[0].clone(), away: samples[1..].iter().sum(), all };
+        let manned = samples
+            .iter()
+            .zip(&self.nodes)
+            .map(|(it, node)| it.running().min(node.cores.into()))
+            .sum();
+        let tick = Tick {
+            seconds,
+            manned,
+            home: samples[0].clone(),
+            away: samples[1..].iter().sum(),
+            all,
+        };
         self.now += seconds;
         let is_spread = matches!(self.mode, Mode::Spread(_));
         self.credit
@@ -193,7 +209,7 @@ impl Controller {
     }
 
     fn while_scouting(&mut self, mut scouts: Scouts, tick: &Tick) -> Verdict {
-        let Tick { seconds, all, home, away } = tick;
+        let Tick { seconds, all, home, away, .. } = tick;
         let is_crowded = self.potential(all.demand() + all.stalled) >= CROWDED;
         let home_cores = self.home_cores();
         let sighting = Sighting { seconds: *seconds, home, away, all, home_cores, is_crowded };
@@ -244,6 +260,12 @@ impl Controller {
             return (Mode::Spread(trial), None);
         }
 
+        // Little CPU time for many running threads is the host's doing, and no better if gathered.
+        if tick.manned * all.useful_share() >= WELL_MANNED * self.home_cores()
+            && !self.overflows(all)
+        {
+            return (Mode::Spread(trial), None);
+        }
         self.credit.on_loss(trial.lose(*seconds, speed, all));
         let is_swamped = speed < SWAMPED && all.stalled >= self.home_cores();
         if is_swamped && !self.blame.is_trusted(&all.spots) {

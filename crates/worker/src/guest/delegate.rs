@@ -150,6 +150,7 @@ impl Guest {
     fn book_journey(&self, page: Page, ran: Ran, began: JobTime) -> Duration {
         let (node, now) = (self.node, self.node.now());
         node.stats.remote_fault(now.since(began));
+        node.placer.meter.iter().for_each(|meter| meter.on_delegation(now.since(began)));
         match (node.memory.hot.get(page), ran) {
             (Some(mut hot), Ran::Done { owner, .. }) if owner != node.id => {
                 hot.owner = Some(owner);

@@ -83,6 +83,11 @@ impl Meter {
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
+    /// A thread waited for an access to be run on another node, as it will have to again.
+    pub fn on_delegation(&self, waited: Duration) {
+        self.repeat_waits.add(waited);
+    }
+
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
         self.salt.fetch_add(1, Relaxed);
