@@ -38,6 +38,13 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Locks are taken and released with these.
+    pub fn is_swap(self) -> bool {
+        matches!(self, Change::Swap(_) | Change::CompareSwap { .. })
+    }
+}
+
 /// An indivisible access to some bytes of one word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Update {

@@ -11,8 +11,12 @@ use tessellate_types::{Change, JobTime};
 const FETCHES_WATCHED: u32 = 3;
 /// A page is left alone unless this many threads, on average, are waiting for it.
 const LEAST_STALL: f64 = 0.05;
-/// Delegations may cost this share of what fetches did.
-const MARGIN: f64 = 0.75;
+/// Delegations must cut the time lost by this share, or add as much to the time used.
+const MARGIN: f64 = 0.25;
+/// What they have saved is remembered for this long, to outlast a hiccup.
+const SAVINGS: Duration = Duration::from_millis(100);
+/// However slow fetches were, traps may not take more than this many times as long as the work.
+const MOST_TRAPPING: f64 = 3.0;
 /// Trapping too often shows at once, so it is borne for only this long on each core.
 const TRAP_GRACE: Duration = Duration::from_millis(1);
 /// After this the page is watched whole again, since the program may have changed its ways.
@@ -53,6 +57,9 @@ struct Losses {
     fetches: u32,
     waits: u32,
     time: Duration,
+    /// Futex waits on the page.
+    sleeps: u32,
+    slept: Duration,
 }
 
 impl Losses {
@@ -67,6 +74,15 @@ impl Losses {
         self.time += ended.since(began);
     }
 
+    /// What the page cost a thread from one sleep to the next, if threads mostly sleep on it.
+    ///
+    /// At a barrier, the first node in the queue for the page hardly waits for it. Its threads lose
+    /// the same time as everybody's, but asleep.
+    fn per_round(&self) -> Option<Duration> {
+        let is_meeting_place = self.sleeps > 0 && self.sleeps * 4 >= self.waits;
+        is_meeting_place.then(|| (self.time.mul_f64(1.0 - MARGIN) + self.slept) / self.sleeps)
+    }
+
     /// How many threads were waiting, on average.
     fn stall(&self) -> f64 {
         self.time.div_duration_f64(self.last.since(self.first).max(Duration::from_nanos(1)))
@@ -79,44 +95,53 @@ struct Trial {
     settled: JobTime,
     /// Seconds of credit for each second that passes.
     income: f64,
-    usual_wait: Duration,
-    /// Filled by the passing of time.
+    /// Credit for each sleep, which takes the place of that.
+    per_round: Option<Duration>,
+    /// Filled by one of those two.
     for_everything: Purse,
     /// Filled by the program's work, which a busy host cannot make look like more.
     for_traps: Purse,
     trap_time_per_work: f64,
 }
 
-/// It starts full.
 #[derive(Clone, Copy, Debug)]
 struct Purse {
-    size: Duration,
-    spent: Duration,
+    /// In seconds.
+    balance: f64,
+    most: f64,
 }
 
 impl Purse {
+    fn new(balance: Duration, most: Duration) -> Purse {
+        Purse { balance: balance.as_secs_f64(), most: most.max(balance).as_secs_f64() }
+    }
+
     fn earn(&mut self, credit: Duration) {
-        self.spent = self.spent.saturating_sub(credit);
+        self.balance = self.most.min(self.balance + credit.as_secs_f64());
     }
 
     fn pay(&mut self, cost: Duration) -> bool {
-        self.spent += cost;
-        self.spent <= self.size
+        self.balance -= cost.as_secs_f64();
+        self.balance >= 0.0
     }
 }
 
 impl Trial {
     fn new(losses: Losses, cores: u32, now: JobTime) -> Trial {
-        let income = MARGIN * losses.stall().min(cores.into());
-        let purse = |size| Purse { size, spent: Duration::ZERO };
+        let stall = losses.stall().min(cores.into());
+        let income = stall - MARGIN * stall.min(f64::from(cores) - stall);
+        let per_round = losses.per_round();
+        let lost = losses.time + per_round.map_or(Duration::ZERO, |_| losses.slept);
         Trial {
             began: now,
             settled: now,
-            income,
-            usual_wait: losses.time / losses.waits.max(1),
-            for_everything: purse(losses.time),
-            for_traps: purse(TRAP_GRACE * cores),
-            trap_time_per_work: (income / (f64::from(cores) - income)).max(1.0),
+            income: if per_round.is_some() { 0.0 } else { income },
+            per_round,
+            // Until the last node has joined in, delegations wait for the page just as fetches do.
+            for_everything: Purse::new(lost * 2, SAVINGS.mul_f64(income)),
+            for_traps: Purse::new(TRAP_GRACE * cores, TRAP_GRACE * cores * 10),
+            trap_time_per_work: (income / (f64::from(cores) - income).max(f64::EPSILON))
+                .clamp(1.0, MOST_TRAPPING),
         }
     }
 
@@ -142,9 +167,9 @@ impl Locks {
 
     /// Returns whether the evidence is enough.
     fn on_access(&mut self, change: Change) -> bool {
-        self.0 = match change {
-            Change::Swap(_) | Change::CompareSwap { .. } => self.0 + Locks::SWAP,
-            _ => self.0.saturating_sub(Locks::OTHER_ACCESS),
+        self.0 = match change.is_swap() {
+            true => self.0 + Locks::SWAP,
+            false => self.0.saturating_sub(Locks::OTHER_ACCESS),
         };
         self.0 >= 3 * Locks::SWAP
     }
@@ -192,12 +217,22 @@ impl Account {
         }
     }
 
-    /// A thread waits for a word to change. It would have had to fetch the page again afterwards.
-    pub fn on_futex_wait(&mut self, now: JobTime) {
-        if let State::Trying(trial) = self.state(now) {
-            trial.for_everything.earn(trial.usual_wait);
-            trial.for_traps.earn(trial.usual_wait);
-            self.locks.0 = self.locks.0.saturating_sub(Locks::SWAP);
+    /// A futex wait on the page has ended.
+    pub fn on_sleep(&mut self, slept: Duration, now: JobTime) {
+        self.locks.0 = self.locks.0.saturating_sub(Locks::SWAP);
+        match self.state(now) {
+            State::Watching(losses) => {
+                (losses.sleeps, losses.slept) = (losses.sleeps + 1, losses.slept + slept);
+            }
+            State::Trying(trial) => {
+                trial.for_traps.earn(slept.min(TRAP_GRACE));
+                if let Some(usual) = trial.per_round {
+                    trial.for_everything.earn(usual);
+                    // A much longer one is the program's doing.
+                    self.on_bill(Bill { wait: slept.min(usual * 2), ..Bill::default() }, now);
+                }
+            }
+            State::Resting => {}
         }
     }
 
@@ -276,8 +311,8 @@ mod tests {
         assert_eq!(lasts(watched(7500), &adds, [20, 4, 0]), 1000);
         assert_eq!(lasts(watched(7500), &adds, [1000, 4, 100]), 1000);
         assert!(lasts(watched(7500), &adds, [0, 4, 0]) < 10);
-        assert!(lasts(watched(7500), &adds, [20, 4, 1000]) < 60);
-        assert!(lasts(watched(500), &adds, [200, 4, 100]) < 10);
+        assert!(lasts(watched(7500), &adds, [20, 4, 1000]) < 250);
+        assert!(lasts(watched(500), &adds, [200, 4, 100]) < 20);
     }
 
     #[test]
@@ -285,6 +320,24 @@ mod tests {
         assert!(!watched(20).is_trying(at(30_000)));
         let section = [Change::Swap(1), Change::Keep, Change::Set(7), Change::Swap(0)];
         assert_eq!(lasts(watched(7500), &section, [1000, 4, 100]), 0);
+    }
+
+    #[test]
+    fn a_barrier_is_judged_by_its_rounds_even_on_a_node_that_hardly_waited_for_the_page() {
+        let survives = |round_us: u32| {
+            let mut account = Account::new(8);
+            for began in [0, 40_000, 80_000] {
+                account.on_fetch(at(began), at(began + 2000));
+                account.on_sleep(MICROSECOND * 38_000, at(began + 2000));
+            }
+            (1..50).all(|round| {
+                let (now, wait) = (at(90_000 + u64::from(round * round_us)), MICROSECOND * 8000);
+                account.on_bill(Bill { wait, ..Bill::default() }, now);
+                account.on_sleep(MICROSECOND * round_us - wait, now);
+                account.is_trying(now)
+            })
+        };
+        assert!(survives(12_000) && !survives(50_000));
     }
 
     #[test]

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tessellate_types::{Access, Addr, JobTime, Registers, Update};
+use tessellate_types::{Access, Addr, JobTime, Page, Registers, Update};
 
 use super::Bill;
 
 const PLACES: usize = 8;
 /// A trap is timed once in this many.
 const TRAPS_PER_PROBE: u32 = 64;
+const TRAPS_PER_TAB: u32 = 16;
 const LONGEST_HANDLING: Duration = Duration::from_micros(20);
 /// In traps.
 const MOST_WORK: u32 = 16;
@@ -81,6 +82,37 @@ impl TrapCost {
         let away = began.since(std::mem::replace(&mut self.last_ended, ended));
         let trap = self.usual + ended.since(began).saturating_sub(wait).min(LONGEST_HANDLING);
         Bill { work: away.saturating_sub(self.usual).min(trap * MOST_WORK), trap, wait }
+    }
+}
+
+/// A thread's leave to go on with words that are on its node, without asking the page's account
+/// each time: all the node's threads would queue for that.
+#[derive(Default)]
+pub struct Tab {
+    page: Option<Page>,
+    traps: u32,
+    accesses: u32,
+    bill: Bill,
+}
+
+impl Tab {
+    pub fn open(&mut self, page: Page) {
+        self.page = Some(page);
+    }
+
+    pub fn is_open(&self, page: Page) -> bool {
+        self.page == Some(page)
+    }
+
+    /// If it is time to pay, closes the tab and returns its total and its count of accesses.
+    pub fn add(&mut self, page: Page, bill: Bill, accesses: u32) -> Option<(Bill, u32)> {
+        self.bill.work += bill.work;
+        self.bill.trap += bill.trap;
+        self.bill.wait += bill.wait;
+        (self.traps, self.accesses) = (self.traps + 1, self.accesses + accesses);
+        let is_routine = self.is_open(page) && accesses > 0 && bill.wait.is_zero();
+        let due = (!is_routine || self.traps == TRAPS_PER_TAB).then(|| std::mem::take(self));
+        due.map(|tab| (tab.bill, tab.accesses))
     }
 }
 

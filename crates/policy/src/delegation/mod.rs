@@ -10,4 +10,4 @@ mod habits;
 
 pub use account::{Account, Bill};
 pub use convoy::Convoy;
-pub use habits::{Habits, TrapCost};
+pub use habits::{Habits, Tab, TrapCost};

@@ -4,8 +4,8 @@
 //! operation does, and its thread waits for the answer. Either it is carried out exactly once, or
 //! it is declined and has had no effect; then the thread asks for the whole page.
 //!
-//! To run a store, the owner *splits* a Modified page: it unmaps it, so that the page is mapped
-//! nowhere, and keeps its content here. It may then lend a word to the node that asks. A word has
+//! To run a store, the owner makes the page Modified and *splits* it: it unmaps it, so that it is
+//! mapped nowhere, and keeps its content here. It may then lend a word to the node that asks. A word has
 //! one keeper at a time, and every access to it is made by that keeper, within one step.
 //!
 //! ```text
@@ -20,10 +20,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Update, Word};
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Update, Word};
 
 use super::line::Line;
-use super::{Body, Host, Shard, Site};
+use super::{Body, Goal, Host, Shard, Site};
 use crate::Ticket;
 use crate::futex::{Op, Visit};
 
@@ -42,10 +42,16 @@ pub enum Ran {
         /// The owner, as far as the word's keeper knows.
         owner: NodeId,
     },
-    /// The page is blank or Shared, or the keeper has no right to it. That may pass.
+    /// The page is blank, or its keeper lacks the right or the room. That may pass.
     Unable,
     /// The owner's policy wants the page whole.
     Unwilling,
+}
+
+impl Ran {
+    fn of(found: Option<u64>, owner: NodeId) -> Ran {
+        found.map_or(Ran::Unable, |found| Ran::Done { found, owner })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,7 +68,7 @@ pub(super) struct Parts<C> {
     /// By slot. Their pages still count as resident and writable.
     splits: BTreeMap<u32, Split<C>>,
     borrowed: BTreeMap<Word, Borrowed>,
-    /// Waiting for a word to be returned, or for a pin to be released. Oldest first.
+    /// Waiting for a word to be returned, a pin to be released or sharers to be recalled. Oldest first.
     held: Vec<Visit>,
 }
 
@@ -139,6 +145,15 @@ impl<C> Shard<C> {
         });
     }
 
+    /// A short cut: makes the access, if this node is its word's keeper and has the right to.
+    /// Returns what it found.
+    pub fn run_here<H>(&mut self, host: &mut H, addr: Addr, update: Update) -> Option<u64>
+    where
+        H: Host<Content = C>,
+    {
+        self.lines.get_mut(&addr.page().extent())?.run_on_kept(host, addr, update)
+    }
+
     /// Starts to mend every split page. A cut must wait until they are whole.
     pub fn mend_all(&mut self, host: &mut impl Host<Content = C>) {
         let split = self.lines.iter().filter(|(_, line)| !line.parts.splits.is_empty());
@@ -195,8 +210,10 @@ impl<C> Line<C> {
                 split.lent.contains_key(&Word::around(visit.word))
             }
             (Op::Delegation(delegation), None) if delegation.update.access() == Access::Write => {
-                self.has.writable.contains(slot)
-                    && self.pins.iter().any(|pin| pin.pages.contains(slot))
+                match self.has.writable.contains(slot) {
+                    true => self.pins.iter().any(|pin| pin.pages.contains(slot)),
+                    false => (self.has.owned & self.asked()).contains(slot),
+                }
             }
             _ => false,
         }
@@ -208,54 +225,71 @@ impl<C> Line<C> {
         H: Host<Content = C>,
     {
         let (addr, word, update) = (visit.word, Word::around(visit.word), delegation.update);
-        if let Some(Borrowed::Here { value, owner }) = self.parts.borrowed.get_mut(&word) {
-            let ran = site.perform(addr, update, value, *owner);
-            return site.report(visit, ran, None);
+        if let Some(&Borrowed::Here { owner, .. }) = self.parts.borrowed.get(&word) {
+            let found = self.run_on_kept(site.host, addr, update);
+            return site.report(visit, Ran::of(found, owner), None);
         }
         if !self.has.owned.contains(visit.slot()) {
             return site.send(site.home, Body::Route(visit));
         }
-        if !self.parts.splits.contains_key(&visit.slot())
-            && let Some(ran) = self.run_whole_or_split(site, addr, update)
-        {
-            return site.report(visit, ran, None);
+        if !self.parts.splits.contains_key(&visit.slot()) && !self.split_for(site, visit, update) {
+            return;
         }
 
+        let ran = Ran::of(self.run_on_kept(site.host, addr, update), site.me);
         let split = self.parts.splits.get_mut(&visit.slot()).expect("it is split by now");
-        let mut value = H::word_in(&split.content, word);
-        let ran = site.perform(addr, update, &mut value, site.me);
-        H::set_word_in(&mut split.content, word, value);
         let lends = delegation.borrow && visit.node != site.me && !split.mending;
         if lends {
             split.lent.insert(word, Some(visit.node));
         }
-        site.report(visit, ran, lends.then_some((word, value)));
+        site.report(visit, ran, lends.then(|| (word, H::word_in(&split.content, word))));
     }
 
-    /// Returns how the delegation ended, or splits the page for it.
-    ///
-    /// A store is never made in a mapped page: a thread here could have read past a store of its
-    /// own that the delegation's thread does not yet see. Unmapping the page ends that.
-    fn run_whole_or_split<H>(&mut self, site: &mut Site<H>, addr: Addr, it: Update) -> Option<Ran>
+    fn run_on_kept<H>(&mut self, host: &mut H, addr: Addr, update: Update) -> Option<u64>
     where
         H: Host<Content = C>,
     {
-        let (page, pages) = (addr.page(), addr.page().as_set());
-        if !self.has.resident.covers(pages) {
-            return Some(Ran::Unable);
+        let word = Word::around(addr);
+        if let Some(Borrowed::Here { value, .. }) = self.parts.borrowed.get_mut(&word) {
+            return host.perform(addr, update, value);
         }
-        if it.access() == Access::Read {
+        let mut value = self.unlent::<H>(word)?;
+        let found = host.perform(addr, update, &mut value)?;
+        H::set_word_in(&mut self.parts.splits.get_mut(&addr.page().slot())?.content, word, value);
+        Some(found)
+    }
+
+    /// Splits the page and returns true, or else deals with the visit in some other way.
+    ///
+    /// A store is never made in a mapped page: a thread here could have read past a store of its
+    /// own that the visitor does not yet see. Unmapping the page ends that.
+    fn split_for<H>(&mut self, site: &mut Site<H>, visit: Visit, update: Update) -> bool
+    where
+        H: Host<Content = C>,
+    {
+        let (addr, page) = (visit.word, visit.word.page());
+        let ran = if !self.has.resident.contains(page.slot()) {
+            Ran::Unable
+        } else if update.access() == Access::Read {
             let value = site.host.load_word(Word::around(addr));
-            return Some(
-                value.map_or(Ran::Unable, |mut v| site.perform(addr, it, &mut v, site.me)),
-            );
-        }
-        if !self.has.writable.covers(pages) {
-            return Some(Ran::Unable);
-        }
-        if !site.host.may_split(page) {
-            return Some(Ran::Unwilling);
-        }
+            Ran::of(value.and_then(|mut it| site.host.perform(addr, update, &mut it)), site.me)
+        } else if !site.host.may_split(page) {
+            Ran::Unwilling
+        } else if self.has.writable.contains(page.slot()) {
+            self.split(site, page);
+            return true;
+        } else if self.prefetch(site, Goal::Write, page.as_set()).is_empty() {
+            Ran::Unable
+        } else {
+            self.parts.held.push(visit);
+            return false;
+        };
+        site.report(visit, ran, None);
+        false
+    }
+
+    fn split<H: Host<Content = C>>(&mut self, site: &mut Site<H>, page: Page) {
+        let pages = page.as_set();
         self.before_change(site, pages);
         self.stop_writes(site, pages);
         let content = site.host.copy(site.extent, pages);
@@ -263,7 +297,6 @@ impl<C> Line<C> {
         self.has.writable |= pages;
         let split = Split { content, lent: BTreeMap::new(), mending: false };
         self.parts.splits.insert(page.slot(), split);
-        None
     }
 
     pub fn on_split_message<H: Host<Content = C>>(
@@ -338,11 +371,6 @@ impl<C> Line<C> {
 }
 
 impl<H: Host> Site<'_, H> {
-    fn perform(&mut self, addr: Addr, update: Update, value: &mut u64, owner: NodeId) -> Ran {
-        let found = self.host.perform(addr, update, value);
-        found.map_or(Ran::Unable, |found| Ran::Done { found, owner })
-    }
-
     pub(super) fn report(&mut self, visit: Visit, ran: Ran, lent: Option<(Word, u64)>) {
         match visit.node == self.me {
             true => self.host.ran(visit.ticket, ran),

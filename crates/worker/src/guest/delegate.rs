@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessellate_emulator::Step;
-use tessellate_policy::delegation::{Habits, TrapCost};
+use tessellate_policy::delegation::{Habits, Tab, TrapCost};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Delegation, Ran};
 use tessellate_protocol::futex::Op;
@@ -29,6 +29,7 @@ const MOST_DELEGATIONS_IN_A_TRAP: u32 = 8;
 pub struct Experience {
     habits: Habits,
     trap_cost: TrapCost,
+    tab: Tab,
 }
 
 /// The code from a faulting instruction on. Only that instruction's page is known to be executable.
@@ -68,8 +69,7 @@ impl Guest {
     /// Returns false, with nothing changed, if the thread must have the page after all.
     pub fn run_delegations(&mut self, registers: &mut Registers, fault: PageFault) -> bool {
         let (node, page) = (self.node, fault.addr.page());
-        let is_hot =
-            node.plan.delegating == Delegating::Random || node.memory.hot.get(page).is_some();
+        let is_hot = node.plan.delegating == Delegating::Random || node.memory.hot.might_have(page);
         // A forked child's stores must go through its undo log.
         let is_plain = fault.cause == Cause::Absent && !fault.fetch && self.undo.is_none();
         // Code that is in the page itself might be changed by it.
@@ -78,36 +78,57 @@ impl Guest {
         }
         let began = node.now();
         let Some(code) = Nearby::read(node.window, Addr(registers.rip)) else { return false };
-        let sendable = |guest: &Guest, (step, reached): (Step, Registers)| {
-            let access = step.access.filter(|it| it.0.page() == page && guest.sends(page, it.1))?;
+        let in_page = |(step, reached): (Step, Registers)| {
+            let access = step.access.filter(|(addr, _)| addr.page() == page)?;
             Some((step, reached, access))
         };
-        let mut next = code.decode(registers).and_then(|step| sendable(self, (step, *registers)));
-        if next.is_none() {
-            return false;
-        }
-        if self.experience.trap_cost.on_trap(registers, node.now()) {
+        let mut next = code.decode(registers).and_then(|step| in_page((step, *registers)));
+        let is_under_way = self.experience.tab.is_open(page);
+        if is_under_way && self.experience.trap_cost.on_trap(registers, began) {
             return true;
         }
 
         let (mut done, mut waited) = (0, Duration::ZERO);
         while let Some((step, mut reached, (addr, update))) = next.take()
-            && let Some(found) = self.run_delegation(addr, update, &mut waited)
+            && let Some(found) = self.delegate(addr, update, &mut waited)
         {
             step.finish(&mut reached, found);
             (*registers, done) = (reached, done + 1);
             if done < MOST_DELEGATIONS_IN_A_TRAP && !self.attention.is_wanted() {
-                next = code.next_access(reached).and_then(|it| sendable(self, it));
+                next = code.next_access(reached).and_then(in_page);
             }
         }
+        self.book_trap(page, done, began, waited);
+        done > 0
+    }
+
+    /// Returns what the access found, if it was made.
+    fn delegate(&mut self, addr: Addr, update: Update, waited: &mut Duration) -> Option<u64> {
+        let (page, extent) = (addr.page(), addr.page().extent());
+        let run_here =
+            || self.node.shard(extent).step(extent, |it, host| it.run_here(host, addr, update));
+        let is_routine = self.experience.tab.is_open(page) && !update.change.is_swap();
+        if let Some(found) = is_routine.then(run_here).flatten() {
+            return Some(found);
+        }
+        self.sends(page, update).then(|| self.send(addr, update, waited))?
+    }
+
+    fn book_trap(&mut self, page: Page, done: u32, began: JobTime, waited: Duration) {
+        let (node, ended) = (self.node, self.node.now());
+        let Experience { tab, trap_cost, .. } = &mut self.experience;
+        let Some((bill, done)) = tab.add(page, trap_cost.bill(began, waited, ended), done) else {
+            return;
+        };
         node.stats.delegations.add(done);
-        let ended = node.now();
-        let bill = self.experience.trap_cost.bill(began, waited, ended);
-        if let Some(mut hot) = node.memory.hot.get(page) {
+        let goes_on = node.memory.hot.get(page).is_some_and(|mut hot| {
             hot.last_used = ended;
             hot.account.on_bill(bill, ended);
+            hot.account.is_trying(ended)
+        });
+        if goes_on || (node.plan.delegating == Delegating::Random && by_chance(1)) {
+            tab.open(page);
         }
-        done > 0
     }
 
     fn sends(&self, page: Page, update: Update) -> bool {
@@ -117,12 +138,11 @@ impl Guest {
             _ => (node.memory.hot.get(page))
                 .is_some_and(|mut hot| hot.account.on_access(update.change, node.now())),
         };
-        // A copy that is mapped here has just arrived, or is Shared and so cannot be split.
-        wants && !node.shard(page.extent()).holds_whole(page)
+        // It may have arrived meanwhile, or be blank or sealed.
+        wants && !node.shard(page.extent()).holds_whole(page, update.access())
     }
 
-    /// Returns what the access found, if it was made.
-    fn run_delegation(&mut self, addr: Addr, update: Update, waited: &mut Duration) -> Option<u64> {
+    fn send(&mut self, addr: Addr, update: Update, waited: &mut Duration) -> Option<u64> {
         let (node, ticket) = (self.node, self.mailbox.ticket());
         let borrow = match node.plan.delegating {
             Delegating::Random => by_chance(4),
@@ -165,10 +185,8 @@ impl Guest {
     /// A futex wait on a page that delegations are sent to goes the same way. Returns whether it did.
     pub fn wait_as_delegation(&self, ticket: Ticket, word: Addr, op: Op) -> bool {
         let (node, now) = (self.node, self.node.now());
-        let is_trying = node.memory.hot.get(word.page()).is_some_and(|mut hot| {
-            hot.account.on_futex_wait(now);
-            hot.account.is_trying(now)
-        });
+        let is_trying =
+            node.memory.hot.get(word.page()).is_some_and(|mut hot| hot.account.is_trying(now));
         let goes = is_trying || node.plan.delegating == Delegating::Random;
         if goes {
             self.visit(ticket, word, op);
@@ -194,6 +212,13 @@ impl Guest {
             node.send_in_convoy(page, outgoing, |time| self.mailbox.doze(Some(time)));
         }
         has_left
+    }
+
+    pub fn book_sleep(&self, page: Page, began: JobTime) {
+        if let Some(mut hot) = self.node.memory.hot.get(page) {
+            let now = self.node.now();
+            hot.account.on_sleep(now.since(began), now);
+        }
     }
 
     /// The thread has waited since `began` for the whole page.

@@ -29,7 +29,10 @@ impl Guest {
             }
             drop(pins);
             self.let_go();
-            match self.sleep_in_queue(ticket, deadline) {
+            let began = self.node.now();
+            let outcome = self.sleep_in_queue(ticket, deadline);
+            self.book_sleep(word.page(), began);
+            match outcome {
                 (End::Woken, _) => {
                     self.take_over(word);
                     return Ok(WaitEnd::Woken);

@@ -1,6 +1,8 @@
 //! The pages that keep coming back to this node, and what is being done about each.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -26,6 +28,8 @@ pub struct HotPages(Vec<Slot>);
 
 #[derive(Default)]
 struct Slot {
+    /// The page, so that asking about any other takes no lock.
+    tag: AtomicU64,
     page: Mutex<Option<HotPage>>,
     /// Waiting for company.
     convoy: Mutex<Visits>,
@@ -47,8 +51,12 @@ impl Default for HotPages {
 }
 
 impl HotPages {
+    pub fn might_have(&self, page: Page) -> bool {
+        self.slot(page).tag.load(Relaxed) == page.0
+    }
+
     pub fn get(&self, page: Page) -> Option<MappedMutexGuard<'_, HotPage>> {
-        let slot = self.slot(page).page.lock();
+        let slot = self.might_have(page).then(|| self.slot(page).page.lock())?;
         MutexGuard::try_map(slot, |slot| slot.as_mut().filter(|it| it.page == page)).ok()
     }
 
@@ -58,12 +66,17 @@ impl HotPages {
         if slot.as_ref().is_none_or(|it| it.page != page && now.since(it.last_used) > IDLE) {
             let (account, convoy) = (Account::new(cores), Convoy::default());
             *slot = Some(HotPage { page, last_used: now, account, convoy, owner: None });
+            self.slot(page).tag.store(page.0, Relaxed);
         }
     }
 
     /// What was learnt under one layout of the threads says nothing about the next.
     pub fn forget(&self) {
-        self.0.iter().for_each(|slot| *slot.page.lock() = None);
+        for slot in &self.0 {
+            let mut page = slot.page.lock();
+            *page = None;
+            slot.tag.store(0, Relaxed);
+        }
     }
 
     fn slot(&self, page: Page) -> &Slot {

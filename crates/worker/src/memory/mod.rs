@@ -36,7 +36,7 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, HugeBets, Lookups, Readers, Updates, Worth};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
+use tessellate_types::{Access, Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
@@ -208,10 +208,10 @@ impl Locked {
         self.state.protocol.holdings(extent)
     }
 
-    /// Whether this node has a copy of the page that is not split.
-    pub fn holds_whole(&self, page: Page) -> bool {
+    /// Whether this node may access the page in this way, and has not split it.
+    pub fn holds_whole(&self, page: Page, access: Access) -> bool {
         let split = self.state.protocol.split_pages(page.extent());
-        (self.holdings(page.extent()).held - split).contains(page.slot())
+        (self.holdings(page.extent()).meeting(access.into()) - split).contains(page.slot())
     }
 
     pub fn wakes(&self) -> u64 {

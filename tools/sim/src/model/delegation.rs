@@ -45,8 +45,8 @@ impl Step<'_> {
             _ => return false,
         };
         let Some(borrow) = self.driver.delegation() else { return false };
-        let delegation =
-            futex::Op::Delegation(Delegation { update: Update { bytes: 4, change }, borrow });
+        let update = Update { bytes: 4, change };
+        let delegation = futex::Op::Delegation(Delegation { update, borrow });
         let guess = self.driver.pick(2 * self.nodes.len());
         let guess = guess.checked_sub(self.nodes.len()).map(|index| NodeId(index as u16));
 
@@ -54,8 +54,16 @@ impl Step<'_> {
         let is_borrowed = here.kept(Word::around(addr)).is_some() && !here.has_split(addr.page());
         self.driver.note_if(is_borrowed, Mark::DelegationRanOnBorrowedWord);
         self.threads[id].state = State::OnDelegation;
+        let extents = [addr.page().extent()];
+        if self.driver.pick(2) == 1
+            && let Some(found) =
+                self.call(node, &extents, |it, host| it.run_here(host, addr, update))
+        {
+            self.on_ran(ticket(id, DELEGATION_SERIAL), Ran::Done { found, owner: node });
+            return true;
+        }
         let visit = (ticket(id, DELEGATION_SERIAL), addr, delegation);
-        self.call(node, &[addr.page().extent()], |shard, host| shard.visit_via(host, guess, visit));
+        self.call(node, &extents, |shard, host| shard.visit_via(host, guess, visit));
         true
     }
 

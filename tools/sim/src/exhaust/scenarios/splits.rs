@@ -1,7 +1,7 @@
 //! Every plain access is a delegation that asks for its word. A `Wide` one needs the whole page.
 
 use tessellate_protocol::mapping::Request::{Exposed, Protect};
-use tessellate_types::Access::Write;
+use tessellate_types::Access::{Read, Write};
 use tessellate_types::{Addr, Prot};
 
 use super::{P, Scenario};
@@ -39,6 +39,12 @@ pub fn all() -> Vec<Scenario> {
             .total(P, 4)
             .total(BESIDE, 3)
             .reaching([WordReturned, VisitMissedOwner]),
+        written("store-to-a-shared-page", 3)
+            .first(1, [Wide(vec![(P, Read)])])
+            .thread(1, [Increment(P), Wide(vec![(P, Read)])])
+            .thread(2, [Increment(P), Wide(vec![(P, Write)])])
+            .total(P, 3)
+            .reaching([UpgradeWithoutData, DelegationRanElsewhere]),
         written("wait-on-a-lent-word", 3)
             .thread(1, [vec![Increment(BESIDE)], join(P)].concat())
             .thread(2, announce(P))
