@@ -185,9 +185,13 @@ impl Account {
     pub fn on_fetch(&mut self, began: JobTime, ended: JobTime) {
         match self.state(ended) {
             State::Watching(losses) => {
-                losses.add(began, ended);
-                if losses.fetches >= FETCHES_WATCHED && losses.stall() >= LEAST_STALL {
-                    self.begin_trial(ended);
+                // Only whole cycles count, with every thread that waited in them.
+                let cycles = Losses { last: began, ..*losses };
+                let is_enough = began >= losses.last && losses.fetches >= FETCHES_WATCHED;
+                if is_enough && cycles.stall() >= LEAST_STALL {
+                    self.state = State::Trying(Trial::new(cycles, self.cores, ended));
+                } else {
+                    losses.add(began, ended);
                 }
             }
             State::Trying(trial) if began > trial.began => {
@@ -238,7 +242,9 @@ impl Account {
 
     /// Another node has begun its trial, and this one is the owner. Returns whether it joins in.
     pub fn on_asked_to_split(&mut self, now: JobTime) -> bool {
-        self.begin_trial(now);
+        if let State::Watching(losses) = *self.state(now) {
+            self.state = State::Trying(Trial::new(losses, self.cores, now));
+        }
         self.is_trying(now)
     }
 
@@ -247,12 +253,6 @@ impl Account {
             let rest = SHORTEST_REST * (1 << self.failures.min(MOST_DOUBLINGS));
             (self.state, self.until) = (State::Resting, next_multiple(rest, now + rest / 2));
             self.failures += 1;
-        }
-    }
-
-    fn begin_trial(&mut self, now: JobTime) {
-        if let State::Watching(losses) = *self.state(now) {
-            self.state = State::Trying(Trial::new(losses, self.cores, now));
         }
     }
 
@@ -283,10 +283,10 @@ mod tests {
         JobTime(micros * 1000)
     }
 
-    /// Eight threads on eight cores have waited this much of every 10 ms, until 30 ms.
+    /// Eight threads on eight cores have waited this much of every 7 ms.
     fn watched(wait_us: u64) -> Account {
         let mut account = Account::new(8);
-        for began in [0, 10_000, 20_000] {
+        for began in [0, 7000, 14_000, 21_000] {
             (0..8).for_each(|_| account.on_fetch(at(began), at(began + wait_us)));
         }
         account
@@ -308,30 +308,30 @@ mod tests {
     #[test]
     fn delegations_go_on_only_while_they_cost_less_than_fetches_did() {
         let adds = [Change::Add(1)];
-        assert_eq!(lasts(watched(7500), &adds, [20, 4, 0]), 1000);
-        assert_eq!(lasts(watched(7500), &adds, [1000, 4, 100]), 1000);
-        assert!(lasts(watched(7500), &adds, [0, 4, 0]) < 10);
-        assert!(lasts(watched(7500), &adds, [20, 4, 1000]) < 250);
-        assert!(lasts(watched(500), &adds, [200, 4, 100]) < 20);
+        assert_eq!(lasts(watched(5250), &adds, [20, 4, 0]), 1000);
+        assert_eq!(lasts(watched(5250), &adds, [1000, 4, 100]), 1000);
+        assert!(lasts(watched(5250), &adds, [0, 4, 0]) < 10);
+        assert!(lasts(watched(5250), &adds, [20, 4, 1000]) < 250);
+        assert!(lasts(watched(350), &adds, [200, 4, 100]) < 20);
     }
 
     #[test]
     fn a_page_that_costs_little_or_holds_a_lock_is_left_whole() {
         assert!(!watched(20).is_trying(at(30_000)));
         let section = [Change::Swap(1), Change::Keep, Change::Set(7), Change::Swap(0)];
-        assert_eq!(lasts(watched(7500), &section, [1000, 4, 100]), 0);
+        assert_eq!(lasts(watched(5250), &section, [1000, 4, 100]), 0);
     }
 
     #[test]
     fn a_barrier_is_judged_by_its_rounds_even_on_a_node_that_hardly_waited_for_the_page() {
         let survives = |round_us: u32| {
             let mut account = Account::new(8);
-            for began in [0, 40_000, 80_000] {
+            for began in [0, 40_000, 80_000, 120_000] {
                 account.on_fetch(at(began), at(began + 2000));
                 account.on_sleep(MICROSECOND * 38_000, at(began + 2000));
             }
             (1..50).all(|round| {
-                let (now, wait) = (at(90_000 + u64::from(round * round_us)), MICROSECOND * 8000);
+                let (now, wait) = (at(130_000 + u64::from(round * round_us)), MICROSECOND * 8000);
                 account.on_bill(Bill { wait, ..Bill::default() }, now);
                 account.on_sleep(MICROSECOND * round_us - wait, now);
                 account.is_trying(now)
@@ -343,7 +343,7 @@ mod tests {
     #[test]
     fn nodes_that_give_up_at_about_the_same_time_start_again_together() {
         let until = |micros| {
-            let mut account = watched(7500);
+            let mut account = watched(5250);
             account.give_up(at(micros));
             assert!(!account.on_asked_to_split(at(micros)));
             account.until
