@@ -87,6 +87,16 @@ fn cluster_with_no_tree_and_no_suppliers() {
 }
 
 #[test]
+fn cluster_so_crowded_that_couriers_send() {
+    passes_on_cluster("--nodes 2 --cores-per-node 1 --placement spread --guest-nice 1");
+}
+
+#[test]
+fn cluster_with_no_batches_and_no_porters() {
+    passes_on_cluster("--nodes 4 --placement spread --no-batching --no-porters");
+}
+
+#[test]
 fn cluster_gathering_and_spreading() {
     let stats = passes_on_cluster("--nodes 4 --placement restless --checkpoint-every 100ms");
     assert!(stats.migrations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
