@@ -30,7 +30,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         Pool::start(&recipe.nodes, recipe.key.as_ref(), site, recipe.checkpoint_every.is_some())?;
     let (job, mut members) = (JobId(rand::random()), pool.choose(|_| true));
     if recipe.checkpoint_every.is_some()
-        && let Some(obstacle) = commit::identify(job, &pool, &mut members)?
+        && let Some(obstacle) = commit::identify(job, &pool, recipe.limits, &mut members)?
     {
         tell_user(format_args!("warning: this job will take no checkpoints: {obstacle}"));
         recipe.checkpoint_every = None;

@@ -28,7 +28,8 @@ pub fn join_mesh() -> Result<(Mesh, Home)> {
         child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
     let (Assignment { node, membership, launched }, credentials, directory) = orders;
     let home = Home {
-        client: Client::new(credentials.clone(), membership.job, membership.epoch),
+        client: Client::new(credentials.clone(), membership.job, membership.epoch)
+            .within(membership.limits),
         node,
         stores: membership.addresses.clone(),
         directory: directory.map(Into::into),

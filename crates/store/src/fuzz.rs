@@ -10,6 +10,7 @@ use serde_bytes::Bytes;
 use tessellate_net::{Credentials, Gate, Key, Purpose, Session};
 use tessellate_types::{Epoch, JobId};
 
+use crate::client::{Relay, Routine};
 use crate::disk::{Directory, format};
 use crate::request::{Answer, Piece, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Ledger, Machine, Store};
@@ -66,6 +67,15 @@ fn confine(request: &mut Request) -> Option<Epoch> {
         Request::Fence(job, epoch) | Request::Forget(job, epoch) => (job, Some(*epoch)),
         Request::Mark(job, mark) => (job, Some(mark.epoch)),
         Request::Collect(job, sweep) => (job, Some(sweep.epoch)),
+        Request::Relay(Relay { job, epoch, routine, below, .. }) => {
+            below.clear();
+            match routine {
+                Routine::List => (job, None),
+                Routine::Mark(mark) => (job, Some(mark.epoch)),
+                Routine::Collect(sweep) => (job, Some(sweep.epoch)),
+                Routine::Forget => (job, Some(*epoch)),
+            }
+        }
         Request::Read { segment, .. } => (&mut segment.job, None),
         Request::Draft(segment) => (&mut segment.job, Some(segment.epoch)),
         Request::Put { segment, by, .. } => (&mut segment.job, Some(*by)),

@@ -21,7 +21,7 @@ pub mod fuzz;
 mod request;
 mod server;
 
-pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Writer, at_each};
+pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Routine, Writer, at_each};
 pub use error::{Cause, Error};
 pub use request::Inventory;
 pub use server::{Machine, Store};

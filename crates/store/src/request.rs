@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use tessellate_protocol::commit::{Ledger, Mark, Sweep};
 use tessellate_types::{Epoch, JobId, Segment};
 
+use crate::client::Relay;
 use crate::{Cause, Machine};
 
 /// The most data in one message.
@@ -51,6 +52,7 @@ pub enum Request {
         by: Epoch,
         to: String,
     },
+    Relay(Relay),
 }
 
 /// The next bytes of a segment, or `None` after the last.

@@ -3,15 +3,15 @@
 use std::io::{self, BufReader};
 use std::path::Path;
 use std::time::Duration;
-use std::{fmt, fs};
+use std::{fmt, fs, thread};
 
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_net::{Credentials, Session};
+use tessellate_net::{Credentials, Session, encode};
 use tessellate_types::{Epoch, JobId, Segment};
 
-use crate::client::Upload;
+use crate::client::{Relay, Routine, Successes, Upload};
 use crate::disk::{Directory, Spool, format, uncache_behind};
 use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request, TRANSFER_PATIENCE};
 use crate::{Cause, Client, Inventory};
@@ -107,6 +107,7 @@ impl Store {
             Request::Mark(job, mark) => session.send(&shelf(job).mark(mark)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
+            Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
             Request::Read { segment, offset, len } => {
                 let bytes = self.directory.read(segment, offset, len.min(PIECE_BYTES as u64));
                 session.send(&bytes.map(ByteBuf::from).map_err(Cause::from))
@@ -133,6 +134,22 @@ impl Store {
                 session.send(&outcome)
             }
         }
+    }
+
+    fn relay(&self, relay: &Relay) -> Successes {
+        let (shelf, done) = (self.directory.job(relay.job), |()| encode(&()));
+        let client = Client::new(self.credentials.clone(), relay.job, relay.epoch);
+        thread::scope(|scope| {
+            let below = scope.spawn(|| client.pass_on(relay));
+            let own = match &relay.routine {
+                Routine::List => self.list(relay.job).map(|inventory| encode(&inventory)),
+                Routine::Mark(mark) => shelf.mark(*mark).map(done),
+                Routine::Collect(sweep) => shelf.collect(sweep).map(done),
+                Routine::Forget => shelf.forget(relay.epoch).map(done),
+            };
+            let below = below.join().expect("a panic ends the process");
+            [vec![own.ok().map(ByteBuf::from)], below].concat()
+        })
     }
 
     fn list(&self, job: JobId) -> Answer<Inventory> {

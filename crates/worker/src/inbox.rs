@@ -140,7 +140,7 @@ impl Node {
             Peer::AskUsage(asker) => self.respond(asker, Response::Usage(self.lifetime_usage())),
 
             Peer::Thread(traveller) => guest::receive(self, *traveller),
-            Peer::Placement(message) => self.on_placement(from, message),
+            Peer::Placement(message) => self.on_placement(message),
             Peer::BeginFork(asker, tid) => self.begin_fork(asker, tid),
             Peer::EndFork => self.end_fork(),
             Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use tessellate_origin::{Host, Origin, Tail};
-use tessellate_store::{Client, Reader, at_each};
+use tessellate_store::{Error, Inventory, Reader, Routine};
 use tessellate_types::Checkpoint;
 
 use super::opening::{client, try_reopen};
@@ -65,7 +66,7 @@ fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
     if record.recipe.checkpoint_every.is_some() {
         // If the record does not say that the job is over, local stores must stay to say so.
         let stay = record.stores.iter().filter(|name| recorded.is_err() || !pool::is_local(name));
-        ask_briefly(pool, &record, stay, Client::forget);
+        ask_briefly::<()>(pool, &record, stay, Routine::Forget);
     }
     if recorded.is_ok() {
         pool.clean(record.job);
@@ -75,20 +76,20 @@ fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
 
 /// Whether some store knows that the job is over, though its record may not.
 pub fn is_closed(pool: &Pool, record: &JobRecord) -> bool {
-    let inventories = ask_briefly(pool, record, record.stores.iter(), Client::list);
+    let inventories = ask_briefly::<Inventory>(pool, record, record.stores.iter(), Routine::List);
     inventories.iter().flatten().any(|inventory| inventory.ledger.closed)
 }
 
-fn ask_briefly<'a, T: Send>(
+fn ask_briefly<'a, T: DeserializeOwned + Send>(
     pool: &Pool,
     record: &JobRecord,
     stores: impl Iterator<Item = &'a Name>,
-    call: impl Fn(&Client, &str) -> T + Sync,
-) -> Vec<T> {
+    routine: Routine,
+) -> Vec<Result<T, Error>> {
     let mut client = client(pool, record);
-    client.patience = PATIENCE;
+    client.patience = client.limits.stretch(PATIENCE);
     let addresses = Vec::from_iter(stores.map(|name| pool.locate(name).address));
-    at_each(&addresses, |address| call(&client, address))
+    client.everywhere(&addresses, routine)
 }
 
 /// The program's work is done, so its status stands after any other failure.

@@ -114,4 +114,5 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
 
 pub fn client(pool: &Pool, record: &JobRecord) -> Client {
     Client::new(pool.credentials.clone(), record.job, record.standing.epoch)
+        .within(record.recipe.limits)
 }

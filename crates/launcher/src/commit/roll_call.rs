@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tessellate_store::{Cause, Client, Error, Inventory, at_each};
+use tessellate_net::Limits;
+use tessellate_store::{Cause, Client, Error, Inventory, Routine};
 use tessellate_types::{Epoch, JobId};
 
 use crate::pool::{Member, Name, Pool};
@@ -15,12 +16,17 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const HASTE: Duration = Duration::from_secs(1);
 
 /// Names the stores of a new job's `members`, or says why they could commit no checkpoint.
-pub fn identify(job: JobId, pool: &Pool, members: &mut [Member]) -> Result<Option<String>> {
+pub fn identify(
+    job: JobId,
+    pool: &Pool,
+    limits: Limits,
+    members: &mut [Member],
+) -> Result<Option<String>> {
     let mut machines = members.len();
     if !pool.is_local() {
-        let client = Client::new(pool.credentials.clone(), job, Epoch(0));
+        let client = Client::new(pool.credentials.clone(), job, Epoch(0)).within(limits);
         let addresses: Vec<_> = members.iter().map(|member| &member.address).collect();
-        let answers = at_each(&addresses, |address| client.list(address));
+        let answers = client.everywhere::<Inventory>(&addresses, Routine::List);
         let mut seen = BTreeSet::new();
         for (node, answer) in answers.into_iter().enumerate() {
             let inventory = match answer {
@@ -53,12 +59,17 @@ pub fn roll_call(
     is_first_attempt: bool,
 ) -> Result<BTreeMap<Name, (Member, Inventory)>> {
     let mut names = Vec::from_iter(names);
-    names.sort_by_key(|name| !pool.is_candidate(name));
-    let answers = at_each(&names, |name| {
-        let (mut client, name) = (client.clone(), name.into());
-        let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
-        client.patience = if is_doubtful && is_first_attempt { HASTE } else { PATIENCE };
-        list(&client, &pool.locate(&name).address)
+    // So the tree is much like the last epoch's, with the doubtful among its leaves.
+    let is_doubtful = |name: &Name| pool.silent.contains(name) || !pool.is_candidate(name);
+    names.sort_by_cached_key(|name| (!pool.is_candidate(name), is_doubtful(name), pool.rank(name)));
+    let addresses = Vec::from_iter(names.iter().map(|name| pool.locate(name).address));
+    let doubtful = names.iter().zip(&addresses).filter(|(name, _)| is_doubtful(name));
+    let hurried: BTreeSet<_> = doubtful.filter(|_| is_first_attempt).map(|it| &**it.1).collect();
+    let answers = client.everywhere_or(&addresses, Routine::List, |address| {
+        let mut client = client.clone();
+        let usual = client.limits.stretch(PATIENCE);
+        client.patience = if hurried.contains(address) { HASTE } else { usual };
+        list(&client, address)
     });
     pool.silent.clear();
     let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());

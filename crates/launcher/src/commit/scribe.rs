@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
-use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, at_each};
+use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, Routine, at_each};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
 use super::{Manifest, Stage};
@@ -49,9 +50,8 @@ impl Scribe {
     /// Checks that every member's store answers, and says whether they are on two machines.
     pub fn check_machines(&mut self) -> Result<bool> {
         let addresses: Vec<_> = self.members.iter().map(|member| &member.address).collect();
-        for (member, answer) in
-            self.members.iter().zip(at_each(&addresses, |it| self.client.list(it)))
-        {
+        let answers = self.client.everywhere::<Inventory>(&addresses, Routine::List);
+        for (member, answer) in self.members.iter().zip(answers) {
             self.machines.insert(member.store.clone(), answer?.machine);
         }
         Ok(self.replica_for(0).is_some())
@@ -106,7 +106,7 @@ impl Scribe {
         let mut orders = vec![(self.members.clone(), self.leader.sweep(through))];
         orders.extend(self.leader.dismissal().map(|all| (std::mem::take(&mut self.formers), all)));
         for (stores, sweep) in orders {
-            self.ask(stores, |client, store| client.collect(store, sweep.through, &sweep.keep));
+            self.ask::<()>(stores, Routine::Collect(sweep));
         }
     }
 
@@ -120,9 +120,8 @@ impl Scribe {
                 Step::Copy(errands) => self.copy(&errands).map(|()| Outcome::Copied),
                 Step::Mark(names, mark) => {
                     let stores = self.reachable().filter(|it| names.contains(&it.store)).cloned();
-                    let put =
-                        |client: &Client, it: &str| client.mark(it, mark.checkpoint, mark.manifest);
-                    Ok(Outcome::Marked(self.ask(stores.collect(), put).into_keys().collect()))
+                    let marked = self.ask::<()>(stores.collect(), Routine::Mark(mark));
+                    Ok(Outcome::Marked(marked.into_keys().collect()))
                 }
                 Step::Swap(next) => {
                     self.keeper.swap(next, checkpoints_added).map(|_| Outcome::Swapped)
@@ -168,7 +167,7 @@ impl Scribe {
     }
 
     fn survey(&mut self) -> Outcome<Identity, Block> {
-        let inventories = self.ask(self.reachable().cloned().collect(), Client::list);
+        let inventories = self.ask(self.reachable().cloned().collect(), Routine::List);
         self.formers.retain(|former| inventories.contains_key(&former.store));
         let mut numbers = BTreeMap::new();
         let shelf = |(name, inventory): (Identity, Inventory)| {
@@ -197,13 +196,13 @@ impl Scribe {
     }
 
     /// The answers of those that gave one.
-    fn ask<T: Send>(
+    fn ask<T: DeserializeOwned + Send>(
         &mut self,
         stores: Vec<Member>,
-        call: impl Fn(&Client, &str) -> Result<T, store::Error> + Sync,
+        routine: Routine,
     ) -> BTreeMap<Identity, T> {
         let addresses: Vec<_> = stores.iter().map(|store| &store.address).collect();
-        let answers = at_each(&addresses, |address| call(&self.client, address));
+        let answers = self.client.everywhere(&addresses, routine);
         let mut answered = BTreeMap::new();
         for (asked, answer) in stores.into_iter().zip(answers) {
             match answer {

@@ -1,6 +1,7 @@
 //! Calls to stores. Each has a connection of its own, so a dead store holds up only its callers.
 
 mod reader;
+mod relay;
 mod upload;
 mod writer;
 
@@ -9,11 +10,12 @@ use std::thread;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use tessellate_net::{Credentials, Purpose, Session};
+use tessellate_net::{Credentials, Limits, Purpose, Session};
 use tessellate_protocol::commit::{Ledger, Mark, Sweep};
 use tessellate_types::{Author, Block, Checkpoint, Epoch, JobId, Segment};
 
 pub use reader::{Catalog, Reader};
+pub use relay::{Relay, Routine, Successes};
 pub use upload::{RemoteWriter, Upload};
 pub use writer::{Home, Writer};
 
@@ -22,6 +24,7 @@ use crate::{Cause, Error, Inventory};
 
 /// A call whose connection drops is made this many times in all.
 const ATTEMPTS: usize = 3;
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Speaks for one epoch of one job. It holds no connection.
 #[derive(Clone)]
@@ -31,11 +34,17 @@ pub struct Client {
     pub epoch: Epoch,
     /// How long a store may be silent. One that is moving a segment gets longer.
     pub patience: Duration,
+    /// For calls that go [`everywhere`](Client::everywhere).
+    pub limits: Limits,
 }
 
 impl Client {
     pub fn new(credentials: Credentials, job: JobId, epoch: Epoch) -> Client {
-        Client { credentials, job, epoch, patience: Duration::from_secs(10) }
+        Client { credentials, job, epoch, patience: PATIENCE, limits: Limits::default() }
+    }
+
+    pub fn within(self, limits: Limits) -> Client {
+        Client { patience: limits.stretch(PATIENCE), limits, ..self }
     }
 
     pub fn segment(&self, checkpoint: Checkpoint, author: Author) -> Segment {

@@ -3,5 +3,6 @@
 mod fencing;
 mod full_disk;
 mod reading;
+mod relaying;
 mod site;
 mod writing;

@@ -32,3 +32,8 @@ fn checkpoints_do_not_mislead_it() {
 fn the_same_holds_on_a_slow_link() {
     assert_each_phase_is_placed("--link-delay 1ms --link-rate 200M");
 }
+
+#[test]
+fn the_same_holds_when_samples_and_orders_are_passed_on() {
+    assert_each_phase_is_placed("--fan-out 1");
+}

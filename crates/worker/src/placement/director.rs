@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use tessellate_policy::placement::{Controller, Layout, Orders, Restless, Sample, TICK};
-use tessellate_types::NodeId;
 use tessellate_wire::{Decision, Placement};
 
 use super::Message;
@@ -11,16 +10,6 @@ use crate::node::Node;
 
 /// A longer tick means that this node was paused, or had no core for us.
 const LONGEST_TICK: Duration = TICK.saturating_mul(5);
-
-/// Samples that have come since the last tick. A node says nothing while its sample stays the same.
-#[derive(Default)]
-pub struct Reports(Vec<(NodeId, Sample)>);
-
-impl Reports {
-    pub fn add(&mut self, from: NodeId, sample: Sample) {
-        self.0.push((from, sample));
-    }
-}
 
 enum Policy {
     Measured(Box<Controller>),
@@ -53,7 +42,7 @@ impl Director {
 
     pub fn on_tick(&mut self, elapsed: Duration) {
         let node = self.node;
-        for (from, sample) in std::mem::take(&mut node.placer.reports.lock().0) {
+        for (from, sample) in std::mem::take(&mut *node.placer.reports.lock()) {
             self.latest[from.index()] = sample;
         }
         let Orders { layout, moves } = match &mut self.policy {
@@ -63,14 +52,14 @@ impl Director {
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
         self.place_directory();
         if let Some(Layout { width, reason }) = layout {
-            node.all().for_each(|peer| node.tell_placer(peer, Message::Width(width)));
+            node.on_placement(Message::Width(width));
             node.placer.decisions.lock().push(Decision {
                 at: self.began.elapsed(),
                 nodes: width,
                 reason,
             });
         }
-        moves.into_iter().for_each(|it| node.tell_placer(it.from, Message::Move(it)));
+        moves.into_iter().for_each(|it| node.on_placement(Message::Move(it)));
     }
 
     /// The directory is with the threads while most are here, if their pages fit too.

@@ -5,13 +5,14 @@
 
 mod director;
 mod meter;
+mod route;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use director::{Director, Reports};
+use director::Director;
 pub use meter::Meter;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ const BETWEEN_OFFERS: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    Sample(Sample),
+    Samples(Vec<(NodeId, Sample)>),
     /// Threads belong on this many nodes.
     Width(u16),
     Move(Move),
@@ -51,7 +52,8 @@ pub struct Placer {
     /// How many nodes that gathering left out.
     deserted: AtomicU16,
     crowded: AtomicBool,
-    reports: Mutex<Reports>,
+    /// Those that have come since the last tick. A node says nothing while its sample stays the same.
+    reports: Mutex<Vec<(NodeId, Sample)>>,
     pub decisions: Mutex<Vec<Decision>>,
 }
 
@@ -91,11 +93,12 @@ impl Node {
         }
     }
 
-    pub fn on_placement(&'static self, from: NodeId, message: Message) {
+    pub fn on_placement(&'static self, message: Message) {
         let placer = &self.placer;
         match message {
-            Message::Sample(sample) => placer.reports.lock().add(from, sample),
+            Message::Samples(samples) => placer.reports.lock().extend(samples),
             Message::Width(width) => {
+                self.pass_width_down(width);
                 let era = placer.era.fetch_add(1, SeqCst) + 1;
                 placer.meter.iter().for_each(Meter::forget_fetches);
                 self.memory.hot.forget();
@@ -107,6 +110,7 @@ impl Node {
                     self.send_strays_home();
                 }
             }
+            Message::Move(order) if order.from != self.id => self.pass_move_down(order),
             Message::Move(Move { to, threads, .. }) => self.roster.send_busy(threads, to),
             Message::Leftovers(pages) => {
                 let era = placer.era.load(SeqCst);
@@ -158,10 +162,8 @@ pub fn watch(node: &'static Node) {
             pages.offer_leftovers();
         }
         let sample = Sample { owned_bytes: pages.owned_bytes(), ..sample };
-        if sample != last_sent {
-            last_sent = sample.clone();
-            node.tell_placer(DIRECTOR, Message::Sample(sample));
-        }
+        node.send_samples((sample != last_sent).then(|| sample.clone()));
+        last_sent = sample;
         if let Some(director) = &mut director {
             director.on_tick(elapsed);
         }

@@ -1,0 +1,116 @@
+//! The same call to very many stores, passed on by the stores themselves over a tree.
+//!
+//! The tree is only a short cut. It brings back successes, and whoever it has none from is then
+//! asked directly. So a failure is always learnt at first hand, and a dead store hides no other.
+
+use std::iter;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_protocol::commit::{Mark, Sweep};
+use tessellate_types::{Epoch, JobId, NodeId, Tree};
+
+use super::{Client, ask, at_each, wait_up_to};
+use crate::Error;
+use crate::request::Request;
+
+/// A silent store is waited for again afterwards, so the tree takes this small a part of the patience.
+const HASTE: u32 = 8;
+
+/// Each is like the [`Client`]'s method of that name, and can safely be repeated.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Routine {
+    List,
+    Mark(Mark),
+    Collect(Sweep),
+    Forget,
+}
+
+/// Stores with their depths in the tree. Each is followed by those below it.
+type Branches = Vec<(u8, String)>;
+
+/// Answered with the encoded successes of the store itself, and then of those `below`.
+#[derive(Serialize, Deserialize)]
+pub struct Relay {
+    pub job: JobId,
+    pub epoch: Epoch,
+    pub routine: Routine,
+    pub patience: Duration,
+    pub below: Branches,
+}
+
+pub type Successes = Vec<Option<ByteBuf>>;
+
+impl Client {
+    /// The answers are in the order of `stores`.
+    pub fn everywhere<T: DeserializeOwned + Send>(
+        &self,
+        stores: &[impl AsRef<str>],
+        routine: Routine,
+    ) -> Vec<Result<T, Error>> {
+        let request = routine.request(self.job, self.epoch);
+        self.everywhere_or(stores, routine, |store| self.call(store, &request))
+    }
+
+    /// The same, with another way to ask a store `directly`.
+    pub fn everywhere_or<T: DeserializeOwned + Send>(
+        &self,
+        stores: &[impl AsRef<str>],
+        routine: Routine,
+        directly: impl Fn(&str) -> Result<T, Error> + Sync,
+    ) -> Vec<Result<T, Error>> {
+        let stores = Vec::from_iter(stores.iter().map(AsRef::as_ref));
+        let mut answers = Vec::from_iter(stores.iter().map(|_| None));
+        let tree = Tree::new(stores.len() as u16, self.limits.fan_out);
+        if tree.height(NodeId::LAUNCHER) > 1 {
+            let order = tree.branch(NodeId::LAUNCHER).split_off(1);
+            let entry = |&it: &NodeId| (tree.depth(it) as u8, stores[it.index()].to_owned());
+            let (patience, below) =
+                (self.limits.patience / HASTE, order.iter().map(entry).collect());
+            let relay = Relay { job: self.job, epoch: self.epoch, routine, patience, below };
+            for (store, bytes) in iter::zip(order, self.pass_on(&relay)) {
+                answers[store.index()] = bytes.and_then(|it| tessellate_net::decode(&it).ok());
+            }
+        }
+        let missing = iter::zip(stores, &answers).filter(|(_, answer)| answer.is_none());
+        let mut rest = at_each(&Vec::from_iter(missing.map(|it| it.0)), directly).into_iter();
+        let fill = |answer: Option<T>| answer.map(Ok).or_else(|| rest.next());
+        answers.into_iter().filter_map(fill).collect()
+    }
+
+    /// One entry for each store below.
+    pub(crate) fn pass_on(&self, relay: &Relay) -> Successes {
+        let Some(&(top, _)) = relay.below.first() else { return Vec::new() };
+        let client = &Client { patience: relay.patience, ..self.clone() };
+        std::thread::scope(|scope| {
+            let branches = relay.below.chunk_by(|_, next| next.0 > top);
+            let ask = |branch| scope.spawn(move || client.ask_branch(relay, branch));
+            let calls = Vec::from_iter(branches.map(ask));
+            calls.into_iter().flat_map(|it| it.join().expect("a panic ends the process")).collect()
+        })
+    }
+
+    fn ask_branch(&self, relay: &Relay, branch: &[(u8, String)]) -> Successes {
+        let ((top, head), below) = branch.split_first().expect("a branch has a head");
+        let levels = below.iter().map(|(depth, _)| u32::from(depth - top)).max().unwrap_or(0);
+        let relay = Relay { routine: relay.routine.clone(), below: below.into(), ..*relay };
+        let answer = self.dial(head).and_then(|mut session| {
+            wait_up_to(&session, self.patience * (1 + 2 * levels))?;
+            ask(&mut session, &Request::Relay(relay))
+        });
+        answer.unwrap_or_else(|_| vec![None; branch.len()])
+    }
+}
+
+impl Routine {
+    fn request(&self, job: JobId, epoch: Epoch) -> Request {
+        match self.clone() {
+            Routine::List => Request::List(job),
+            Routine::Mark(mark) => Request::Mark(job, mark),
+            Routine::Collect(sweep) => Request::Collect(job, sweep),
+            Routine::Forget => Request::Forget(job, epoch),
+        }
+    }
+}
