@@ -67,7 +67,9 @@ impl Director {
         let (plan, nodes) = (&self.node.plan, &self.latest);
         let heap: u64 = nodes.iter().map(|node| node.owned_bytes).sum();
         let has_begun = nodes.iter().any(|node| node.movable > 0);
-        if plan.shortcuts.custody && has_begun {
+        // Taking it needs a connection to every node.
+        let is_few = plan.nodes <= self.node.mesh.limits().connections;
+        if plan.shortcuts.custody && is_few && has_begun {
             self.node.keep_directory(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
         }
     }
