@@ -54,6 +54,13 @@ impl Tree {
         self.lineage(to).find(|&node| self.parent(node) == from)
     }
 
+    /// The way between two nodes that leaves the launcher out: its children talk to each other.
+    pub fn next_hop(self, from: NodeId, to: NodeId) -> NodeId {
+        let upwards = Some(self.parent(from)).filter(|&parent| parent != NodeId::LAUNCHER);
+        let next = self.towards(from, to).or(upwards).or(self.towards(NodeId::LAUNCHER, to));
+        next.filter(|_| from != to).unwrap_or(to)
+    }
+
     pub fn are_neighbours(self, one: NodeId, other: NodeId) -> bool {
         let is_below = |child, parent| child != NodeId::LAUNCHER && self.parent(child) == parent;
         is_below(one, other) || is_below(other, one)
@@ -83,6 +90,8 @@ mod tests {
                 let head = tree.towards(NodeId::LAUNCHER, node).unwrap();
                 assert!(tree.branch(head).contains(&node));
                 assert_eq!(tree.towards(node, node), None);
+                let hops = 0..2 * Tree::MOST_LEVELS - 1;
+                assert_eq!(hops.fold(NodeId(nodes - 1), |at, _| tree.next_hop(at, node)), node);
             }
         }
     }

@@ -10,6 +10,7 @@ use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
+use crate::canvass::Canvasses;
 use crate::mailbox::Mail;
 use crate::node::{Node, Surroundings};
 use crate::peer::{Peer, Response};
@@ -137,7 +138,7 @@ impl Node {
             Peer::Offer { asker, pages, stuck } => {
                 self.respond(asker, Response::Adopting(memory::adopt(self, pages, stuck)));
             }
-            Peer::AskUsage(asker) => self.respond(asker, Response::Usage(self.lifetime_usage())),
+            Peer::Canvass(asker, question, nodes) => self.canvass(asker, question, nodes),
 
             Peer::Thread(traveller) => guest::receive(self, *traveller),
             Peer::Placement(message) => self.on_placement(message),
@@ -146,6 +147,9 @@ impl Node {
             Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),
             Peer::Thaw => self.roster.thaw(),
 
+            Peer::Response(ticket, response) if Canvasses::issued(ticket) => {
+                self.on_canvassed(ticket, response);
+            }
             Peer::Response(ticket, Response::Mapping(Reply::Sublet(region))) => {
                 self.tenant.lock().on_sublet(from, self.asker(ticket), region);
             }

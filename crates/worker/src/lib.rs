@@ -12,6 +12,7 @@
 //!
 //! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
 
+mod canvass;
 mod checkpoint;
 mod errands;
 #[cfg(any(test, fuzzing))]

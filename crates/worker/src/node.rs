@@ -15,6 +15,7 @@ use tessellate_sys::Window;
 use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
 use tessellate_wire::{Plan, Step, ToLauncher};
 
+use crate::canvass::Canvasses;
 use crate::checkpoint;
 use crate::errands::{self, Courier};
 use crate::guest::SpareHosts;
@@ -75,6 +76,7 @@ pub struct Node {
     pub stats: Stats,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
+    pub canvasses: Canvasses,
     pub postponed: Postponed,
     pub checkpoint_steps: Sender<Step>,
     pub sweeps: SyncSender<memory::Sweep>,
@@ -108,6 +110,7 @@ impl Node {
             stats: Stats::default(),
             lease,
             relay,
+            canvasses: Canvasses::default(),
             postponed: Postponed::default(),
             checkpoint_steps,
             sweeps,

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::{self, Asker};
 use tessellate_protocol::{Ticket, coherence};
-use tessellate_types::{Extent, PageSet, Span, Tid, Usage};
+use tessellate_types::{Extent, NodeId, PageSet, Span, Tid, Usage};
 use tessellate_wire::{Down, Traveller, Up};
 
+use crate::canvass::Question;
 use crate::memory::{Content, custody};
 use crate::placement;
 
@@ -29,7 +30,8 @@ pub enum Peer {
         pages: Vec<(Extent, PageSet)>,
         stuck: bool,
     },
-    AskUsage(Asker),
+    /// For these nodes: this one, or some beyond it.
+    Canvass(Asker, Question, Vec<NodeId>),
 
     Thread(Box<Traveller>),
     Placement(placement::Message),

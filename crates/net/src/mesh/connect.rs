@@ -25,7 +25,8 @@ use crate::{Error, Hatch, Purpose, Session};
 /// For the first attempt. Later ones get up to four times as long, in case the peer is only busy.
 const PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(500);
-const DIALS_AT_ONCE: usize = 16;
+/// On some networks the first packet to a new peer takes seconds.
+const DIALS_AT_ONCE: usize = 64;
 
 /// Who calls whom. It is part of the handshake, so every frame of a connection belongs to one job
 /// and one epoch.

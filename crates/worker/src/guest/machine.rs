@@ -10,6 +10,7 @@ use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, Vector
 use tessellate_wire::{Consistency, Traveller};
 
 use super::{Guest, Patience};
+use crate::canvass::Question;
 use crate::mailbox::unpack;
 use crate::peer::{Peer, Response};
 
@@ -136,9 +137,7 @@ impl Machine for Guest {
     }
 
     fn usage(&mut self) -> Usage {
-        let (node, asker) = (self.node, self.node.asker(self.mailbox.ticket()));
-        node.all().for_each(|peer| node.tell(peer, Peer::AskUsage(asker)));
-        node.all().map(|_| unpack!(self.mailbox.response(), Response::Usage(usage) => usage)).sum()
+        unpack!(self.canvass(Question::Usage, self.node.all().collect()), Response::Usage(sum) => sum)
     }
 
     fn vector_state(&self) -> VectorState {

@@ -1,5 +1,6 @@
 //! The caller's part in changing mappings: see [`tessellate_protocol::mapping`].
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::TrySendError;
 
 use tessellate_linux::{Errno, Place};
@@ -7,6 +8,7 @@ use tessellate_protocol::mapping::{Area, Asker, COMMONS, Reply, Request, authori
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 
 use super::Guest;
+use crate::canvass::Question;
 use crate::mailbox::unpack;
 use crate::memory::Sweep;
 use crate::peer::{Peer, Response};
@@ -62,7 +64,15 @@ impl Guest {
     }
 
     pub fn replace(&self, span: Span, mapping: Option<Mapping>) {
-        self.ask_all(span, Request::Replace(span, mapping));
+        let mut authorities = self.authorities(span);
+        if mapping.is_none() && authorities.len() > self.node.mesh.limits().fan_out.into() {
+            // Each is asked in turn, and most have nothing to unmap.
+            let regions = self.list_regions(span);
+            let used: BTreeSet<_> =
+                regions.iter().flat_map(|it| self.authorities(it.span)).collect();
+            authorities = used.into_iter().collect();
+        }
+        authorities.into_iter().for_each(|it| _ = self.ask(it, Request::Replace(span, mapping)));
     }
 
     pub fn protect_regions(&self, span: Span, prot: Prot) -> Result<(), Errno> {
@@ -71,9 +81,8 @@ impl Guest {
     }
 
     pub fn list_regions(&self, span: Span) -> Vec<Region> {
-        let replies = self.ask_all(span, Request::Regions(span)).into_iter();
-        let mut regions: Vec<Region> =
-            replies.flat_map(|reply| unpack!(reply, Reply::Regions(regions) => regions)).collect();
+        let reply = self.canvass_authorities(span, Request::Regions(span));
+        let mut regions = reply.map_or(Vec::new(), |it| unpack!(it, Reply::Regions(all) => all));
         regions.sort_unstable_by_key(|region| region.span);
         regions
     }
@@ -83,9 +92,25 @@ impl Guest {
         if self.node.view.region(span.start).is_some_and(|region| region.span.covers(span)) {
             return self.node.discard(&self.mailbox, &[span]);
         }
-        for reply in self.ask_all(span, Request::Exposed(span)) {
+        if let Some(reply) = self.canvass_authorities(span, Request::Exposed(span)) {
             unpack!(reply, Reply::Spans(spans) => self.node.discard(&self.mailbox, &spans));
         }
+    }
+
+    pub fn canvass(&self, question: Question, nodes: Vec<NodeId>) -> Response {
+        self.node.canvass(self.node.asker(self.mailbox.ticket()), question, nodes);
+        self.mailbox.response()
+    }
+
+    /// `request` changes nothing.
+    fn canvass_authorities(&self, span: Span, request: Request) -> Option<Reply> {
+        let authorities = self.authorities(span);
+        if authorities.len() <= 1 {
+            return authorities.first().map(|&only| self.ask(only, request));
+        }
+        let _stalled = self.attention.activity.stall();
+        let response = self.canvass(Question::Mapping(request), authorities);
+        Some(unpack!(response, Response::Mapping(reply) => reply))
     }
 
     fn authorities(&self, span: Span) -> Vec<NodeId> {

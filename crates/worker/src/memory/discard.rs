@@ -7,6 +7,7 @@ use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use super::custody::Search;
+use crate::canvass::Question;
 use crate::mailbox::{Mail, Mailbox, unpack};
 use crate::node::Node;
 use crate::peer::{Peer, Response};
@@ -64,9 +65,13 @@ impl Node {
             if span.len() <= FEW_EXTENTS * Extent::SIZE {
                 touched.extend(Extent::covering(span));
             } else {
-                let searches: Vec<Search> = self.homes(span).into_iter().map(Search::of).collect();
+                let homes = self.homes(span);
+                let searches: Vec<Search> = homes.iter().copied().map(Search::of).collect();
                 left += Search::size(&searches);
-                self.list_touched(asker, span, searches);
+                match homes.len() > self.mesh.limits().fan_out.into() && !self.keeps_directory() {
+                    true => self.canvass(asker, Question::Touched(span), homes),
+                    false => self.list_touched(asker, span, searches),
+                }
             }
         }
         while left > 0 {

@@ -30,8 +30,6 @@ impl Node {
 
     /// `order` is for another node.
     pub(super) fn pass_move_down(&'static self, order: Move) {
-        let towards = |here| self.mesh.tree().towards(here, order.from);
-        let next = towards(self.id).or(towards(NodeId::LAUNCHER)).expect("it is in the tree");
-        self.tell_placer(next, Message::Move(order));
+        self.tell_placer(self.mesh.tree().next_hop(self.id, order.from), Message::Move(order));
     }
 }
