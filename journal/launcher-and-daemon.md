@@ -44,4 +44,4 @@ The launcher opens each local daemon's port itself and passes it down, so it nev
 |---|--:|--:|--:|--:|--:|
 | Seconds | 0.01 | 0.04 | 0.18 | 0.72 | 3.1 |
 
-The launcher still talks to every node itself, and sends each the list of all addresses.
+The launcher then talked to every node itself. For the tree that replaced that, see `many-nodes.md`.

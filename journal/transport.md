@@ -32,7 +32,7 @@ on one core (twice; the second is shown), where only the work counts. The mesh a
 encryption. Waking a core costs many times more, so where the I/O threads run matters more than anything in this crate.
 
 The 892 us was measured when a send buffer shrank to 1 MiB after each message, so that this size reallocated every
-time. It now keeps 4 MiB. For an extent, encryption and the copy do not overlap with the transfer, because a frame is
+time. Several MiB are now kept. For an extent, encryption and the copy do not overlap with the transfer, because a frame is
 sealed whole. Sealing in pieces would overlap them; it was not tried.
 
 An async runtime, or a queue to a sending thread, was ruled out without being built: each hand-over to a sleeping
@@ -89,7 +89,6 @@ socket's. With 1 ms and 200 MB/s:
 What it does not model: TCP's windows and slow start, and the handshake, which runs at loopback speed. The launcher is
 on node 0's machine for delay, but has a bandwidth cap of its own.
 
-## Known limits
+## Bounds
 
-- Sending never waits, so a queue is bounded only by what the protocols have in flight.
-- Idle connections are never closed, and each keeps the largest send buffer that it has needed, up to 4 MiB.
+At first nothing bounded a queue, and no connection was closed: see `many-nodes.md`.

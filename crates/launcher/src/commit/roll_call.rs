@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tessellate_net::Limits;
-use tessellate_store::{Cause, Client, Error, Inventory, Routine};
+use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use crate::pool::{Member, Name, Pool};
@@ -59,17 +59,14 @@ pub fn roll_call(
     is_first_attempt: bool,
 ) -> Result<BTreeMap<Name, (Member, Inventory)>> {
     let mut names = Vec::from_iter(names);
-    // So the tree is much like the last epoch's, with the doubtful among its leaves.
-    let is_doubtful = |name: &Name| pool.silent.contains(name) || !pool.is_candidate(name);
-    names.sort_by_cached_key(|name| (!pool.is_candidate(name), is_doubtful(name), pool.rank(name)));
-    let addresses = Vec::from_iter(names.iter().map(|name| pool.locate(name).address));
-    let doubtful = names.iter().zip(&addresses).filter(|(name, _)| is_doubtful(name));
-    let hurried: BTreeSet<_> = doubtful.filter(|_| is_first_attempt).map(|it| &**it.1).collect();
-    let answers = client.everywhere_or(&addresses, Routine::List, |address| {
-        let mut client = client.clone();
+    names.sort_by_key(|name| !pool.is_candidate(name));
+    // Not over the tree, which would vouch for a node that only we cannot reach.
+    let answers = at_each(&names, |name| {
+        let (mut client, name) = (client.clone(), name.into());
+        let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
         let usual = client.limits.stretch(PATIENCE);
-        client.patience = if hurried.contains(address) { HASTE } else { usual };
-        list(&client, address)
+        client.patience = if is_doubtful && is_first_attempt { HASTE } else { usual };
+        list(&client, &pool.locate(&name).address)
     });
     pool.silent.clear();
     let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());

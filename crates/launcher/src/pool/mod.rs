@@ -110,11 +110,6 @@ impl Pool {
         self.candidates.contains(name)
     }
 
-    /// Its place in the order of preference.
-    pub fn rank(&self, name: &Name) -> Option<usize> {
-        self.candidates.iter().position(|candidate| candidate == name)
-    }
-
     pub fn is_local(&self) -> bool {
         matches!(self.nodes, Nodes::Local { .. })
     }

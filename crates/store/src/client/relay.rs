@@ -51,16 +51,6 @@ impl Client {
         routine: Routine,
     ) -> Vec<Result<T, Error>> {
         let request = routine.request(self.job, self.epoch);
-        self.everywhere_or(stores, routine, |store| self.call(store, &request))
-    }
-
-    /// The same, with another way to ask a store `directly`.
-    pub fn everywhere_or<T: DeserializeOwned + Send>(
-        &self,
-        stores: &[impl AsRef<str>],
-        routine: Routine,
-        directly: impl Fn(&str) -> Result<T, Error> + Sync,
-    ) -> Vec<Result<T, Error>> {
         let stores = Vec::from_iter(stores.iter().map(AsRef::as_ref));
         let mut answers = Vec::from_iter(stores.iter().map(|_| None));
         let tree = Tree::new(stores.len() as u16, self.limits.fan_out);
@@ -75,6 +65,7 @@ impl Client {
             }
         }
         let missing = iter::zip(stores, &answers).filter(|(_, answer)| answer.is_none());
+        let directly = |store: &str| self.call(store, &request);
         let mut rest = at_each(&Vec::from_iter(missing.map(|it| it.0)), directly).into_iter();
         let fill = |answer: Option<T>| answer.map(Ok).or_else(|| rest.next());
         answers.into_iter().filter_map(fill).collect()

@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::time::Duration;
 
 use tessellate_store::{Checkpoint, Inventory, Mark, Routine};
 use tessellate_types::Epoch;
@@ -22,7 +23,9 @@ fn a_dead_or_silent_store_in_the_tree_hides_none_below_it() {
     assert_eq!(Vec::from_iter(failed), [0, 4]);
 
     client.limits.patience *= 10;
-    let lists = client.everywhere_or(&site.stores, Routine::List, |_| panic!("asked directly"));
+    // Too little for any direct call.
+    client.patience = Duration::ZERO;
+    let lists = client.everywhere(&site.stores, Routine::List);
     for (store, list) in site.stores.iter().zip(lists) {
         let list: Inventory = list.unwrap();
         assert_eq!((&list.machine.0, list.ledger.mark), (store, Some(mark)));
