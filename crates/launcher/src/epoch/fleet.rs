@@ -31,7 +31,12 @@ impl Fleet {
         let claim = Claim::new(membership.clone(), now);
         let (heads, mut workers) = claim.start_children(credentials).map_err(|(node, why)| {
             let text = format!("cannot use {}: {why}", name(&membership, node));
-            if membership.epoch.0 == 0 { anyhow!(text) } else { Mishap::of(node, text).into() }
+            let accuser = Some(membership.tree().parent(node)).filter(|&it| it != NodeId::LAUNCHER);
+            if membership.epoch.0 == 0 {
+                anyhow!(text)
+            } else {
+                Mishap { node, accuser, text }.into()
+            }
         })?;
         workers.sort_by_key(|worker| worker.node);
         let tenancies = heads.into_iter().map(|head| (head.node, head)).collect();
