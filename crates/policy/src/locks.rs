@@ -8,14 +8,15 @@
 
 use std::time::Duration;
 
-use tessellate_types::{Addr, JobTime, PageSet};
+use tessellate_types::{Addr, JobTime, Page, PageSet};
 
 pub const FREE: u32 = 0;
 pub const CONTENDED: u32 = 2;
 /// How long past the end of its visit a page may wait for a lock to be released.
-pub const LONGEST_SECTION: Duration = Duration::from_millis(50);
+pub const LONGEST_SECTION: Duration = Duration::from_millis(100);
 /// After a wait in vain, so that such waits take a twentieth of the time at most.
-const DISTRUST: Duration = Duration::from_secs(1);
+const DISTRUST: Duration = Duration::from_secs(2);
+const BUSY: Duration = Duration::from_secs(5);
 const MOST: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +30,14 @@ struct Lock {
 pub struct Locks {
     /// Oldest first.
     known: Vec<Lock>,
+    last_wait: JobTime,
     ignore_until: JobTime,
 }
 
 impl Locks {
     /// A thread of this node has found the word contended.
     pub fn on_wait(&mut self, word: Addr, now: JobTime) {
+        self.last_wait = now;
         if now >= self.ignore_until && !self.contains(word) {
             self.known.drain(..(self.known.len() + 1).saturating_sub(MOST));
             self.known.push(Lock { word, is_ours: false });
@@ -43,6 +46,11 @@ impl Locks {
 
     pub fn contains(&self, word: Addr) -> bool {
         self.known.iter().any(|lock| lock.word == word)
+    }
+
+    /// Whether threads have lately fought over a lock in the page.
+    pub fn are_busy_in(&self, page: Page, now: JobTime) -> bool {
+        now.since(self.last_wait) < BUSY && self.known.iter().any(|lock| lock.word.page() == page)
     }
 
     /// A thread of this node has released it.
@@ -67,7 +75,7 @@ impl Locks {
 
     /// The sections are too long to wait for, or the words are not locks after all.
     pub fn give_up(&mut self, now: JobTime) {
-        *self = Locks { known: Vec::new(), ignore_until: now + DISTRUST };
+        *self = Locks { known: Vec::new(), last_wait: now, ignore_until: now + DISTRUST };
     }
 
     fn within(&mut self, pages: PageSet) -> impl Iterator<Item = &mut Lock> {

@@ -164,7 +164,7 @@ pub struct RunArguments {
     /// Run the program's threads this much nicer than those that serve pages
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub guest_nice: u8,
-    /// Let a writer's read-ahead take pages that several nodes are reading
+    /// Let a writer's read-ahead run on into the next block, though others are reading it
     #[arg(long)]
     pub no_spare_tables: bool,
     /// Let a mutex's page leave in the middle of a critical section

@@ -125,7 +125,7 @@ pub struct Shortcuts {
     pub nap: Duration,
     /// Guest threads are this much nicer than those that serve messages.
     pub guest_nice: u8,
-    /// A writer's read-ahead stops short of pages that several nodes are reading.
+    /// A writer's read-ahead stops short of shared copies of the next block.
     pub spare_tables: bool,
     /// A mutex's page waits for the end of a critical section before it leaves.
     pub lock_holds: bool,

@@ -5,7 +5,7 @@ use tessellate_types::{Capacity, NodeId};
 
 use super::balance::Balancer;
 use super::blame::Blame;
-use super::credit::{Credit, stakes};
+use super::credit::{Credit, excess, stakes};
 use super::regret::Regret;
 use super::scouts::{Finding, Scouts, Sighting};
 use super::trial::{Trial, WORTHWHILE};
@@ -16,6 +16,9 @@ use crate::Watermarks;
 const CROWDED: f64 = 1.15;
 /// It is tried once a perfect spread would have won this much.
 const TEMPTATION: f64 = 0.25;
+/// A phase must also have lasted this long for each node of a large cluster. A shorter one is over
+/// before its data could have reached them.
+const DWELL: f64 = 0.03;
 
 /// Below this speed, with threads enough stalled to fill the first node, a job is not in a mere lull.
 const SWAMPED: f64 = 0.5;
@@ -183,7 +186,7 @@ impl Controller {
         crowd.cpu += all.cpu();
         crowd.useful += all.useful;
         crowd.spots.extend(&all.spots);
-        if crowd.forgone < TEMPTATION || crowd.ticks < 2 {
+        if crowd.forgone < TEMPTATION || crowd.ticks < 2 || crowd.seconds < self.dwell() {
             return (Mode::Gathered(crowd), None);
         }
 
@@ -226,7 +229,7 @@ impl Controller {
             }
         };
         let mut trial = Trial::new(scouts.potential, scouts.suspects);
-        trial.is_promising = finding == Finding::Gain;
+        trial.is_promising = finding == Finding::Gain || excess(trial.potential) > 0.0;
         (Mode::Spread(trial), Some(reason.into()))
     }
 
@@ -335,6 +338,10 @@ impl Controller {
 
     fn is_far_too_large(&self, all: &Sample) -> bool {
         all.owned_bytes / FAR_TOO_LARGE > self.home_room()
+    }
+
+    fn dwell(&self) -> f64 {
+        excess(self.potential(f64::INFINITY)) * DWELL
     }
 
     fn home_cores(&self) -> f64 {

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::credit::excess;
-use super::trial::{PATIENCE, PATIENCE_PER_GAIN, WORTHWHILE, thrash_weight};
+use super::credit::{excess, stakes};
+use super::trial::{PATIENCE_PER_GAIN, WORTHWHILE, thrash_weight};
 use super::{Sample, Spot};
 
 /// The scouts do well if they do this share of what they would at home.
@@ -16,9 +16,14 @@ const CONVINCING: f64 = 0.05;
 /// A job that keeps this speed is not being harmed.
 const UNHARMED: f64 = 0.85;
 /// Scouts that only do no harm may be fetching their first copies, which others could be doing too.
+/// The more nodes there are, the more it costs to find out that way, and the longer it is put off.
 const LONG_ENOUGH: f64 = 0.4;
+const MOST_DELAY: f64 = 4.0;
+/// The first node is left idle for no longer than this while the scouts wait for pages.
+const STRAGGLING: f64 = 0.1;
 /// The losses that are borne without credit.
 const LEAST_PATIENCE: f64 = 0.04;
+const MOST_GRACE: f64 = 4.0;
 /// What a second counts for in which the scouts only fetch the same pages again.
 const FUTILITY: f64 = 0.3;
 const MOSTLY: f64 = 0.5;
@@ -41,6 +46,8 @@ pub struct Scouts {
     promise: f64,
     /// The same, for doing no harm while more threads could work.
     calm: f64,
+    /// The same, for holding up a job that has nothing else to do.
+    straggling: f64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -63,14 +70,25 @@ pub struct Sighting<'a> {
 
 impl Scouts {
     pub fn new(potential: f64, pace: f64, suspects: BTreeSet<Spot>) -> Scouts {
-        let (lost, strain, promise, calm) = Default::default();
-        let grace = (excess(potential) * PATIENCE_PER_GAIN).min(*PATIENCE.end());
-        Scouts { grace, potential, lost, suspects, pace, home_pace: pace, strain, promise, calm }
+        let (lost, strain, promise, calm, straggling) = Default::default();
+        let grace = (excess(potential) * PATIENCE_PER_GAIN).min(MOST_GRACE);
+        Scouts {
+            grace,
+            potential,
+            lost,
+            suspects,
+            pace,
+            home_pace: pace,
+            strain,
+            promise,
+            calm,
+            straggling,
+        }
     }
 
     /// Returns how much time was lost.
     pub fn observe(&mut self, sighting: Sighting) -> f64 {
-        let Sighting { seconds, all, away, is_crowded, .. } = sighting;
+        let Sighting { seconds, all, home, away, home_cores, is_crowded } = sighting;
         let speed = self.speed(&sighting);
         let lost = seconds * (1.0 - speed).max(0.0);
         let futility = FUTILITY * away.repeat_share().powi(2);
@@ -95,6 +113,9 @@ impl Scouts {
         let count = |time: f64, holds| (time + if holds { seconds } else { -seconds }).max(0.0);
         self.promise = count(self.promise, is_gaining);
         self.calm = count(self.calm, is_crowded && speed >= UNHARMED && is_hopeful);
+        let is_straggling =
+            home.awake + home.stalled < home_cores / 2.0 && away.stalled > away.awake;
+        self.straggling = count(self.straggling, is_straggling);
         lost
     }
 
@@ -116,9 +137,9 @@ impl Scouts {
     pub fn finding(&self, allowance: f64) -> Finding {
         if self.promise >= CONVINCING {
             Finding::Gain
-        } else if self.strain >= LEAST_PATIENCE + allowance {
+        } else if self.strain >= LEAST_PATIENCE + allowance || self.straggling >= STRAGGLING {
             Finding::Loss
-        } else if self.calm >= LONG_ENOUGH {
+        } else if self.calm >= LONG_ENOUGH * stakes(self.potential).min(MOST_DELAY) {
             Finding::NoHarm
         } else {
             Finding::Nothing

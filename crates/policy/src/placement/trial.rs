@@ -10,7 +10,7 @@ pub const WORTHWHILE: f64 = 1.1;
 
 /// The losses in a row that are borne for each time over that the job might run faster.
 pub const PATIENCE_PER_GAIN: f64 = 0.3;
-pub const PATIENCE: RangeInclusive<f64> = 0.3..=4.0;
+pub const PATIENCE: RangeInclusive<f64> = 0.3..=10.0;
 /// The same, for a trial that has yet to gain.
 const LEAST_PATIENCE: f64 = 0.15;
 /// Losses to pages that keep coming back use up patience this many times as fast.

@@ -1,6 +1,6 @@
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Update, Word};
 
-use super::{Message, Ran, Request};
+use super::{Message, Ran};
 use crate::Ticket;
 use crate::futex::Answer;
 
@@ -52,10 +52,6 @@ pub trait Host {
     /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;
-    /// Policy, at the home: which of the pages that a request only wants may be granted.
-    fn admit(&mut self, _: Extent, _from: NodeId, request: Request) -> PageSet {
-        request.want
-    }
     /// Policy: whether this node would have its own threads trap at every access to the page.
     fn may_split(&mut self, page: Page) -> bool;
 }

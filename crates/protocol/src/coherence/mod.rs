@@ -218,8 +218,7 @@ impl<C> Shard<C> {
                 let body = Body::Forwarded(from, Box::new(body));
                 host.send(towards(home, self.me), Message { extent, body });
             }
-            Body::Request(mut request) => {
-                request.want &= host.admit(extent, from, request);
+            Body::Request(request) => {
                 self.with_entry(host, extent, |entry| entry.on_request(from, request));
             }
             Body::Done(done) => self.with_entry(host, extent, |entry| entry.on_done(from, done)),

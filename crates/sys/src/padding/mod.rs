@@ -3,11 +3,19 @@
 use std::arch::global_asm;
 use std::slice;
 
-global_asm!(include_str!("wrappers.s"));
+/// The word before a padded block.
+const TAG: i64 = -0x7e55_e11a;
+
+global_asm!(include_str!("wrappers.s"), tag = const TAG);
 
 unsafe extern "C" {
     static tessellate_padding: u8;
     static tessellate_padding_end: u8;
+}
+
+/// Whether a padded block seems to start in this page, or once did.
+pub fn has_tag(page: &[u8]) -> bool {
+    page.as_chunks::<16>().0.iter().any(|pair| pair[8..] == TAG.to_le_bytes())
 }
 
 /// It runs at any address. It starts with room for the addresses of `malloc`, `calloc`, `realloc`,

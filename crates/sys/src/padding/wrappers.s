@@ -1,7 +1,7 @@
 # A padded block lies one page into a real block that is two pages larger. The word before it is
 # the tag. Before any other block is glibc's record of its size, which is never that large.
 .set .Lpage, 4096
-.set .Ltag, -0x7e55e11a
+.set .Ltag, {tag}
 .set .Lsmallest, 32 << 10
 # A size of this many bits is left alone, so that padding cannot overflow.
 .set .Ltoo_many_bits, 46

@@ -11,8 +11,6 @@ use super::Guest;
 
 /// Read-ahead never has more than this share of the node's budget on its way for one thread.
 const BUDGET_SHARE: u64 = 64;
-/// A stream that has earned this much read-ahead gains more from it than its overrun can cost.
-const LONG_STREAM: u64 = 2 * Extent::SIZE;
 /// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
 const LARGEST_STACK: u64 = 8 << 20;
 
@@ -63,7 +61,25 @@ impl Guest {
             }
         }
         plan.need.want |= near & page.extent().pages_in(region.span);
+        if access == Access::Write
+            && self.node.plan.nodes > 1
+            && self.node.plan.shortcuts.spare_tables
+        {
+            self.spare_tables(&mut plan, page);
+        }
         plan
+    }
+
+    fn spare_tables(&self, plan: &mut Plan, page: Page) {
+        let (extent, pages) = (page.extent(), plan.need.want | plan.need.pages);
+        let slots = pages.slots().min().unwrap_or(0)..pages.slots().max().unwrap_or(0) + 1;
+        let mut guess = extent.span_of(slots);
+        if !plan.further.is_empty() {
+            guess.end = plan.further.end;
+        }
+        let block = self.within_block(page, guess);
+        plan.need.want &= extent.pages_in(block);
+        plan.further = plan.further.intersect(block);
     }
 
     fn is_lookup(&self, instruction: Addr, page: Page, access: Access, heat: &Heat) -> bool {
@@ -89,7 +105,7 @@ impl Guest {
         if let Some((loaded, load)) = self.last_load.take() {
             updates.lock().learn(load, is_store && loaded == page);
         }
-        if is_store || updates.lock().expects_store(instruction) {
+        if is_store || self.has_hot_lock(page) || updates.lock().expects_store(instruction) {
             return Access::Write;
         }
         self.last_load = Some((page, instruction));
@@ -118,26 +134,12 @@ impl Guest {
         }
     }
 
-    /// The home cannot refuse a request's first page, so a short run of stores does not go on to
-    /// one that is being read: see [`tessellate_policy::Readers`].
-    fn might_overrun_table(&self, plan: &Plan, extent: Extent, pages: PageSet) -> bool {
-        let is_short_write = plan.need.goal == Goal::Write && plan.further.len() < LONG_STREAM;
-        is_short_write && self.node.plan.shortcuts.spare_tables && {
-            let has = self.node.shard(extent).holdings(extent);
-            (has.held - has.writable).overlaps(pages.take(1))
-        }
-    }
-
     /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
     /// to be a first touch.
     pub fn fetch_further(&self, plan: &Plan, was_blank: bool) {
         self.fetch_steps(&plan.steps, plan.need.goal);
         for extent in Extent::covering(plan.further) {
-            let pages = extent.pages_in(plan.further);
-            if self.might_overrun_table(plan, extent, pages) {
-                break;
-            }
-            self.prefetch(extent, plan.need.goal, pages);
+            self.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_blank) {

@@ -11,7 +11,7 @@ use tessellate_policy::SHORTEST_HOLD;
 use tessellate_policy::locks::{CONTENDED, FREE};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Addr, Extent, PageSet};
+use tessellate_types::{Addr, Extent, Page, PageSet};
 
 use super::Guest;
 use super::pins::Pins;
@@ -82,6 +82,13 @@ impl Guest {
         if value == CONTENDED && self.node.plan.shortcuts.lock_holds && self.has_long_holds() {
             self.node.shard(word.page().extent()).note_lock(word);
         }
+    }
+
+    /// A copy of such a page would be of use only to look at the lock before taking it.
+    pub fn has_hot_lock(&self, page: Page) -> bool {
+        let mut shard = self.node.shard(page.extent());
+        shard.locks(page.extent()).is_some_and(|locks| locks.are_busy_in(page, self.node.now()))
+            && shard.heat(page.extent()).bouncing().hot_page() == page.as_set()
     }
 
     /// Whether a wake of `word` is for a lock that has been released, in a page that all nodes want.

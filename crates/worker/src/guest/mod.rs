@@ -5,6 +5,7 @@
 
 mod ahead;
 mod arrival;
+mod block;
 mod copy;
 mod delegate;
 mod fault;

@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Body, Goal, Host, Message, NoRoom, Outcome, Ran, Request};
+use tessellate_protocol::coherence::{Body, Host, Message, NoRoom, Outcome, Ran};
 use tessellate_protocol::futex::Answer;
 use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span, Update, Word};
 
@@ -157,20 +157,6 @@ impl Host for Driver<'_> {
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
         let saving = self.node.memory.saving.lock().clone().expect("a cut is being saved");
         saving.add(extent, pages, self.copy(extent, pages));
-    }
-
-    fn admit(&mut self, extent: Extent, from: NodeId, request: Request) -> PageSet {
-        let (readers, Request { goal, need, want, .. }) = (&mut self.notes.readers, request);
-        match goal {
-            Goal::Read if self.node.plan.shortcuts.spare_tables => {
-                readers.entry(extent).or_default().on_read(from, need);
-                want
-            }
-            Goal::Write | Goal::Discard => {
-                readers.get_mut(&extent).map_or(want, |readers| readers.on_write(need, want))
-            }
-            _ => want,
-        }
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {

@@ -34,7 +34,7 @@ pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
-use tessellate_policy::{Heat, HugeBets, Lookups, Readers, Updates, Worth};
+use tessellate_policy::{Heat, HugeBets, Lookups, Updates, Worth};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
 use tessellate_types::{Access, Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
 use tessellate_wire::{Placement, Plan};
@@ -87,8 +87,6 @@ struct Notes {
     worth: FxHashMap<Extent, Worth>,
     heat: FxHashMap<Extent, Heat>,
     locks: FxHashMap<Extent, Locks>,
-    /// Only of those that have their home here.
-    readers: FxHashMap<Extent, Readers>,
 }
 
 impl Memory {
