@@ -19,9 +19,10 @@ const LONGEST_LIE_IN: Duration = Duration::from_millis(100);
 pub struct Poller {
     /// When it began to poll in vain.
     since: JobTime,
-    /// Its CPU time when its last sleep ran out. `None` if that sleep ended in another way.
+    /// When its last sleep ran out. `None` if that sleep ended in another way.
+    woke_at: Option<JobTime>,
+    /// Reading the CPU time takes a system call, which a thread is spared until it first stalls.
     cpu_at_waking: Option<Duration>,
-    /// Reading the CPU time takes a system call, which most sleepers are spared.
     has_ever_stalled: bool,
     /// How long it has waited for other nodes since then.
     stalled: Duration,
@@ -41,14 +42,19 @@ impl Poller {
     ) -> JobTime {
         let stalled = std::mem::take(&mut self.stalled);
         // Waiting for a page may use a core too.
-        if self.cpu_at_waking.take().is_none_or(|then| cpu() > then + stalled + GLANCE) {
+        let most = stalled + GLANCE;
+        let only_looked = self.woke_at.take().is_some_and(|woke_at| {
+            now.since(woke_at) <= most || self.cpu_at_waking.is_some_and(|then| cpu() <= then + most)
+        });
+        if !only_looked {
             self.since = now;
         }
         let lie_in = (stalled * TRANSIT_SHARE).min(now.since(self.since) / LATENESS_SHARE);
         deadline.max(now + lie_in.min(LONGEST_LIE_IN))
     }
 
-    pub fn on_time_out(&mut self, cpu: impl FnOnce() -> Duration) {
+    pub fn on_time_out(&mut self, now: JobTime, cpu: impl FnOnce() -> Duration) {
+        self.woke_at = Some(now);
         self.cpu_at_waking = self.has_ever_stalled.then(cpu);
     }
 }
@@ -64,7 +70,7 @@ mod tests {
         let (mut poller, mut now, mut looks) = (Poller::default(), JobTime(0), 0);
         while now.since(JobTime(0)) < 1000 * MS {
             now = poller.on_sleep(now, now + MS, || work * looks);
-            poller.on_time_out(|| work * looks);
+            poller.on_time_out(now, || work * looks);
             poller.on_stall(stall);
             (now, looks) = (now + stall + work, looks + 1);
         }

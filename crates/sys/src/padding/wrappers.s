@@ -5,6 +5,14 @@
 .set .Lsmallest, 32 << 10
 # A size of this many bits is left alone, so that padding cannot overflow.
 .set .Ltoo_many_bits, 46
+# glibc keeps this many freed blocks of each size for the thread, up to this size.
+.set .Lcached, 7
+.set .Llargest_cached, 1032
+.set .Lbetween_flushes, 2039
+.set .Lmost_set_apart, 256
+# Two words of the thread's control block that glibc reserves and never uses.
+.set .Lcountdown, 0x38
+.set .Lset_apart, 0x40
 
 .pushsection .rodata
 .globl tessellate_padding, tessellate_padding_end
@@ -37,7 +45,7 @@ tessellate_padding:
 .endm
 
 .Lwrap_malloc:
-    tessellate_unless_large rdi, .Lplain_malloc
+    tessellate_unless_large rdi, .Lsmall_malloc
     add rdi, 2 * .Lpage
     mov rax, [rip + .Lreal_malloc]
 # Calls the function in rax, and returns the padded block inside its result.
@@ -51,18 +59,64 @@ tessellate_padding:
     mov qword ptr [rax - 8], .Ltag
 .Lreturn:
     ret
+.Lsmall_malloc:
+    dec qword ptr fs:[.Lcountdown]
+    js .Lflush
 .Lplain_malloc:
     jmp [rip + .Lreal_malloc]
+
+# A block that one thread allocates and another frees joins the second one's cache, and is used for
+# its temporaries ever after, in a page that belongs to the first. So now and then the cache for the
+# size in rdi is emptied and refilled from the thread's own arena. Once it is full again, the blocks
+# that it had go back to their own arenas.
+.Lflush:
+    mov qword ptr fs:[.Lcountdown], .Lbetween_flushes
+    sub qword ptr fs:[.Lset_apart], 1
+    adc qword ptr fs:[.Lset_apart], 0
+    cmp rdi, .Llargest_cached
+    ja .Lplain_malloc
+    push rbx
+    push rbp
+    push rbp
+    sub rsp, 2 * .Lcached * 8
+    mov rbp, rdi
+    xor ebx, ebx
+1:  mov rdi, rbp
+    call [rip + .Lreal_malloc]
+    mov [rsp + rbx * 8], rax
+    inc ebx
+    cmp ebx, 2 * .Lcached
+    jb 1b
+2:  mov rdi, [rsp + rbx * 8 - 8]
+    call [rip + .Lreal_free]
+    dec ebx
+    jnz 2b
+    mov rdi, rbp
+    add rsp, 2 * .Lcached * 8
+    pop rbp
+    pop rbp
+    pop rbx
+    jmp .Lplain_malloc
 
 .Lwrap_calloc:
     mov rax, rdi
     mul rsi
     jo .Lplain_calloc
+    cmp rax, .Llargest_cached
+    jbe .Lsmall_calloc
     tessellate_unless_large rax, .Lplain_calloc
     mov edi, 1
     lea rsi, [rax + 2 * .Lpage]
     mov rax, [rip + .Lreal_calloc]
     jmp .Lcall_and_tag
+# A parent often makes a small zeroed record for each of its workers, one after another. So a
+# thread's first few are set a page apart, and one more for each flush.
+.Lsmall_calloc:
+    cmp qword ptr fs:[.Lset_apart], .Lmost_set_apart
+    jae .Lplain_calloc
+    inc qword ptr fs:[.Lset_apart]
+    mov edi, 1
+    lea rsi, [rax + .Lpage]
 .Lplain_calloc:
     jmp [rip + .Lreal_calloc]
 

@@ -13,7 +13,7 @@ impl Guest {
 
     pub fn end_sleep(&mut self, timed_out: bool) {
         if timed_out && self.may_oversleep() {
-            self.poller.on_time_out(|| self.attention.cpu_time());
+            self.poller.on_time_out(self.node.now(), || self.attention.cpu_time());
         }
     }
 
