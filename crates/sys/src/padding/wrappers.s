@@ -10,9 +10,12 @@
 .set .Llargest_cached, 1032
 .set .Lbetween_flushes, 2039
 .set .Lmost_set_apart, 256
-# Two words of the thread's control block that glibc reserves and never uses.
+.set .Lsizes, 64
+.set .Lcredit_per_child, 2
+# Parts of the thread's control block that glibc reserves and never uses. Any content is safe.
 .set .Lcountdown, 0x38
 .set .Lset_apart, 0x40
+.set .Lcredits, 0x280
 
 .pushsection .rodata
 .globl tessellate_padding, tessellate_padding_end
@@ -20,11 +23,11 @@
 tessellate_padding:
 .Lstart:
 
-.irp function, malloc, calloc, realloc, free, usable_size
+.irp function, malloc, calloc, realloc, free, usable_size, pthread_create
 .Lreal_\function:
     .quad 0
 .endr
-.irp function, malloc, calloc, realloc, free, usable_size
+.irp function, malloc, calloc, realloc, free, usable_size, pthread_create
     .quad .Lwrap_\function - .Lstart
 .endr
 
@@ -60,10 +63,33 @@ tessellate_padding:
 .Lreturn:
     ret
 .Lsmall_malloc:
+    lea rax, [rdi + 7]
+    shr rax, 4
+    cmp rax, .Lsizes
+    jae .Lcount_malloc
+    cmp byte ptr fs:[rax + .Lcredits], 0
+    jne .Lspend_credit
+.Lcount_malloc:
     dec qword ptr fs:[.Lcountdown]
     js .Lflush
 .Lplain_malloc:
     jmp [rip + .Lreal_malloc]
+
+# A parent tends to make a record for each of its workers, one after another, and they would share a
+# page. So for each thread that it has made, it may follow a few blocks of each size with a spare page.
+.Lspend_credit:
+    dec byte ptr fs:[rax + .Lcredits]
+    add rdi, .Lpage
+    jmp .Lplain_malloc
+.Lwrap_pthread_create:
+    xor eax, eax
+1:  add byte ptr fs:[rax + .Lcredits], .Lcredit_per_child
+    sbb r11d, r11d
+    or byte ptr fs:[rax + .Lcredits], r11b
+    inc eax
+    cmp eax, .Lsizes
+    jb 1b
+    jmp [rip + .Lreal_pthread_create]
 
 # A block that one thread allocates and another frees joins the second one's cache, and is used for
 # its temporaries ever after, in a page that belongs to the first. So now and then the cache for the
@@ -109,8 +135,8 @@ tessellate_padding:
     lea rsi, [rax + 2 * .Lpage]
     mov rax, [rip + .Lreal_calloc]
     jmp .Lcall_and_tag
-# A parent often makes a small zeroed record for each of its workers, one after another. So a
-# thread's first few are set a page apart, and one more for each flush.
+# Records for workers are often zeroed, and made before any of them. So every thread may set its first
+# few zeroed blocks apart, and one more for each flush.
 .Lsmall_calloc:
     cmp qword ptr fs:[.Lset_apart], .Lmost_set_apart
     jae .Lplain_calloc

@@ -18,19 +18,25 @@ use crate::loader::elf::{Elf, Header};
 use crate::{Errno, Machine, Place};
 
 /// In the wrappers' order. What takes a block is wrapped under each name that it may have.
-const FUNCTIONS: [&[&str]; 5] = [
+const FUNCTIONS: [&[&str]; 6] = [
     &["malloc"],
     &["calloc"],
     &["realloc", "__libc_realloc"],
     &["free", "__libc_free", "cfree", "free_sized", "free_aligned_sized"],
     &["malloc_usable_size"],
+    &["pthread_create"],
 ];
+/// Before version 2.34, the rest were in another library.
+const REQUIRED: usize = 5;
+/// The versions of one name are in one short chain of the hash table.
+const LONGEST_CHAIN: usize = 32;
 const GLIBC: &[u8; 10] = b"libc.so.6\0";
 /// Of the tables of symbols and names.
 const LARGEST_TABLES: u64 = 1 << 20;
 const VALUE_IN_SYMBOL: u64 = 8;
 
 /// One of the [`FUNCTIONS`].
+#[derive(Default)]
 struct Function {
     addr: Addr,
     /// Where its symbols are.
@@ -82,13 +88,20 @@ fn find_allocator(machine: &mut dyn Machine, library: Span) -> Option<Vec<Functi
         let found = aliases.iter().map(|name| hash.find(name.as_bytes(), &symbols, &names));
         let found = found.collect::<Result<Vec<_>, _>>().ok()?;
         let (_, main) = found[0].as_ref().filter(|(_, it)| it.st_symtype() == abi::STT_FUNC)?;
-        let indexes = found.iter().flatten().map(|(index, _)| *index as u64);
+        let indexes = found.iter().flatten().flat_map(|(first, symbol)| {
+            let is_version = |index: &usize| {
+                let other = symbols.get(*index);
+                other.is_ok_and(|it| (it.st_name, it.st_value) == (symbol.st_name, symbol.st_value))
+            };
+            (*first..first + LONGEST_CHAIN).filter(is_version).map(|index| index as u64)
+        });
         Some(Function {
             addr: library.start + main.st_value,
             symbols: indexes.map(|index| first_symbol + index * ENTRY_LEN).collect(),
         })
     };
-    FUNCTIONS.iter().map(find_function).collect()
+    let found = FUNCTIONS.iter().map(find_function).enumerate();
+    found.map(|(index, it)| it.or_else(|| (index >= REQUIRED).then(Function::default))).collect()
 }
 
 fn read(machine: &mut dyn Machine, library: Span, offset: u64, len: u64) -> Option<Vec<u8>> {
