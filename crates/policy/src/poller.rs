@@ -10,7 +10,7 @@ use tessellate_types::JobTime;
 /// A thread that runs for longer than this between two sleeps is doing more than looking.
 const GLANCE: Duration = Duration::from_micros(500);
 /// A poller keeps pages in transit for at most one part in this many of the time,
-const TRANSIT_SHARE: u32 = 64;
+const TRANSIT_SHARE: u32 = 128;
 /// unless that would add more than one part in this many to its wait.
 const LATENESS_SHARE: u32 = 16;
 const LONGEST_LIE_IN: Duration = Duration::from_millis(100);
@@ -44,7 +44,8 @@ impl Poller {
         // Waiting for a page may use a core too.
         let most = stalled + GLANCE;
         let only_looked = self.woke_at.take().is_some_and(|woke_at| {
-            now.since(woke_at) <= most || self.cpu_at_waking.is_some_and(|then| cpu() <= then + most)
+            now.since(woke_at) <= most
+                || self.cpu_at_waking.is_some_and(|then| cpu() <= then + most)
         });
         if !only_looked {
             self.since = now;

@@ -27,6 +27,8 @@ pub struct Sample {
     pub stalled: f64,
     /// Waits for pages that the node had not asked for lately. These come to an end.
     pub cold_waits: f64,
+    /// The part of those that brought whole extents of a table.
+    pub table_waits: f64,
     /// Waits for pages that it had fetched and lost again. These do not.
     pub repeat_waits: f64,
     /// Threads that have been awake or stalled for most of the last few ticks.
@@ -50,6 +52,10 @@ impl Sample {
 
     pub fn repeat_share(&self) -> f64 {
         share(self.repeat_waits, self.cold_waits)
+    }
+
+    pub fn is_copying_tables(&self) -> bool {
+        self.table_waits > (self.cold_waits + self.repeat_waits) / 2.0
     }
 
     /// Threads that are awake, less those that are polling for a page and so never seem to stall.
@@ -76,6 +82,7 @@ impl<'a> Sum<&'a Sample> for Sample {
             all.awake += node.awake;
             all.stalled += node.stalled;
             all.cold_waits += node.cold_waits;
+            all.table_waits += node.table_waits;
             all.repeat_waits += node.repeat_waits;
             all.busy += node.busy;
             all.movable += node.movable;

@@ -101,6 +101,7 @@ impl Job {
             awake: threads - stalled,
             stalled,
             cold_waits: if phase.repeats { 0.0 } else { stalled },
+            table_waits: 0.0,
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             busy: threads as u32,
             movable: threads.ceil() as u32,
@@ -122,6 +123,21 @@ fn a_crowd_is_spread_within_a_second_and_for_good() {
     let mut job = Job::on(32);
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
     assert!(took < 31.1 && job.widths == [2, 32], "{took} {:?}", job.widths);
+}
+
+#[test]
+fn copying_a_table_is_borne_while_the_first_node_keeps_working() {
+    let seconds_borne = |table_waits, speed| {
+        let all = Sample { cold_waits: 24.0, table_waits, ..Sample::default() };
+        let mut trial = trial::Trial::default();
+        let ticks = (0..).take_while(|_| {
+            trial.lose(0.01, speed, &all);
+            !trial.has_failed(0.0, 0.0)
+        });
+        ticks.count() as f64 * 0.01
+    };
+    assert!(seconds_borne(20.0, 0.8) > 5.0);
+    assert!(seconds_borne(0.0, 0.8) < 1.5 && seconds_borne(20.0, 0.1) < 0.2);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Guest code that wraps glibc's allocator, and leaves an unused page on each side of a large block.
+//! Guest code that wraps glibc's allocator, so that different threads' blocks seldom share a page.
 
 use std::arch::global_asm;
 use std::slice;

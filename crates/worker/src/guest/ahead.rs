@@ -17,6 +17,7 @@ const LARGEST_STACK: u64 = 8 << 20;
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct Plan {
     pub need: Need,
+    pub copies_table: bool,
     further: Span,
     claims: Vec<Extent>,
     steps: Vec<Span>,
@@ -57,6 +58,7 @@ impl Guest {
             if let Some(steps) = self.foresee_steps(registers, fault.addr) {
                 plan.steps = steps;
             } else if self.is_lookup(instruction, page, access, &heat) {
+                plan.copies_table = access == Access::Read;
                 near = PageSet::ALL - heat.bouncing().page();
             }
         }
@@ -128,6 +130,7 @@ impl Guest {
         let further = Span { start: extent.span().end, ..span };
         Plan {
             need: Need { extent, goal, pages: page.as_set(), want },
+            copies_table: false,
             further,
             claims,
             steps: Vec::new(),

@@ -72,6 +72,9 @@ impl Guest {
         let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
         self.book_fetch(fault.addr.page(), began);
+        if let Some(meter) = self.node.placer.meter.as_ref().filter(|_| plan.copies_table) {
+            meter.on_table_copy(self.node.now().since(began));
+        }
         self.hold(pins, plan.need);
         Ok(())
     }

@@ -18,6 +18,7 @@ pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
     cold_waits: Nanoseconds,
+    table_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
     /// Each has a fetch's tag above the time at which it ended, whose last bit marks a repeat.
@@ -45,6 +46,7 @@ impl Meter {
             useful: Nanoseconds::default(),
             wasted: Nanoseconds::default(),
             cold_waits: Nanoseconds::default(),
+            table_waits: Nanoseconds::default(),
             repeat_waits: Nanoseconds::default(),
             spots: Mutex::default(),
             fetches: (0..FETCHES).map(|_| AtomicU64::new(0)).collect(),
@@ -83,6 +85,11 @@ impl Meter {
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
+    /// One of those waits was for a whole extent of a table.
+    pub fn on_table_copy(&self, waited: Duration) {
+        self.table_waits.add(waited);
+    }
+
     /// A thread waited for an access to be run on another node, as it will have to again.
     pub fn on_delegation(&self, waited: Duration) {
         self.repeat_waits.add(waited);
@@ -99,6 +106,7 @@ impl Meter {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
             cold_waits: self.cold_waits.take_over(elapsed),
+            table_waits: self.table_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample

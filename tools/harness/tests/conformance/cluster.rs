@@ -19,6 +19,7 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
         trial("cluster::recovery_restores_all_state".into(), recovery::restores_all_state),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
+        trial("cluster::small_blocks_are_set_apart".into(), small_blocks_are_set_apart),
     ];
     for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
@@ -41,6 +42,17 @@ const WARNINGS: [(&str, Option<&str>); 9] = [
     ("kill_group", Some("kill")),
     ("event_descriptors", Some("timerfd_create")),
 ];
+
+fn small_blocks_are_set_apart() -> Result<()> {
+    let guest = Guest::named("allocator_neighbours.c")?;
+    let mut options = Mode::Spread.options(&guest.memory);
+    let padded = succeed(&guest, &options, &[])?;
+    ensure!(padded.stdout.matches("apart").count() == 3, "{padded}");
+    options.push("--no-padding");
+    let plain = succeed(&guest, &options, &[])?;
+    ensure!(plain.stdout.matches("share").count() == 3, "{plain}");
+    Ok(())
+}
 
 fn warns(case: &str, warning: Option<&str>) -> Result<()> {
     let guest = Guest::named("warned.c")?;

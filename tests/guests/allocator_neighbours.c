@@ -1,0 +1,43 @@
+// Says whether small blocks that are meant for different threads share a page, as they do natively.
+// compare: no
+#include "guest.h"
+
+#define RECORD 56
+
+static void *volatile records[THREADS];
+
+static long page_of(void *block) { return (long)block / PAGE; }
+
+static void report(const char *what) {
+    bool share = false;
+    for (int i = 0; i < THREADS; i++)
+        for (int j = 0; j < i; j++) share |= page_of(records[i]) == page_of(records[j]);
+    printf("%s %s\n", what, share ? "share" : "apart");
+}
+
+static void do_nothing(long index) { (void)index; }
+
+// The block is the parent's, and glibc would hand it out here for ever.
+static void *reuse(void *block) {
+    long parents_page = page_of(block);
+    free(block);
+    REPEAT(5000) {
+        free(records[0] = malloc(RECORD));
+    }
+    records[0] = malloc(RECORD);
+    printf("temporaries %s\n", page_of(records[0]) == parents_page ? "share" : "apart");
+    return NULL;
+}
+
+int main(void) {
+    void *block = malloc(RECORD);
+    for (int i = 0; i < THREADS; i++) records[i] = calloc(1, RECORD);
+    for (int i = 0; i < THREADS; i++) CHECK(all_bytes_are(records[i], RECORD, 0));
+    report("zeroed");
+
+    in_parallel(do_nothing);
+    for (int i = 0; i < THREADS; i++) records[i] = malloc(RECORD);
+    report("records");
+
+    join(spawn(reuse, block));
+}
