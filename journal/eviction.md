@@ -13,7 +13,8 @@ that is present causes no fault, and userfaultfd shows no reference bits, so a n
 | **Ranked**: evict anyway, and promote what comes straight back | Chosen. The evidence is free, since something had to go. 40 bytes for each extent, and only on a node that evicts |
 
 The rule is at the head of `policy/src/eviction/worth.rs`. With it comes a second: a node that is evicting an extent no longer
-fetches a page's neighbours with it. We did not measure the two apart.
+fetches a page's neighbours with it. That rule is most of the gain. With it on for both, a 16 MiB index on 8 MiB nodes took
+21,800 faults and 39,500 pages by oldest, and 19,600 and 22,000 by rank (means of three runs).
 
 ## Measured
 

@@ -85,7 +85,8 @@ impl Node {
     /// bargain.
     pub fn is_squeezed(&'static self, extent: Extent, region: Region) -> bool {
         let frames = &self.memory.frames;
-        frames.reserved() > frames.marks.budget / 4 * 3
+        self.plan.shortcuts.ranked_eviction
+            && frames.reserved() > frames.marks.budget / 4 * 3
             && (region.span.len() > self.plan.memory_budget_bytes
                 || self.shard(extent).state.notes.worth.contains_key(&extent))
     }
