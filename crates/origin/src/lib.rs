@@ -70,6 +70,8 @@ pub(crate) struct Job {
     files: Files,
     table: Mutex<Table>,
     table_changed: Condvar,
+    /// The same, but only if the timekeeper could care.
+    deadlines_changed: Condvar,
     program: Mutex<PathBuf>,
     usage: Mutex<Usage>,
     in_flight: Mutex<HashMap<CallKey, Arc<Cancel>>>,
@@ -99,6 +101,7 @@ impl Origin {
         let job = Arc::new(Job {
             table: Mutex::new(table),
             table_changed: Condvar::new(),
+            deadlines_changed: Condvar::new(),
             pid,
             cluster,
             events,

@@ -34,6 +34,8 @@ pub struct Description {
     /// Keeps a file that has no name known to the tracker.
     pub orphan: OnceLock<Arc<Tracked>>,
     pub habit: Mutex<Habit>,
+    /// For a directory: whether it is clear of the trees in which names are made up.
+    pub is_ordinary: OnceLock<bool>,
 }
 
 /// What a checkpoint must know of an object, and the kernel will not say.
@@ -117,6 +119,7 @@ impl Description {
             tracked: OnceLock::new(),
             orphan: OnceLock::new(),
             habit: Mutex::default(),
+            is_ordinary: OnceLock::new(),
         })
     }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, readlink};
+use rustix::fs::{AtFlags, readlink, readlinkat_raw};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Path, Subject};
 
@@ -79,6 +79,9 @@ impl Request<'_> {
     pub fn resolve(&self, path: &Path, follow: bool) -> Outcome<Target> {
         let is_absolute = path.text.starts_with(b"/");
         let from = self.start(if is_absolute { Fd::CWD } else { path.from })?;
+        if !is_absolute && is_plainly_below(&from, &path.text) {
+            return Ok(Target::Real(Name::new(from, path.text.to_vec(), follow)));
+        }
         // A directory too deep to have a path is not in `/proc`.
         let at = if is_absolute { Vec::new() } else { from.path().unwrap_or_default() };
         let mut walk = Walk { at, ahead: Vec::new(), links: 0 };
@@ -135,6 +138,18 @@ impl Request<'_> {
         let node = self.look_up(&made_up.path)?.ok_or(Errno::ENOENT)?;
         Ok(Target::MadeUp(made_up.path.clone(), node))
     }
+}
+
+/// Whether a relative path only goes down, through no link, from where nothing is made up.
+/// Most do, and that takes half the time of a walk to find out.
+fn is_plainly_below(from: &Description, path: &[u8]) -> bool {
+    // Nothing can be renamed into these, or out of them.
+    let is_ordinary =
+        |at: Vec<u8>| at != b"/" && !at.starts_with(b"/proc") && !at.starts_with(b"/sys");
+    let mut prefixes = (1..=path.len()).filter(|&end| path.get(end).is_none_or(|&it| it == b'/'));
+    *from.is_ordinary.get_or_init(|| from.path().is_ok_and(is_ordinary))
+        && path.split(|&byte| byte == b'/').all(|name| name != b"..")
+        && prefixes.all(|end| readlinkat_raw(from, &path[..end], &mut [0]).is_err())
 }
 
 struct Walk {

@@ -157,8 +157,7 @@ impl Job {
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
         let mut table = self.table.lock();
         let result = change(&mut table);
-        self.flush(&mut table);
-        self.table_changed.notify_all();
+        self.publish(&mut table);
         result
     }
 
@@ -171,12 +170,20 @@ impl Job {
         let mut table = self.table.lock();
         loop {
             if let Some(result) = attempt(&mut table) {
-                self.flush(&mut table);
-                self.table_changed.notify_all();
+                self.publish(&mut table);
                 return Ok(result);
             }
             cancel.check()?;
             self.table_changed.wait(&mut table);
+        }
+    }
+
+    fn publish(&self, table: &mut Table) {
+        self.flush(table);
+        self.table_changed.notify_all();
+        let has_timers = table.processes.values().any(|process| !process.timers.is_empty());
+        if has_timers || table.processes.len() > 1 || table.is_finished {
+            self.deadlines_changed.notify_all();
         }
     }
 
@@ -214,8 +221,8 @@ impl Job {
         let mut table = self.table.lock();
         while !table.is_finished {
             match self.tick(&mut table) {
-                Some(wait) => drop(self.table_changed.wait_for(&mut table, wait.max(MIN_TICK))),
-                None => self.table_changed.wait(&mut table),
+                Some(wait) => drop(self.deadlines_changed.wait_for(&mut table, wait.max(MIN_TICK))),
+                None => self.deadlines_changed.wait(&mut table),
             }
         }
     }

@@ -8,7 +8,7 @@ use tessellate_protocol::coherence::{Ledger, SEAT, towards};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, Span};
 
-use super::{Memory, SHARDS};
+use super::{Memory, SHARDS, shard_index};
 use crate::node::Node;
 use crate::peer::{Peer, Response};
 
@@ -33,8 +33,13 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn of(home: NodeId) -> Search {
-        Search { home, shards: u128::MAX >> (u128::BITS as usize - SHARDS) }
+    /// A short span, such as the stack that every thread discards as it ends, is in few shards.
+    pub fn of(home: NodeId, span: Span) -> Search {
+        let shards = match span.len() / Extent::SIZE < SHARDS as u64 {
+            true => Extent::covering(span).fold(0, |shards, it| shards | 1 << shard_index(it)),
+            false => u128::MAX >> (u128::BITS as usize - SHARDS),
+        };
+        Search { home, shards }
     }
 
     /// How many shards are left.
@@ -119,6 +124,9 @@ impl Memory {
         let (first, last) = (span.start.page().extent(), (span.end - 1).page().extent());
         let mut touched = Vec::new();
         for (index, shard) in self.shards.iter().enumerate() {
+            if searches.iter().all(|search| search.shards & 1 << index == 0) {
+                continue;
+            }
             let protocol = &shard.lock().protocol;
             touched.extend(protocol.touched(first, last));
             for search in searches.iter_mut().filter(|search| protocol.keeps(search.home)) {
