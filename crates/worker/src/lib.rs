@@ -10,7 +10,7 @@
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
 //!
-//! Lock order: the mapping authority, the view, shards in ascending order, the roster, mailboxes.
+//! Lock order: the mapping authority, shards in ascending order, the view, the roster, mailboxes.
 
 mod canvass;
 mod checkpoint;

@@ -7,7 +7,7 @@ use tessellate_types::{
     Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span, WINDOW,
 };
 
-use super::Guest;
+use super::{Guest, Patience};
 
 /// Read-ahead never has more than this share of the node's budget on its way for one thread.
 const BUDGET_SHARE: u64 = 64;
@@ -97,6 +97,33 @@ impl Guest {
         // A forked child's stores must each be seen.
         if is_plain && region.span.len() > LARGEST_STACK && self.undo.is_none() {
             self.node.bet_on_block(region, fault.addr);
+        }
+    }
+
+    /// An allocator grows a heap by making its next pages writable, and touches them at once.
+    /// Filling them now saves that trap.
+    pub fn foresee_growth(&mut self, span: Span, prot: Prot) {
+        let is_growth = |region: &Region| {
+            region.mapping.backing == Backing::Zeroes
+                && region.span.start < span.start
+                && region.span.end == span.end
+        };
+        if self.node.plan.read_ahead
+            && prot == Prot::READ_WRITE
+            && span.len() <= Extent::SIZE
+            && self.node.view.region(span.start - 1).is_some()
+            && self.node.keeps_directory()
+            && self.ask_rights(span.start).is_some_and(|region| is_growth(&region))
+        {
+            // Its header for the space that is left goes at the new end.
+            let (page, extent) = ((span.end - 1).page(), (span.end - 1).page().extent());
+            let need = Need {
+                extent,
+                goal: Goal::Write,
+                pages: page.as_set(),
+                want: extent.pages_in(span),
+            };
+            let _ = self.pin_filled(&[need], Patience::UntilWanted);
         }
     }
 

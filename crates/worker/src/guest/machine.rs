@@ -58,7 +58,9 @@ impl Machine for Guest {
     }
 
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno> {
-        self.protect_regions(span, prot)
+        self.protect_regions(span, prot)?;
+        self.foresee_growth(span, prot);
+        Ok(())
     }
 
     fn discard(&mut self, span: Span) {

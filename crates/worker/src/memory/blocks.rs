@@ -66,24 +66,24 @@ impl Node {
     }
 
     fn fill(&'static self, block: Region, frame: HugeFrame) -> bool {
-        let fill = || {
-            let mut order: Vec<Extent> = Extent::covering(block.span).collect();
-            order.sort_unstable_by_key(|&extent| shard_index(extent));
-            let groups = order.chunk_by(|&a, &b| shard_index(a) == shard_index(b));
-            let mut shards: Vec<_> = groups.map(|group| (self.shard(group[0]), group)).collect();
-            let is_ready = |(shard, group): &(Locked, &[Extent])| {
-                group.iter().all(|&extent| is_fillable(shard.holdings(extent)))
-            };
-            if !shards.iter().all(is_ready) || self.memory.frames.reserve(FRAMES, FRAMES).is_err() {
-                return false;
-            }
-            self.window.install_huge(block.span.start, frame);
-            for (shard, group) in &mut shards {
-                group.iter().for_each(|&extent| shard.note_filled(extent));
-            }
-            true
+        let mut order: Vec<Extent> = Extent::covering(block.span).collect();
+        order.sort_unstable_by_key(|&extent| shard_index(extent));
+        let groups = order.chunk_by(|&a, &b| shard_index(a) == shard_index(b));
+        let mut shards: Vec<_> = groups.map(|group| (self.shard(group[0]), group)).collect();
+        let is_ready = |(shard, group): &(Locked, &[Extent])| {
+            group.iter().all(|&extent| is_fillable(shard.holdings(extent)))
         };
-        self.view.while_mapped(block, fill) == Some(true)
+        let install = || {
+            let reserved = self.memory.frames.reserve(FRAMES, FRAMES);
+            reserved.map(|_| self.window.install_huge(block.span.start, frame)).is_ok()
+        };
+        if !shards.iter().all(is_ready) || self.view.while_mapped(block, install) != Some(true) {
+            return false;
+        }
+        for (shard, group) in &mut shards {
+            group.iter().for_each(|&extent| shard.note_filled(extent));
+        }
+        true
     }
 }
 
