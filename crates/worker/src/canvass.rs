@@ -51,7 +51,9 @@ impl Node {
             ways.entry(next).or_default().push(node);
         }
         let awaited = match question {
-            Question::Touched(_) => nodes.len() as u32 * Search::size(&[Search::of(self.id)]),
+            Question::Touched(span) => {
+                nodes.len() as u32 * Search::size(&[Search::of(self.id, span)])
+            }
             _ => ways.len() as u32,
         };
         let us = self.asker(self.canvasses.open(Canvass { asker, awaited, so_far: None }));
@@ -64,7 +66,9 @@ impl Node {
         match question {
             Question::Usage => self.respond(asker, Response::Usage(self.lifetime_usage())),
             Question::Mapping(request) => self.tell(self.id, Peer::Mapping(asker, request)),
-            Question::Touched(span) => self.list_touched(asker, span, vec![Search::of(self.id)]),
+            Question::Touched(span) => {
+                self.list_touched(asker, span, vec![Search::of(self.id, span)])
+            }
         }
     }
 

@@ -13,6 +13,8 @@ use super::{Guest, Patience};
 const BUDGET_SHARE: u64 = 64;
 /// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
 const LARGEST_STACK: u64 = 8 << 20;
+/// In pages.
+const UNBROKEN_RUN: u64 = 8;
 
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct Plan {
@@ -125,6 +127,17 @@ impl Guest {
             };
             let _ = self.pin_filled(&[need], Patience::UntilWanted);
         }
+    }
+
+    /// A page that is filled on a guess keeps its frame even if it is never used. So a node that is
+    /// half full guesses only at the end of an unbroken run.
+    pub fn may_fill_ahead(&self, page: Page) -> bool {
+        let is_resident = |back: u64| {
+            let page = Page(page.0.saturating_sub(back));
+            self.node.shard(page.extent()).holdings(page.extent()).resident.contains(page.slot())
+        };
+        let frames = &self.node.memory.frames;
+        frames.reserved() < frames.marks.budget / 2 || (1..=UNBROKEN_RUN).all(is_resident)
     }
 
     /// A load may be served as the store that is about to follow it.

@@ -148,6 +148,7 @@ impl Guest {
         let (region, want, content) = match region.mapping.backing {
             Backing::Zeroes => {
                 let region = region.clip(extent.span());
+                let want = if self.may_fill_ahead(page) { want } else { PageSet::EMPTY };
                 (region, want & extent.pages_in(region.span), Content::default())
             }
             // The origin is far away, so take the whole blank run, if there is room for it.

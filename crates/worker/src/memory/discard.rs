@@ -66,7 +66,8 @@ impl Node {
                 touched.extend(Extent::covering(span));
             } else {
                 let homes = self.homes(span);
-                let searches: Vec<Search> = homes.iter().copied().map(|home| Search::of(home, span)).collect();
+                let searches: Vec<Search> =
+                    homes.iter().copied().map(|home| Search::of(home, span)).collect();
                 left += Search::size(&searches);
                 match homes.len() > self.mesh.limits().fan_out.into() && !self.keeps_directory() {
                     true => self.canvass(asker, Question::Touched(span), homes),
