@@ -5,10 +5,12 @@
 //! Whatever is not understood is left to the CPU.
 
 mod flags;
+mod nearby;
 mod registers;
 
 use flags::Arithmetic;
 use iced_x86::{Code, Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
+pub use nearby::next_access;
 use registers::{read, write};
 use tessellate_types::{Addr, Change, Registers, Update};
 

@@ -232,6 +232,7 @@ pub struct RunArguments {
     pub no_long_holds: bool,
     /// When to send an access to its page instead of fetching the page
     #[arg(long = "delegation", value_name = "WHEN", value_enum, default_value = "auto")]
+    #[arg(overrides_with = "delegating")]
     pub delegating: Delegating,
     /// Leave the program's table of library calls beside its global variables
     #[arg(long)]

@@ -7,31 +7,17 @@ use std::time::Duration;
 
 use tessellate_types::{Change, JobTime};
 
+use super::trial::{Bill, Losses, Trial};
+
 /// The page has already bounced twice before it is watched.
 const FETCHES_WATCHED: u32 = 3;
 /// A page is left alone unless this many threads, on average, are waiting for it.
 const LEAST_STALL: f64 = 0.05;
-/// Delegations must cut the time lost by this share, or add as much to the time used.
-const MARGIN: f64 = 0.25;
-/// What they have saved is remembered for this long, to outlast a hiccup.
-const SAVINGS: Duration = Duration::from_millis(100);
-/// However slow fetches were, traps may not take more than this many times as long as the work.
-const MOST_TRAPPING: f64 = 3.0;
-/// Trapping too often shows at once, so it is borne for only this long on each core.
-const TRAP_GRACE: Duration = Duration::from_millis(1);
 /// After this the page is watched whole again, since the program may have changed its ways.
 const TERM: Duration = Duration::from_secs(4);
 /// It doubles with each failure in a row.
 const SHORTEST_REST: Duration = Duration::from_millis(125);
 const MOST_DOUBLINGS: u32 = 8;
-
-/// Where a thread's time went, from the end of one trap to the end of the next.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Bill {
-    pub work: Duration,
-    pub trap: Duration,
-    pub wait: Duration,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Account {
@@ -48,110 +34,6 @@ enum State {
     Watching(Losses),
     Trying(Trial),
     Resting,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Losses {
-    first: JobTime,
-    last: JobTime,
-    fetches: u32,
-    waits: u32,
-    time: Duration,
-    /// Futex waits on the page.
-    sleeps: u32,
-    slept: Duration,
-}
-
-impl Losses {
-    fn add(&mut self, began: JobTime, ended: JobTime) {
-        if self.waits == 0 {
-            self.first = began;
-        }
-        // Threads that wait side by side share one fetch.
-        self.fetches += u32::from(began >= self.last);
-        self.last = self.last.max(ended);
-        self.waits += 1;
-        self.time += ended.since(began);
-    }
-
-    /// What the page cost a thread from one sleep to the next, if threads mostly sleep on it.
-    ///
-    /// At a barrier, the first node in the queue for the page hardly waits for it. Its threads lose
-    /// the same time as everybody's, but asleep.
-    fn per_round(&self) -> Option<Duration> {
-        let is_meeting_place = self.sleeps > 0 && self.sleeps * 4 >= self.waits;
-        is_meeting_place.then(|| (self.time.mul_f64(1.0 - MARGIN) + self.slept) / self.sleeps)
-    }
-
-    /// How many threads were waiting, on average.
-    fn stall(&self) -> f64 {
-        self.time.div_duration_f64(self.last.since(self.first).max(Duration::from_nanos(1)))
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Trial {
-    began: JobTime,
-    settled: JobTime,
-    /// Seconds of credit for each second that passes.
-    income: f64,
-    /// Credit for each sleep, which takes the place of that.
-    per_round: Option<Duration>,
-    /// Filled by one of those two.
-    for_everything: Purse,
-    /// Filled by the program's work, which a busy host cannot make look like more.
-    for_traps: Purse,
-    trap_time_per_work: f64,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Purse {
-    /// In seconds.
-    balance: f64,
-    most: f64,
-}
-
-impl Purse {
-    fn new(balance: Duration, most: Duration) -> Purse {
-        Purse { balance: balance.as_secs_f64(), most: most.max(balance).as_secs_f64() }
-    }
-
-    fn earn(&mut self, credit: Duration) {
-        self.balance = self.most.min(self.balance + credit.as_secs_f64());
-    }
-
-    fn pay(&mut self, cost: Duration) -> bool {
-        self.balance -= cost.as_secs_f64();
-        self.balance >= 0.0
-    }
-}
-
-impl Trial {
-    fn new(losses: Losses, cores: u32, now: JobTime) -> Trial {
-        let stall = losses.stall().min(cores.into());
-        let income = stall - MARGIN * stall.min(f64::from(cores) - stall);
-        let per_round = losses.per_round();
-        let lost = losses.time + per_round.map_or(Duration::ZERO, |_| losses.slept);
-        Trial {
-            began: now,
-            settled: now,
-            income: if per_round.is_some() { 0.0 } else { income },
-            per_round,
-            // Until the last node has joined in, delegations wait for the page just as fetches do.
-            for_everything: Purse::new(lost * 2, SAVINGS.mul_f64(income)),
-            for_traps: Purse::new(TRAP_GRACE * cores, TRAP_GRACE * cores * 10),
-            trap_time_per_work: (income / (f64::from(cores) - income).max(f64::EPSILON))
-                .clamp(1.0, MOST_TRAPPING),
-        }
-    }
-
-    /// Returns whether it could.
-    fn pay(&mut self, bill: Bill, now: JobTime) -> bool {
-        self.for_everything.earn(now.since(self.settled).mul_f64(self.income));
-        self.for_traps.earn(bill.work.mul_f64(self.trap_time_per_work));
-        self.settled = self.settled.max(now);
-        self.for_everything.pay(bill.trap + bill.wait) & self.for_traps.pay(bill.trap)
-    }
 }
 
 /// Evidence that the page holds a lock. Delegations would stretch each critical section over several
@@ -229,12 +111,8 @@ impl Account {
                 (losses.sleeps, losses.slept) = (losses.sleeps + 1, losses.slept + slept);
             }
             State::Trying(trial) => {
-                trial.for_traps.earn(slept.min(TRAP_GRACE));
-                if let Some(usual) = trial.per_round {
-                    trial.for_everything.earn(usual);
-                    // A much longer one is the program's doing.
-                    self.on_bill(Bill { wait: slept.min(usual * 2), ..Bill::default() }, now);
-                }
+                let wait = trial.on_sleep(slept);
+                self.on_bill(Bill { wait, ..Bill::default() }, now);
             }
             State::Resting => {}
         }

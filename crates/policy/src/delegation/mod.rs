@@ -7,7 +7,9 @@
 mod account;
 mod convoy;
 mod habits;
+mod trial;
 
-pub use account::{Account, Bill};
+pub use account::Account;
 pub use convoy::Convoy;
 pub use habits::{Habits, Tab, TrapCost};
+pub use trial::Bill;

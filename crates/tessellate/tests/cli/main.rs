@@ -7,6 +7,7 @@ mod control;
 mod failures;
 mod file_loans;
 mod hosts;
+mod hot_pages;
 mod launching;
 mod lines;
 mod live;

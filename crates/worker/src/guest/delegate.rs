@@ -5,23 +5,21 @@
 
 use std::time::Duration;
 
-use tessellate_emulator::Step;
+use tessellate_emulator::{Step, next_access};
 use tessellate_policy::delegation::{Habits, Tab, TrapCost};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Delegation, Ran};
 use tessellate_protocol::futex::Op;
-use tessellate_sys::{Cause, PageFault, Window};
-use tessellate_types::{Addr, JobTime, NodeId, PAGE_SIZE, Page, Registers, Update};
+use tessellate_sys::{Cause, PageFault};
+use tessellate_types::{Addr, JobTime, NodeId, Page, Registers, Update};
 use tessellate_wire::Delegating;
 
 use super::Guest;
 use crate::mailbox::{Mail, unpack};
 use crate::memory::by_chance;
 
-/// Further accesses to the page are reached without a trap if they come within this many
-/// instructions, and this many bytes of the first.
-const NEARBY_INSTRUCTIONS: usize = 6;
-const NEARBY_BYTES: usize = 96;
+/// How much code is looked through for further accesses to the page.
+const NEARBY_BYTES: usize = 64;
 const MOST_DELEGATIONS_IN_A_TRAP: u32 = 8;
 
 /// What a thread remembers from one delegation to the next.
@@ -32,57 +30,19 @@ pub struct Experience {
     tab: Tab,
 }
 
-/// The code from a faulting instruction on. Only that instruction's page is known to be executable.
-struct Nearby {
-    start: u64,
-    bytes: [u8; NEARBY_BYTES],
-    len: usize,
-}
-
-impl Nearby {
-    fn read(window: &Window, start: Addr) -> Option<Nearby> {
-        let mut bytes = [0; NEARBY_BYTES];
-        let len = NEARBY_BYTES.min((PAGE_SIZE - start.offset_in_page()) as usize);
-        window.try_read(start, &mut bytes[..len]).ok()?;
-        Some(Nearby { start: start.0, bytes, len })
-    }
-
-    fn decode(&self, registers: &Registers) -> Option<Step> {
-        let offset = registers.rip.checked_sub(self.start)?;
-        Step::decode(self.bytes[..self.len].get(offset as usize..)?, registers)
-    }
-
-    /// The next instruction that accesses memory, and the registers when it is reached.
-    fn next_access(&self, mut registers: Registers) -> Option<(Step, Registers)> {
-        for _ in 0..NEARBY_INSTRUCTIONS {
-            let step = self.decode(&registers)?;
-            if step.access.is_some() {
-                return Some((step, registers));
-            }
-            step.finish(&mut registers, 0);
-        }
-        None
-    }
-}
-
 impl Guest {
     /// Returns false, with nothing changed, if the thread must have the page after all.
     pub fn run_delegations(&mut self, registers: &mut Registers, fault: PageFault) -> bool {
-        let (node, page) = (self.node, fault.addr.page());
+        let (node, page, text) = (self.node, fault.addr.page(), Addr(registers.rip).page());
         let is_hot = node.plan.delegating == Delegating::Random || node.memory.hot.might_have(page);
         // A forked child's stores must go through its undo log.
         let is_plain = fault.cause == Cause::Absent && !fault.fetch && self.undo.is_none();
         // Code that is in the page itself might be changed by it.
-        if !is_hot || !is_plain || Addr(registers.rip).page() == page {
+        if !is_hot || !is_plain || text == page {
             return false;
         }
         let began = node.now();
-        let Some(code) = Nearby::read(node.window, Addr(registers.rip)) else { return false };
-        let in_page = |(step, reached): (Step, Registers)| {
-            let access = step.access.filter(|(addr, _)| addr.page() == page)?;
-            Some((step, reached, access))
-        };
-        let mut next = code.decode(registers).and_then(|step| in_page((step, *registers)));
+        let mut next = self.next_access_to(page, text, registers);
         let is_under_way = self.experience.tab.is_open(page);
         if is_under_way && self.experience.trap_cost.on_trap(registers, began) {
             return true;
@@ -95,11 +55,27 @@ impl Guest {
             step.finish(&mut reached, found);
             (*registers, done) = (reached, done + 1);
             if done < MOST_DELEGATIONS_IN_A_TRAP && !self.attention.is_wanted() {
-                next = code.next_access(reached).and_then(in_page);
+                next = self.next_access_to(page, text, registers);
             }
         }
         self.book_trap(page, done, began, waited);
         done > 0
+    }
+
+    /// The code is read afresh each time, and only from `text`, which is known to be executable.
+    fn next_access_to(
+        &self,
+        page: Page,
+        text: Page,
+        from: &Registers,
+    ) -> Option<(Step, Registers, (Addr, Update))> {
+        let (start, mut code) = (Addr(from.rip), [0; NEARBY_BYTES]);
+        let left = (start.page() == text).then(|| text.span().end - start)? as usize;
+        let code = &mut code[..NEARBY_BYTES.min(left)];
+        self.node.window.try_read(start, code).ok()?;
+        let (step, reached) = next_access(code, *from)?;
+        let access = step.access.filter(|(addr, _)| addr.page() == page)?;
+        Some((step, reached, access))
     }
 
     /// Returns what the access found, if it was made.

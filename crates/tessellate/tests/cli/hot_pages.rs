@@ -1,0 +1,30 @@
+//! Pages that every node wants at once. The programs check their own answers.
+
+use tessellate_harness::{Build, Run, Stats, repository};
+
+fn spread(options: &str, command: &str) -> Stats {
+    let (name, arguments) = command.split_once(' ').unwrap();
+    let source = repository().join("workloads").join(name).with_extension("c");
+    let options = ["--nodes", "4", "--placement", "spread"].into_iter().chain(options.split(' '));
+    let run = Run::tessellate(options, Build::new(source).compile().unwrap());
+    let outcome = run.args(arguments.split(' ')).finish().unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+    outcome.stats().unwrap()
+}
+
+#[test]
+fn counters_in_one_page_are_delegated_and_survive_cuts_and_migrations() {
+    let stats = spread("--checkpoint-every 200ms --migrate-every 50ms", "hot-page counters 4 2");
+    assert!(stats.delegations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+}
+
+#[test]
+fn nothing_is_delegated_if_that_is_turned_off() {
+    assert_eq!(spread("--delegation never", "hot-page counters 4 1").delegations, 0);
+}
+
+#[test]
+fn a_barrier_holds_while_its_words_are_lent_at_random() {
+    let stats = spread("--delegation random --migrate-every 5ms", "crowd barrier 12 50");
+    assert!(stats.delegations > 0, "{stats:?}");
+}
