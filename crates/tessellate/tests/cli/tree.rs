@@ -4,9 +4,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::NamedTempFile;
+use tessellate_harness::{Build, repository};
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{DAEMON, WORKER, signal};
+use crate::support::tessellate;
 
 const CHAIN: &str = "--fan-out 1 --connections 0 --send-queue 1";
 
@@ -50,4 +54,17 @@ fn a_paused_inner_node_is_waited_for_and_then_blamed_in_place_of_its_branch() {
     assert_eq!((blamed(&bank), bank.nodes().len()), (vec!["node 1".into()], 3));
     signal_both(Signal::CONT);
     bank.close();
+}
+
+#[test]
+fn a_node_with_no_room_to_send_puts_readers_off_and_serves_them_all() {
+    let crowd = Build::new(repository().join("workloads/crowd.c")).compile().unwrap();
+    let stats = NamedTempFile::new().unwrap();
+    let options = format!("--nodes 5 --placement spread --supply-pages 0 {CHAIN}");
+    let (path, crowd) = (stats.path().display(), crowd.display());
+    let outcome =
+        tessellate(format!("run {options} --stats {path} {crowd} table 4 1 8").split(' '));
+    assert!(outcome.succeeded(), "{outcome}");
+    let stats: Value = serde_json::from_reader(stats.reopen().unwrap()).unwrap();
+    assert!(stats["postponed_requests"].as_u64() > Some(0), "{stats}");
 }
