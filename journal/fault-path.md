@@ -95,4 +95,8 @@ Four nodes of one core, 128 threads, Zipf 0.8, half of them stores, *shared*. Th
 Batching gains about 1.7 times. The nap's gain is within the noise. The best rate was 77,000 requests a second on four cores, or 52 us of
 a core for each, where a million on 32 cores allows 32 us. So that aim is very probably **missed**. The profile is flat: sending takes about 16%,
 futexes 9% and page tables 15%. The next idea is to run several guest threads on one host
-thread, so that a fault costs no sleep. On four nodes the busiest shard served 1.1 times the mean; 32 were not tried.
+thread, so that a fault costs no sleep.
+
+On four nodes the busiest shard served 1.1 times the mean. On 32 it served **2.7 times, where twice is allowed** (one run, on a very busy
+host). The pages are in order of popularity, so the first extent has 9% of the accesses, and an extent has one home. The cure would be to
+deal out a hot extent's pages to several homes, which the protocol cannot do: a request for a run of pages relies on their having one.
