@@ -14,7 +14,9 @@ small inputs on a heavily shared machine, where only CPU time and counts mean an
 | minimap2 | 1.1 | 2.1 | 61,000 `mprotect` calls, each followed by a fault |
 | kmc | 1.7 | 3.2 | Calls on files, first touches, and 834 threads |
 
-## Where it stands
+## Where it stood
+
+Later work, and the present figures, are in [near-calls-and-fresh-frames.md](near-calls-and-fresh-frames.md).
 
 Wall time over native, with 8 threads on 8 cores. Medians of three alternated runs on a quiet 32-core AMD virtual
 machine, four programs at a time. One program's runs differ by up to 20%, so trust the means more than the rows. Only
