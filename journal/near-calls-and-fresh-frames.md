@@ -96,7 +96,9 @@ cheaper threads. It did not, and I do not know where its time goes.
 ## What is left
 
 - **Growing heaps queue on two locks**, the authority's and the view's, which are held across the host's `mprotect`. The next idea is
-  to open the host's protection well ahead and rely on absent pages to fault, so that most growth needs neither.
+  to open the host's protection well ahead and rely on absent pages to fault, so that most growth needs neither. Collapses may
+  stall them too: with the page filled by the call, one run of minimap2 on the shared machine took 1.39 times native, and 1.15
+  with `--no-huge-pages`. The quiet machine showed 1.32 and 1.28.
 - **Traps.** ABySS asks for its offset 360,000 times for a genome of 0.6 Mb, and a trap is 1.3 µs on the Intel machine and about 3 on
   the AMD one. Only rewriting the call's site would help; see the earlier entry for why that is hard.
 - **Far nodes** gain only the spare threads. Their opens, `/proc` reads and the 122 `sigaction` calls of a `posix_spawn` are still
