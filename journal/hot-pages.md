@@ -90,4 +90,4 @@ The whole job moved under 700 pages a second. I expected long holds to matter he
 busy, a page already stays for milliseconds while its threads wait to be scheduled.
 
 Per-thread counters in one page run at one node's speed at best, since only one node can write at a time. That needs the
-page owned in parts, or the store done at the owner. Neither is built.
+page owned in parts, or the store done at the owner. See [delegation.md](delegation.md).
