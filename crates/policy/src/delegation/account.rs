@@ -13,6 +13,8 @@ use super::trial::{Bill, Losses, Trial};
 const FETCHES_WATCHED: u32 = 3;
 /// A page is left alone unless this many threads, on average, are waiting for it.
 const LEAST_STALL: f64 = 0.05;
+/// Or before they have waited this long in all: most pages that bounce soon stop.
+const LEAST_LOSS: Duration = Duration::from_millis(50);
 /// After this the page is watched whole again, since the program may have changed its ways.
 const TERM: Duration = Duration::from_secs(4);
 /// It doubles with each failure in a row.
@@ -70,7 +72,7 @@ impl Account {
                 // Only whole cycles count, with every thread that waited in them.
                 let cycles = Losses { last: began, ..*losses };
                 let is_enough = began >= losses.last && losses.fetches >= FETCHES_WATCHED;
-                if is_enough && cycles.stall() >= LEAST_STALL {
+                if is_enough && cycles.stall() >= LEAST_STALL && cycles.total() >= LEAST_LOSS {
                     self.state = State::Trying(Trial::new(cycles, self.cores, ended));
                 } else {
                     losses.add(began, ended);
@@ -190,7 +192,7 @@ mod tests {
         assert_eq!(lasts(watched(5250), &adds, [1000, 4, 100]), 1000);
         assert!(lasts(watched(5250), &adds, [0, 4, 0]) < 10);
         assert!(lasts(watched(5250), &adds, [20, 4, 1000]) < 250);
-        assert!(lasts(watched(350), &adds, [200, 4, 100]) < 20);
+        assert!(lasts(watched(2500), &adds, [100, 4, 200]) < 60);
     }
 
     #[test]

@@ -6,6 +6,9 @@ use tessellate_types::JobTime;
 
 /// Delegations must cut the time lost by this share, or add as much to the time used.
 const MARGIN: f64 = 0.25;
+/// A trial starts with what this many visits of the page cost. Until the last node has joined in,
+/// delegations wait for the page just as fetches do.
+const GRACE_CYCLES: u32 = 6;
 /// What they have saved is remembered for this long, to outlast a hiccup.
 const SAVINGS: Duration = Duration::from_millis(100);
 /// However slow fetches were, traps may not take more than this many times as long as the work.
@@ -52,6 +55,10 @@ impl Losses {
     fn per_round(&self) -> Option<Duration> {
         let is_meeting_place = self.sleeps > 0 && self.sleeps * 4 >= self.waits;
         is_meeting_place.then(|| (self.time.mul_f64(1.0 - MARGIN) + self.slept) / self.sleeps)
+    }
+
+    pub fn total(&self) -> Duration {
+        self.time + self.per_round().map_or(Duration::ZERO, |_| self.slept)
     }
 
     /// How many threads were waiting, on average.
@@ -102,14 +109,13 @@ impl Trial {
         let stall = losses.stall().min(cores.into());
         let income = stall - MARGIN * stall.min(f64::from(cores) - stall);
         let per_round = losses.per_round();
-        let lost = losses.time + per_round.map_or(Duration::ZERO, |_| losses.slept);
+        let grace = losses.total() * GRACE_CYCLES / losses.fetches.max(GRACE_CYCLES / 2);
         Trial {
             began: now,
             settled: now,
             income: if per_round.is_some() { 0.0 } else { income },
             per_round,
-            // Until the last node has joined in, delegations wait for the page just as fetches do.
-            for_everything: Purse::new(lost * 2, SAVINGS.mul_f64(income)),
+            for_everything: Purse::new(grace, SAVINGS.mul_f64(income)),
             for_traps: Purse::new(TRAP_GRACE * cores, TRAP_GRACE * cores * 10),
             trap_time_per_work: (income / (f64::from(cores) - income).max(f64::EPSILON))
                 .clamp(1.0, MOST_TRAPPING),
