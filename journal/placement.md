@@ -73,7 +73,7 @@ Small, with `--memory-per-node` at about half of the heap. The first two ran sid
 I expected the first to win. But a phase that thrashes on four nodes thrashes on two, while paging moves only cold pages.
 The weak case is a heap many times one node's memory that is written at random, which I did not measure.
 
-## Where it stands
+## Where it stood before scouts
 
 Quiet box, 32 threads, seconds, just before that last fix about first ticks. The one-node runs of real programs ran four
 at a time, each on its own 8 cores.
@@ -101,6 +101,8 @@ rest: these inputs are small, each is one run, and in a small sweep of all seven
   loss divides. The next idea is to let a node blank pages that it alone holds, with no message.
 - Gathering is all or nothing. Nothing yet keeps threads that share pages together while a job is spread, or uses only
   some of the nodes.
+
+[gathered-jobs.md](gathered-jobs.md) has what was done about the first two.
 
 ## Testing
 

@@ -21,6 +21,8 @@ const LONG_ENOUGH: f64 = 0.4;
 const MOST_DELAY: f64 = 4.0;
 /// The first node is left idle for no longer than this while the scouts wait for pages.
 const STRAGGLING: f64 = 0.1;
+/// On a small cluster, scouts that neither work nor copy a table wait this many times as long.
+const IDLE_DELAY: f64 = 4.0;
 /// The losses that are borne without credit.
 const LEAST_PATIENCE: f64 = 0.04;
 const MOST_GRACE: f64 = 4.0;
@@ -110,12 +112,18 @@ impl Scouts {
         };
         let is_gaining = is_crowded && thrives(away) && thrives(all);
         let is_hopeful = speed >= WORTHWHILE || away.repeat_share() < MOSTLY;
-        let count = |time: f64, holds| (time + if holds { seconds } else { -seconds }).max(0.0);
-        self.promise = count(self.promise, is_gaining);
-        self.calm = count(self.calm, is_crowded && speed >= UNHARMED && is_hopeful);
+        let count = |time: f64, holds, step| (time + if holds { step } else { -seconds }).max(0.0);
+        let done = away.useful / (away.awake + away.stalled).max(1.0);
+        let eagerness = match away.is_copying_tables() {
+            true => 1.0,
+            false => (stakes(self.potential) / IDLE_DELAY + done / EFFICIENT).min(1.0),
+        };
+        self.promise = count(self.promise, is_gaining, seconds);
+        self.calm =
+            count(self.calm, is_crowded && speed >= UNHARMED && is_hopeful, seconds * eagerness);
         let is_straggling =
             home.awake + home.stalled < home_cores / 2.0 && away.stalled > away.awake;
-        self.straggling = count(self.straggling, is_straggling);
+        self.straggling = count(self.straggling, is_straggling, seconds);
         lost
     }
 
