@@ -170,7 +170,7 @@ pub struct RunArguments {
     /// Let a mutex's page leave in the middle of a critical section
     #[arg(long)]
     pub no_lock_holds: bool,
-    /// Wake a hot mutex's waiters strictly one node after another
+    /// Wake a hot mutex's waiters strictly one at a time
     #[arg(long)]
     pub no_rousing: bool,
     /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains

@@ -129,7 +129,7 @@ pub struct Shortcuts {
     pub spare_tables: bool,
     /// A mutex's page waits for the end of a critical section before it leaves.
     pub lock_holds: bool,
-    /// When a hot mutex is handed to another node, a waiter on every node is woken.
+    /// All of a hot mutex's waiters are woken when it was a page that held them up.
     pub rousing: bool,
     /// A mapping that had to move in order to grow goes where it can grow again.
     pub room_to_grow: bool,

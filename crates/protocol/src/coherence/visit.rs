@@ -43,10 +43,6 @@ impl<C> Line<C> {
                 let woken = site.wake(self.queue.take(word, bitset, count, first));
                 site.answer(node, ticket, Answer::Woke(woken));
             }
-            Op::Rouse => {
-                let woken = site.wake(self.queue.take_one_each(word, node));
-                site.answer(node, ticket, Answer::Woke(woken));
-            }
             // If it is not here, news of a wake or a requeue is already on its way.
             Op::Cancel => {
                 if let Some(hops) = self.queue.remove(node, ticket).map(|waiter| waiter.hops) {
@@ -98,7 +94,7 @@ impl Visit {
     pub(super) fn answer_untouched<H: Host>(self, site: &mut Site<H>) {
         match self.op {
             Op::Wait { .. } => site.answer(self.node, self.ticket, Answer::Blank),
-            Op::Wake { .. } | Op::Rouse => site.answer(self.node, self.ticket, Answer::Woke(0)),
+            Op::Wake { .. } => site.answer(self.node, self.ticket, Answer::Woke(0)),
             Op::Delegation(_) => site.report(self, Ran::Unable, None),
             Op::Cancel => {}
         }

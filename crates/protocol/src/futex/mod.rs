@@ -25,9 +25,6 @@ pub enum Op {
     /// Answered by `Woke`. Waiters go oldest first, except that with `neighbours_first` those on the
     /// waker's node go before the others. Linux promises no order.
     Wake { count: u32, bitset: u32, neighbours_first: bool },
-    /// Wakes the oldest waiter of each other node, which is a spurious wake as far as the program is
-    /// concerned. Answered by `Woke`.
-    Rouse,
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
     /// No futex operation, but it finds the owner in the same way.

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, NodeId, PageSet};
 
@@ -43,12 +41,6 @@ impl Queue {
         let more = count as usize - taken.len();
         taken.extend(self.0.extract_if(.., matches).take(more));
         taken
-    }
-
-    /// Takes out the oldest waiter on `word` of each node but one.
-    pub fn take_one_each(&mut self, word: Addr, except: NodeId) -> Vec<Waiter> {
-        let mut nodes = BTreeSet::from([except]);
-        self.0.extract_if(.., |waiter| waiter.word == word && nodes.insert(waiter.node)).collect()
     }
 
     pub fn take_pages(&mut self, pages: PageSet) -> Queue {

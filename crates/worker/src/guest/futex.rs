@@ -10,6 +10,12 @@ use super::stall::needs;
 use super::{Guest, Patience};
 use crate::mailbox::{Mail, unpack};
 
+struct Wake {
+    woken: u32,
+    woken_here: u64,
+    is_of_hot_lock: bool,
+}
+
 impl Guest {
     pub fn wait_on(
         &mut self,
@@ -78,32 +84,32 @@ impl Guest {
         }
     }
 
-    pub fn wake(&self, word: Addr, count: u32, bitset: u32) -> u32 {
+    pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
+        let was_held_up = std::mem::take(&mut self.stalled_with_lock);
+        let wake = self.wake_some(word, count, bitset);
+        // A mutex wakes one waiter at a time. If they queued only because of a page, the page would
+        // leave long before the last had run, and they would then go one node for each trip of it.
+        let is_convoy = wake.is_of_hot_lock && (was_held_up || wake.woken_here == 0);
+        if is_convoy && wake.woken > 0 && self.node.plan.shortcuts.rousing {
+            self.wake_some(word, u32::MAX, bitset);
+        }
+        wake.woken
+    }
+
+    fn wake_some(&self, word: Addr, count: u32, bitset: u32) -> Wake {
         let _stalled = self.attention.activity.stall();
         let (ticket, extent) = (self.mailbox.ticket(), word.page().extent());
         let mut shard = self.node.shard(extent);
-        let wake = Op::Wake {
-            count,
-            bitset,
-            neighbours_first: self.may_favour_neighbours(&mut shard, extent),
-        };
-        let is_hot_lock = count == 1 && self.releases_hot_lock(&mut shard, word);
+        let neighbours_first = self.may_favour_neighbours(&mut shard, extent);
+        let wake = Op::Wake { count, bitset, neighbours_first };
+        let is_of_hot_lock = count == 1 && self.releases_hot_lock(&mut shard, word);
         let before = shard.wakes();
         shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
         let woken_here = shard.wakes() - before;
         self.hand_over(&mut shard, word, woken_here);
         drop(shard);
-        let woken = self.count_woken();
-        // The next wake would come only when the page had reached that node, and so on for each.
-        if is_hot_lock && woken > 0 && woken_here == 0 && self.node.plan.shortcuts.rousing {
-            self.send_futex(self.mailbox.ticket(), word, Op::Rouse);
-            self.count_woken();
-        }
-        woken
-    }
-
-    fn count_woken(&self) -> u32 {
-        unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
+        let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
+        Wake { woken, woken_here, is_of_hot_lock }
     }
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.

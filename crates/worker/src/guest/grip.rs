@@ -11,7 +11,7 @@ use tessellate_policy::SHORTEST_HOLD;
 use tessellate_policy::locks::{CONTENDED, FREE};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Addr, Extent, Page, PageSet};
+use tessellate_types::{Addr, Extent, JobTime, Page, PageSet};
 
 use super::Guest;
 use super::pins::Pins;
@@ -25,22 +25,35 @@ pub struct Grip {
     extent: Extent,
     ticket: Ticket,
     hold: Duration,
+    /// When the thread began to wait for another page while a lock was taken.
+    stalled_at: Option<JobTime>,
 }
 
 impl Guest {
     /// The thread is about to wait for another page.
     pub fn tighten_grip(&mut self) {
-        // Where the locks are known, the page stays just as long as one of them is taken.
-        let is_guarded = |grip: &Grip| {
+        self.grip = self.grip.and_then(|grip| {
             let mut shard = self.node.shard(grip.extent);
-            shard.locks(grip.extent).is_some_and(|it| it.ours(PageSet::ALL).next().is_some())
-        };
-        self.grip = self.grip.filter(|grip| !is_guarded(grip));
+            let Some(locks) = shard.locks(grip.extent) else { return Some(grip) };
+            // Where the locks are known, the page need stay only if one of them is taken.
+            let states = locks.ours(PageSet::ALL).map(|word| self.node.is_locked(word));
+            match states.max() {
+                Some(true) => Some(Grip { stalled_at: Some(self.node.now()), ..grip }),
+                Some(false) => None,
+                None => Some(grip),
+            }
+        });
         self.reset_grip(|_| Duration::MAX);
     }
 
     /// The thread is about to run again.
     pub fn loosen_grip(&mut self) {
+        if let Some(grip) = &mut self.grip
+            && let Some(since) = grip.stalled_at.take()
+        {
+            self.node.shard(grip.extent).excuse_hold(grip.ticket, self.node.now().since(since));
+            self.stalled_with_lock = true;
+        }
         self.reset_grip(|grip| grip.hold);
     }
 
@@ -60,7 +73,12 @@ impl Guest {
         let mut hold = bouncing.hold(need.pages);
         if self.grip.is_none() && need.goal == Goal::Write && bouncing.hot_page() == need.pages {
             hold = hold.max(SECTION);
-            self.grip = Some(Grip { extent: need.extent, ticket: pins.first_ticket(), hold });
+            self.grip = Some(Grip {
+                extent: need.extent,
+                ticket: pins.first_ticket(),
+                hold,
+                stalled_at: None,
+            });
         }
         pins.hold(hold);
     }
@@ -109,7 +127,8 @@ impl Guest {
         if self.has_long_holds() {
             let extent = word.page().extent();
             let ticket = self.node.shard(extent).inherit_hold(word.page(), SECTION);
-            self.grip = ticket.map(|ticket| Grip { extent, ticket, hold: SECTION });
+            self.grip =
+                ticket.map(|ticket| Grip { extent, ticket, hold: SECTION, stalled_at: None });
         }
     }
 

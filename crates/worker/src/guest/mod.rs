@@ -63,6 +63,8 @@ struct Guest {
     /// The page and instruction of the last fault, if it was served as a load.
     last_load: Option<(Page, Addr)>,
     grip: Option<Grip>,
+    /// Since its last wake, the thread has waited for a page while a hot lock was taken.
+    stalled_with_lock: bool,
     /// How long this thread's faults have lately taken.
     latency: Latency,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
@@ -127,6 +129,7 @@ impl Guest {
             poller: Poller::default(),
             last_load: None,
             grip: None,
+            stalled_with_lock: false,
             latency: Latency::default(),
             is_spinning: false,
             stall: Stall::default(),

@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use tessellate_policy::LONGEST_VISIT;
 use tessellate_policy::locks::{FREE, LONGEST_SECTION};
 use tessellate_protocol::Ticket;
-use tessellate_types::{Extent, JobTime, Page, PageSet};
+use tessellate_types::{Addr, Extent, JobTime, Page, PageSet};
 
 use super::{Locked, ShardState};
 use crate::node::Node;
@@ -28,6 +28,8 @@ pub(super) struct Hold {
     ticket: Ticket,
     until: JobTime,
     limit: JobTime,
+    /// How far the limit has been put off, for time spent waiting for other pages.
+    excused: Duration,
     alarm: Option<JobTime>,
     /// Threads that were woken to use the page, and are still waiting for a core.
     heirs: u64,
@@ -55,7 +57,16 @@ impl Locked {
     pub fn hold(&mut self, extent: Extent, pages: PageSet, ticket: Ticket, time: Duration) {
         let now = self.node.now();
         let (until, limit) = (now + time, now + LONGEST_VISIT);
-        self.state.holds.push(Hold { extent, pages, ticket, until, limit, alarm: None, heirs: 0 });
+        self.state.holds.push(Hold {
+            extent,
+            pages,
+            ticket,
+            until,
+            limit,
+            excused: Duration::ZERO,
+            alarm: None,
+            heirs: 0,
+        });
         self.watch_holds(extent);
     }
 
@@ -70,6 +81,15 @@ impl Locked {
         let extent = hold.extent;
         self.watch_holds(extent);
         true
+    }
+
+    /// A critical section has waited this long for another page, which leaves the rest of the visit
+    /// for the threads that queued behind it.
+    pub fn excuse_hold(&mut self, ticket: Ticket, time: Duration) {
+        if let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.ticket == ticket) {
+            let time = time.min(LONGEST_SECTION - hold.excused);
+            (hold.limit, hold.excused) = (hold.limit + time, hold.excused + time);
+        }
     }
 
     /// If the page is being held, keeps it until `heirs` more threads have inherited the hold, or
@@ -128,23 +148,21 @@ impl Locked {
     /// Whether a hold that has expired should last a little longer, for a lock in its page.
     fn guards_lock(&mut self, index: usize, now: JobTime) -> bool {
         let ShardState { holds, notes, protocol, .. } = &mut *self.state;
-        let Hold { extent, pages, until, limit, .. } = holds[index];
+        let Hold { extent, pages, until, limit, excused, .. } = holds[index];
         let Some(locks) = notes.locks.get_mut(&extent).filter(|_| until != MOOT) else {
             return false;
         };
-        let is_last =
-            holds.iter().filter(|it| (it.extent, it.pages) == (extent, pages)).count() == 1;
-        if !is_last || locks.ours(pages).next().is_none() {
+        let alike = holds.iter().filter(|it| (it.extent, it.pages) == (extent, pages));
+        if alike.count() > 1 || locks.ours(pages).next().is_none() {
             return false;
         }
         if !protocol.is_contended(extent) {
             return now < limit;
         }
-        let is_taken = |word| self.node.window.try_load_u32(word).is_ok_and(|it| it != FREE);
-        if !locks.ours(pages).any(is_taken) {
+        if !locks.ours(pages).any(|word| self.node.is_locked(word)) {
             return false;
         }
-        if now >= limit + LONGEST_SECTION {
+        if now + excused >= limit + LONGEST_SECTION {
             locks.give_up(now);
             return false;
         }
@@ -165,6 +183,13 @@ impl Locked {
                 self.node.memory.alarms.set(hold.end(), extent);
             }
         }
+    }
+}
+
+impl Node {
+    /// False if its page is not here.
+    pub fn is_locked(&self, word: Addr) -> bool {
+        self.window.try_load_u32(word).is_ok_and(|value| value != FREE)
     }
 }
 

@@ -9,6 +9,8 @@ use tessellate_types::{Access, Addr, Page, Prot, Region, Sharing, Span, WINDOW};
 /// Its lock comes after a shard's.
 pub struct View {
     window: &'static Window,
+    /// Taken before `state`. It is apart so that work which holds it can still look at the rights.
+    revocations: RwLock<()>,
     state: RwLock<State>,
 }
 
@@ -21,7 +23,7 @@ struct State {
 
 impl View {
     pub fn new(window: &'static Window) -> View {
-        View { window, state: RwLock::new(State::default()) }
+        View { window, revocations: RwLock::new(()), state: RwLock::new(State::default()) }
     }
 
     pub fn region(&self, addr: Addr) -> Option<Region> {
@@ -34,8 +36,8 @@ impl View {
 
     /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.
     pub fn while_mapped<T>(&self, region: Region, work: impl FnOnce() -> T) -> Option<T> {
-        let state = self.state.read();
-        let current = state.regions.at(region.span.start)?;
+        let _none = self.revocations.read();
+        let current = self.region(region.span.start)?;
         (current.clip(region.span) == region).then(work)
     }
 
@@ -54,6 +56,7 @@ impl View {
     }
 
     pub fn revoke(&self, span: Span) {
+        let _revoking = self.revocations.write();
         let (mut state, span) = (self.state.write(), span.intersect(WINDOW));
         state.regions.remove(span);
         self.set_prot(&mut state, span, Prot::NONE);

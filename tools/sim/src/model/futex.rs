@@ -44,11 +44,6 @@ impl Step<'_> {
         self.futex(ticket(id, WAKE_SERIAL), word, Op::Wake { count, bitset, neighbours_first });
     }
 
-    pub(super) fn rouse(&mut self, id: ThreadId, word: Addr) {
-        self.threads[id].state = State::Waking;
-        self.futex(ticket(id, WAKE_SERIAL), word, Op::Rouse);
-    }
-
     pub(super) fn requeue(&mut self, id: ThreadId, requeue: Requeue, to: Addr) {
         let extents = [requeue.from, to].map(|word| word.page().extent());
         self.call(self.threads[id].node, &extents, |shard, host| {

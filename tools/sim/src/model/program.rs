@@ -34,7 +34,6 @@ pub enum Op {
         count: u32,
         bitset: u32,
     },
-    Rouse(Addr),
     Requeue(Requeue, Addr),
     /// `mmap`, `munmap` or `mprotect`. `Exposed` stands for `MADV_DONTNEED`.
     Change(Request),
@@ -44,7 +43,7 @@ impl Op {
     /// The words that it must have the right to.
     pub fn words(&self) -> Vec<(Addr, Access)> {
         match *self {
-            Op::Load(word) | Op::Wait { word, .. } | Op::Wake { word, .. } | Op::Rouse(word) => {
+            Op::Load(word) | Op::Wait { word, .. } | Op::Wake { word, .. } => {
                 vec![(word, Access::Read)]
             }
             Op::Swap(word, _)
@@ -58,7 +57,7 @@ impl Op {
     }
 
     pub fn is_futex(&self) -> bool {
-        matches!(self, Op::Wait { .. } | Op::Wake { .. } | Op::Rouse(_) | Op::Requeue(..))
+        matches!(self, Op::Wait { .. } | Op::Wake { .. } | Op::Requeue(..))
     }
 }
 

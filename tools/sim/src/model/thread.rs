@@ -81,7 +81,7 @@ impl<'a> Step<'a> {
         }
         let faults = match op {
             Op::Requeue(..) => true,
-            Op::Wait { .. } | Op::Wake { .. } | Op::Rouse(_) => thread.must_fill,
+            Op::Wait { .. } | Op::Wake { .. } => thread.must_fill,
             _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
         };
         let (has_pins, must_fill) = (!thread.pins.is_empty(), thread.must_fill);
@@ -109,7 +109,6 @@ impl<'a> Step<'a> {
                 self.wait(id, word, expected, bitset, timed);
             }
             Op::Wake { word, count, bitset } => self.wake(id, word, count, bitset),
-            Op::Rouse(word) => self.rouse(id, word),
             Op::Requeue(requeue, to) => self.requeue(id, requeue, to),
             Op::Change(request) => self.begin_change(id, request),
             _ => {

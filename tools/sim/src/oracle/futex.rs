@@ -40,13 +40,6 @@ impl Futexes {
         taken
     }
 
-    fn take_one_each(&mut self, word: Addr, except: NodeId) -> Vec<Waiter> {
-        let waiting = self.queues.get(&word).into_iter().flatten();
-        let mut nodes: BTreeSet<NodeId> = waiting.map(|(.., node)| *node).collect();
-        nodes.remove(&except);
-        nodes.into_iter().flat_map(|node| self.take(word, ANY_BITSET, 1, Some(node))).collect()
-    }
-
     fn add(&mut self, word: Addr, waiters: Vec<Waiter>) {
         if !waiters.is_empty() {
             self.queues.entry(word).or_default().extend(waiters);
@@ -89,10 +82,6 @@ impl Oracle {
                 Answer::Woke(woken),
             ) => {
                 self.check_wake(word, bitset, count, neighbours_first.then_some(node), woken);
-            }
-            (Some((node, word, Op::Rouse)), Answer::Woke(woken)) => {
-                let due = self.futexes.take_one_each(word, node);
-                self.check_woken(word, due, woken);
             }
             (None, Answer::Queued { hops: 1.., .. }) => {}
             (None, Answer::Woken) => {
@@ -143,10 +132,6 @@ impl Oracle {
         reported: u32,
     ) {
         let due = self.futexes.take(word, bitset, count, first);
-        self.check_woken(word, due, reported);
-    }
-
-    fn check_woken(&mut self, word: Addr, due: Vec<Waiter>, reported: u32) {
         let due: BTreeSet<Ticket> = due.into_iter().map(|(ticket, ..)| ticket).collect();
         let woken = std::mem::take(&mut self.futexes.uncounted);
         require!(self, woken == due, "a wake of {word:?} woke {woken:?}, not {due:?}");

@@ -227,7 +227,6 @@ impl<'a> Writer<'a> {
         let expected = u32::from(random.random_bool(0.2));
         let count = [1, 1, 2, u32::MAX][random.random_range(0..4)];
         match random.random_range(0..4) {
-            0 if random.random_bool(0.2) => Op::Rouse(word),
             0 => Op::Wake { word, count, bitset },
             1 => {
                 let expected = random.random_bool(0.5).then_some(expected);
