@@ -126,21 +126,6 @@ fn a_crowd_is_spread_within_a_second_and_for_good() {
 }
 
 #[test]
-fn copying_a_table_is_borne_while_the_first_node_keeps_working() {
-    let seconds_borne = |table_waits, speed| {
-        let all = Sample { cold_waits: 24.0, table_waits, ..Sample::default() };
-        let mut trial = trial::Trial::default();
-        let ticks = (0..).take_while(|_| {
-            trial.lose(0.01, speed, &all);
-            !trial.has_failed(0.0, 0.0)
-        });
-        ticks.count() as f64 * 0.01
-    };
-    assert!(seconds_borne(20.0, 0.8) > 5.0);
-    assert!(seconds_borne(0.0, 0.8) < 1.5 && seconds_borne(20.0, 0.1) < 0.2);
-}
-
-#[test]
 fn failed_trials_cost_a_bounded_share() {
     let streaming = Phase { repeats: false, ..THRASH };
     let spinning = Phase { spins: true, ..THRASH };

@@ -17,9 +17,6 @@ const LEAST_PATIENCE: f64 = 0.15;
 const THRASH_WEIGHT: f64 = 8.0;
 /// Other losses count for less the nearer the job is to breaking even, down to this.
 const LEAST_WEIGHT: f64 = 0.25;
-/// A table is copied only once, so that is borne for long, if the job keeps this speed meanwhile.
-const COPYING_SPEED: f64 = 0.5;
-const COPYING_WEIGHT: f64 = 0.1;
 
 /// The first ticks of any trial look good, since the threads have yet to leave. Winning this much
 /// is no such accident.
@@ -90,11 +87,8 @@ impl Trial {
         self.lost += lost;
         self.behind += behind;
         self.ahead = (self.ahead - behind).max(0.0);
-        self.strain += lost * thrash_weight(all);
-        self.strain += match all.is_copying_tables() && speed >= COPYING_SPEED {
-            true => lost * COPYING_WEIGHT,
-            false => behind - lost + lost * (1.0 - speed).max(LEAST_WEIGHT),
-        };
+        self.strain +=
+            behind - lost + lost * ((1.0 - speed).max(LEAST_WEIGHT) + thrash_weight(all));
         self.suspects.extend(&all.spots);
         lost
     }
