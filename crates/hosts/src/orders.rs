@@ -1,7 +1,9 @@
 //! What passes over a hired daemon's standard input and output: one line of JSON at a time.
 
 use std::ffi::OsString;
+use std::path::Path;
 
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use tessellate_net::Credentials;
 
@@ -39,6 +41,13 @@ pub enum Report {
     Refused(String),
     Signalled(i32),
     Alive,
+}
+
+impl Shelf {
+    /// All of a user's jobs share it, as they would a standing daemon's.
+    pub fn own(disk: &Path, host: &Host) -> Shelf {
+        Shelf::Own(disk.join(format!("tessellate-{}-{}", geteuid().as_raw(), host.name)).into())
+    }
 }
 
 impl Report {

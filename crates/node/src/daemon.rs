@@ -71,6 +71,12 @@ pub fn serve(
                 let serve = move || Store::serve(daemon.store.as_ref(), session);
                 let _ = thread::Builder::new().name("store".into()).spawn(serve);
             }
+            (Purpose::Doctor, session) => {
+                let daemon = daemon.clone();
+                let _ = thread::Builder::new().spawn(move || {
+                    tessellate_doctor::answer(session, &daemon.credentials, daemon.store.as_ref())
+                });
+            }
             (Purpose::Control, session) => {
                 let daemon = daemon.clone();
                 // A failure of either kind closes the connection, and the launcher tries again.

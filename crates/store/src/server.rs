@@ -78,6 +78,10 @@ impl Store {
         Directory(path.into()).demolish(job);
     }
 
+    pub fn machine(&self) -> &Machine {
+        &self.machine
+    }
+
     pub fn path(&self) -> &Path {
         &self.directory.0
     }

@@ -6,9 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
+use clap_complete::Shell;
 use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 
+use crate::doctor::DoctorArguments;
 use crate::{VERSION, values};
 
 /// Runs an unmodified Linux program with its threads spread over many machines.
@@ -80,12 +82,21 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         #[arg(value_name = "H[:PORT]", value_parser = values::address)]
         host: Option<String>,
     },
+    /// Check that a job could run on these machines, and say how to fix what would stop it
+    #[command(after_help = "The exit status is 1 if it finds a fault, and 0 if only warnings.")]
+    Doctor(Box<DoctorArguments>),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: Shell },
+    /// Write the manual pages into a directory
+    Manual { directory: PathBuf },
     /// Write a new key, to be copied to every node
     Keygen { file: PathBuf },
     #[command(hide = true)]
     LocalNode,
     #[command(hide = true)]
     HiredNode,
+    #[command(hide = true)]
+    TryKernel,
     #[command(hide = true)]
     AwaitTracer {
         #[arg(required = true)]
@@ -98,10 +109,10 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
 #[derive(Args)]
 pub struct RunArguments {
     /// Start N nodes on this host, each standing in for a machine [default: the Slurm allocation's nodes, or 1]
-    #[arg(long, short, value_name = "N", conflicts_with = "hosts")]
+    #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own, shared in turn if too few [default: an even share]
-    #[arg(long, value_name = "C", conflicts_with = "hosts")]
+    #[arg(long, value_name = "C", conflicts_with_all = ["hosts", "hostfile"])]
     pub cores_per_node: Option<NonZeroUsize>,
     /// Add this to every round trip between them
     #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "hosts")]
@@ -266,7 +277,7 @@ pub struct ResumeArguments {
     #[arg(value_name = "DIR")]
     pub job_dir: PathBuf,
     /// Go on with N nodes on this host [default: the Slurm allocation's nodes, or the job's last]
-    #[arg(long, short, value_name = "N", conflicts_with = "hosts")]
+    #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own
     #[arg(long, value_name = "C", requires = "nodes")]
@@ -317,7 +328,7 @@ pub struct ResumeArguments {
 #[derive(Args)]
 pub struct Launching {
     /// Start a node through ssh on each host in this file: one `NAME [slots=CORES]` to a line
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "hosts", "cores_per_node"])]
+    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     pub hostfile: Option<PathBuf>,
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]

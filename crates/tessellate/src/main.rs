@@ -1,7 +1,9 @@
 //! The one executable: the command line, and nothing that the other crates could do.
 
 mod cli;
+mod doctor;
 mod key_file;
+mod manual;
 mod run;
 mod values;
 mod venue;
@@ -58,6 +60,10 @@ fn execute(command: Command) -> Result<u8> {
             show(tessellate_launcher::drain(&job_dir, NodeId(node))?)?
         }
         Command::Join { job_dir, host } => show(tessellate_launcher::join(&job_dir, host)?)?,
+        Command::Doctor(arguments) => return doctor::run(*arguments),
+        Command::Completions { shell } => manual::print_completions(shell),
+        Command::Manual { directory } => manual::write_pages(&directory)?,
+        Command::TryKernel => tessellate_doctor::try_kernel()?,
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
         Command::HiredNode => match tessellate_hosts::serve_hired()? {},

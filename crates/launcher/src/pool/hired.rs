@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use rustix::process::geteuid;
 use tessellate_hosts::{Access, Crew, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
 use tessellate_store::Store;
@@ -38,7 +37,9 @@ impl Hired {
         let job_dir = site.job_dir.clone().filter(|_| needs_stores);
         let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
             (None, Some(job_dir)) => (local::name_of(number), shared(job_dir, number)),
-            (Some(disk), Some(_)) => (format!("host-{}", host.name), own(disk.as_ref(), host)),
+            (Some(disk), Some(_)) => {
+                (format!("host-{}", host.name), Shelf::own(disk.as_ref(), host))
+            }
             (_, None) => (format!("host-{}", host.name), Shelf::None),
         };
         let (names, shelves): (Vec<_>, Vec<_>) = venue.hosts.iter().enumerate().map(place).unzip();
@@ -115,9 +116,4 @@ impl Hired {
 
 fn shared(job_dir: &Path, number: usize) -> Shelf {
     Shelf::Shared(job_dir.join(local::name_of(number)).into())
-}
-
-/// All of a user's jobs share it, as they would a standing daemon's.
-fn own(disk: &Path, host: &Host) -> Shelf {
-    Shelf::Own(disk.join(format!("tessellate-{}-{}", geteuid().as_raw(), host.name)).into())
 }

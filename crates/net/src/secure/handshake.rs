@@ -43,6 +43,8 @@ pub enum Purpose {
     Mesh(Introduction),
     /// To use its store.
     Store,
+    /// To examine its machine.
+    Doctor,
 }
 
 pub struct Ciphers {

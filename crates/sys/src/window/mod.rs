@@ -144,6 +144,10 @@ impl Window {
         must("drop", spans, self.reservation.drop_pages(spans));
     }
 
+    pub fn drops_many_at_once(&self) -> bool {
+        self.reservation.has_batches()
+    }
+
     pub fn has_huge_pages(&self) -> bool {
         self.huge.is_some()
     }

@@ -43,6 +43,10 @@ impl Reservation {
         self.span
     }
 
+    pub fn has_batches(&self) -> bool {
+        self.batch.is_some()
+    }
+
     pub fn protect(&self, span: Span, prot: i32) -> io::Result<()> {
         let range = self.range(span);
         // SAFETY: the range is in the reservation, where no Rust object lives.

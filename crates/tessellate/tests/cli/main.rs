@@ -4,6 +4,7 @@ mod bad_input;
 mod bank;
 mod capacity;
 mod control;
+mod doctor;
 mod failures;
 mod file_loans;
 mod hosts;

@@ -157,3 +157,14 @@ fn the_examples_give_the_native_answer() {
     desk.assert_ends(start(&slurm, &desk, sbatch), 0);
     assert_eq!(desk.read("batch.fa"), desk.read("native.fa"));
 }
+
+#[test]
+fn the_doctor_examines_the_allocation() {
+    let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
+    desk.write("script", "tessellate doctor --heap 1G > out");
+    desk.assert_ends(start(&slurm, &desk, "salloc --nodes=2 --mem=200M bash script"), 1);
+    let out = desk.read("out");
+    assert_eq!(out.lines().filter(|line| line.contains(" us ")).count(), 2, "{out}");
+    assert!(out.contains("fault: the nodes' memory holds a heap of 340M"), "{out}");
+    desk.await_no_process();
+}

@@ -169,3 +169,15 @@ fn each_likely_mistake_gets_a_line() {
     desk.assert_refuses(&unlocked, &["locks in", "--store"]);
     desk.await_no_process();
 }
+
+#[test]
+fn the_doctor_examines_each_host_in_the_file() {
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    let doctor = run(&sshd, "--store disk > out").replacen("run", "doctor", 1);
+    desk.write("hosts", "a[1-2]\nb slots=1\n");
+    desk.succeed(&doctor);
+    let out = desk.read("out");
+    assert_eq!(out.lines().filter(|line| line.contains(" us ")).count(), 3, "{out}");
+    assert!(out.contains("b: has only 1 ") && out.contains("need stores on two machines"), "{out}");
+    desk.await_no_process();
+}

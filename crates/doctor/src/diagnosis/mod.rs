@@ -1,0 +1,241 @@
+//! What the figures mean, and what to do about them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use tessellate_sys::cpu;
+
+use crate::chart::{Chart, Row, rate, size};
+use crate::disk::Disk;
+use Severity::{Fault, Note, Warning};
+
+/// Twice as bad as the worst network that we have measured a job on.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(2);
+const SLOW_LINK: u64 = 50_000_000;
+/// As a launcher leaves to the guest.
+const MEMORY_PERCENT: u64 = 85;
+/// Two copies, of the last checkpoint and of the next.
+const COPIES: u64 = 4;
+const ENOUGH_DESCRIPTORS: u64 = 4096;
+
+#[derive(Default)]
+pub struct Needs {
+    pub heap_bytes: Option<u64>,
+    /// What a scheduler has granted on each node.
+    pub granted_bytes: Option<u64>,
+    /// All the stores are in one directory.
+    pub shares_disk: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Severity {
+    /// The job would not run, or not finish.
+    Fault,
+    /// It would be slow, or might not survive a failure.
+    Warning,
+    Note,
+}
+
+/// Each finding, with the hosts that it is true of.
+#[derive(Default)]
+pub struct Diagnosis(BTreeMap<(Severity, String), Vec<String>>);
+
+pub fn diagnose(chart: &Chart, needs: &Needs) -> Diagnosis {
+    let mut found = Diagnosis::default();
+    for (name, why) in &chart.absent {
+        found.at(name, Fault, why);
+    }
+    for (name, whom) in &chart.cuts {
+        let cure = "open the firewall between the nodes, and use addresses that all can reach";
+        found.at(name, Fault, format!("cannot reach {whom}: {cure}"));
+    }
+    for row in &chart.rows {
+        found.kernel(row);
+        found.limits(row, needs);
+    }
+    if !chart.rows.is_empty() {
+        found.cpus(&chart.rows);
+        found.network(chart);
+        found.memory(&chart.rows, needs);
+        found.disks(&chart.rows, needs);
+    }
+    found
+}
+
+impl Diagnosis {
+    pub fn is_fit(&self) -> bool {
+        self.0.keys().all(|(severity, _)| *severity != Fault)
+    }
+
+    fn at(&mut self, host: &str, severity: Severity, text: impl Into<String>) {
+        self.0.entry((severity, text.into())).or_default().push(host.into());
+    }
+
+    fn overall(&mut self, severity: Severity, text: impl Into<String>) {
+        self.0.entry((severity, text.into())).or_default();
+    }
+
+    fn kernel(&mut self, Row { name, machine, .. }: &Row) {
+        let extras = match &machine.kernel {
+            Ok(extras) => extras,
+            Err(why) => return self.at(name, Fault, format!("{why}: fix that, or leave it out")),
+        };
+        let missing = [
+            (!extras.huge_pages, "huge pages (Linux 6.3, and transparent_hugepage not `never`)"),
+            (
+                extras.huge_pages && !extras.fresh_huge_pages,
+                "huge pages at first touch (Linux 6.14)",
+            ),
+            (!extras.batched_drops, "dropping many pages at once (Linux 6.13)"),
+        ];
+        for (_, feature) in missing.into_iter().filter(|(is_missing, _)| *is_missing) {
+            self.at(name, Note, format!("would be faster with {feature}"));
+        }
+    }
+
+    fn limits(&mut self, Row { name, machine, .. }: &Row, needs: &Needs) {
+        if machine.strict_overcommit {
+            let text = "large mappings may be refused: have vm.overcommit_memory set to 0";
+            self.at(name, Warning, text);
+        }
+        if let Some(limit) = machine.descriptors.filter(|&limit| limit < ENOUGH_DESCRIPTORS) {
+            let cure = format!("raise `ulimit -Hn` to {ENOUGH_DESCRIPTORS}");
+            self.at(name, Warning, format!("a node may open only {limit} files: {cure}"));
+        }
+        let assumed = share(needs.granted_bytes.unwrap_or(machine.available_bytes));
+        if let Some(limit) = machine.cgroup_bytes.filter(|&limit| limit < assumed) {
+            let (limit, safe) = (size(limit), size(share(limit)));
+            let text = format!("its cgroup is killed at {limit}: add --memory-per-node {safe}");
+            self.at(name, Warning, text);
+        }
+    }
+
+    fn cpus(&mut self, rows: &[Row]) {
+        let models = Vec::from_iter(rows.iter().map(|row| row.machine.cpu.clone()));
+        match cpu::common(&models) {
+            Err(why) => {
+                let cure = "choose machines of one kind, as with sbatch --constraint";
+                self.overall(Fault, format!("{why}: {cure}"));
+            }
+            Ok(_) if models.iter().any(|model| model.leaves != models[0].leaves) => {
+                self.overall(Note, "the CPUs differ: the program will see only what all have");
+            }
+            Ok(_) => {}
+        }
+        let most = rows.iter().map(|row| row.machine.cores).max().unwrap_or(0);
+        for row in rows.iter().filter(|row| row.machine.cores == 1 || 2 * row.machine.cores <= most)
+        {
+            let (count, cure) = (row.machine.cores, "ask for whole nodes, or leave it out");
+            self.at(&row.name, Warning, format!("has only {count} of the cores: {cure}"));
+        }
+    }
+
+    fn network(&mut self, chart: &Chart) {
+        for (name, link) in chart.rows.iter().filter_map(|row| Some((&row.name, row.link?))) {
+            let cure = "use the fastest network's addresses, and idle nodes on one switch";
+            if link.round_trip > SLOW_ROUND_TRIP {
+                let text =
+                    format!("a page from the next node takes over {SLOW_ROUND_TRIP:?}: {cure}");
+                self.at(name, Warning, text);
+            }
+            if link.bytes_per_second < SLOW_LINK {
+                let text =
+                    format!("the link from the next node is under {}: {cure}", rate(SLOW_LINK));
+                self.at(name, Warning, text);
+            }
+        }
+        if let Some(link) = chart.launcher_link.filter(|link| link.bytes_per_second < SLOW_LINK) {
+            let rate = rate(link.bytes_per_second);
+            let text =
+                format!("all files pass through this machine, at {rate}: launch from a node");
+            self.overall(Warning, text);
+        }
+    }
+
+    fn memory(&mut self, rows: &[Row], needs: &Needs) {
+        let budget = |Row { machine, .. }: &Row| {
+            let neighbours = rows.iter().filter(|row| row.machine.boot_id == machine.boot_id);
+            let free = machine.available_bytes / neighbours.count() as u64;
+            share(
+                [machine.cgroup_bytes, needs.granted_bytes]
+                    .into_iter()
+                    .flatten()
+                    .fold(free, u64::min),
+            )
+        };
+        let total = rows.iter().map(budget).sum();
+        let after_loss = total - rows.iter().map(budget).max().unwrap_or(0);
+        let text = format!("the nodes' memory holds a heap of {}", size(total));
+        match needs.heap_bytes {
+            Some(heap) if heap > total => self.overall(Fault, text + ": add nodes or memory"),
+            Some(heap) if heap > after_loss && rows.len() > 1 => {
+                self.overall(Warning, text + ", but too little if one is lost: add a node");
+            }
+            _ => self.overall(Note, text),
+        }
+    }
+
+    fn disks(&mut self, rows: &[Row], needs: &Needs) {
+        let mut disks = Vec::new();
+        for Row { name, machine, .. } in rows {
+            match &machine.disk {
+                None => self.at(name, Warning, "keeps no checkpoints: start it with --store DIR"),
+                Some(Err(why)) => {
+                    self.at(name, Fault, format!("{why}: free space, or move the store"))
+                }
+                Some(Ok(disk)) => {
+                    if disk.is_memory {
+                        self.at(name, Warning, "its checkpoints would be in memory: choose a disk");
+                    }
+                    disks.push(disk);
+                }
+            }
+        }
+        if rows.len() > 1 && BTreeSet::from_iter(disks.iter().map(|disk| &disk.machine)).len() < 2 {
+            self.overall(Warning, "there will be no checkpoints: they need stores on two machines");
+        } else if !disks.is_empty() {
+            self.checkpoints(rows, &disks, needs);
+        }
+    }
+
+    fn checkpoints(&mut self, rows: &[Row], disks: &[&Disk], needs: &Needs) {
+        let count = disks.len() as u64;
+        let least_free = disks.iter().map(|disk| disk.free_bytes).min().unwrap_or(0);
+        let room = least_free / COPIES * if needs.shares_disk { 1 } else { count };
+        let text = format!("there is room for the checkpoints of a heap of {}", size(room));
+        let Some(heap) = needs.heap_bytes else { return self.overall(Note, text) };
+        if heap > room {
+            return self.overall(Warning, text + ": choose a larger --store or --job-dir");
+        }
+        // A node writes its own share and another's, and sends its own once.
+        let writes = disks.iter().map(|disk| disk.bytes_per_second / 2);
+        let links = rows.iter().filter_map(|row| Some(row.link?.bytes_per_second));
+        let seconds = (heap / count).div_ceil(writes.chain(links).min().unwrap_or(0).max(1));
+        let advice = format!("use --checkpoint-every {}m", (10 * seconds).div_ceil(60));
+        self.overall(Note, format!("a full checkpoint should take about {seconds} s: {advice}"));
+    }
+}
+
+fn share(bytes: u64) -> u64 {
+    bytes.saturating_mul(MEMORY_PERCENT) / 100
+}
+
+impl fmt::Display for Diagnosis {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const NAMED: usize = 4;
+        for ((severity, text), hosts) in &self.0 {
+            let label = ["fault", "warning", "note"][*severity as usize];
+            match hosts.len() {
+                0 => write!(f, "{label}"),
+                1..=NAMED => write!(f, "{label}: {}", hosts.join(", ")),
+                all => write!(f, "{label}: {} and {} more", hosts[..NAMED].join(", "), all - NAMED),
+            }?;
+            writeln!(f, ": {text}")?;
+        }
+        f.write_str(if self.is_fit() { "A job can run here." } else { "Fix the faults first." })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,73 @@
+//! Faults that one host cannot stage. The command line's tests stage the others.
+
+use super::*;
+use crate::kernel::Extras;
+use crate::link::Link;
+use crate::machine::Machine;
+
+const GIB: u64 = 1 << 30;
+
+fn healthy(number: usize) -> Row {
+    let name = format!("n{number}");
+    let (free_bytes, bytes_per_second) = (100 * GIB, GIB);
+    let disk = Disk { machine: name.clone(), free_bytes, is_memory: false, bytes_per_second };
+    let machine = Machine {
+        release: "6.14".into(),
+        boot_id: name.clone(),
+        kernel: Ok(Extras { huge_pages: true, fresh_huge_pages: true, batched_drops: true }),
+        cpu: tessellate_types::CpuModel { can_mask: true, ..cpu::detect() },
+        cores: 8,
+        available_bytes: 100 * GIB,
+        cgroup_bytes: None,
+        strict_overcommit: false,
+        descriptors: None,
+        disk: Some(Ok(disk)),
+    };
+    let link = Link { round_trip: Duration::from_micros(100), bytes_per_second };
+    Row { number, address: name.clone(), name, machine, link: Some(link) }
+}
+
+fn findings(needs: Needs, spoil: impl Fn(&mut Machine)) -> String {
+    let mut chart = Chart { rows: (0..4).map(healthy).collect(), ..Chart::default() };
+    spoil(&mut chart.rows[2].machine);
+    diagnose(&chart, &needs).to_string()
+}
+
+fn heap(gibibytes: u64) -> Needs {
+    Needs { heap_bytes: Some(gibibytes * GIB), ..Needs::default() }
+}
+
+#[test]
+fn healthy_machines_get_only_notes() {
+    assert_eq!(
+        findings(heap(96), |_| ()),
+        "note: a full checkpoint should take about 48 s: use --checkpoint-every 8m\n\
+         note: the nodes' memory holds a heap of 340G\nA job can run here."
+    );
+}
+
+#[test]
+fn an_older_cpu_is_a_fault_only_if_it_cannot_be_hidden() {
+    let older = |can_mask| {
+        findings(Needs::default(), |machine| {
+            machine.cpu.leaves.iter_mut().filter(|it| it.0 == 1).for_each(|it| it.2[2] &= !1);
+            machine.cpu.can_mask = can_mask;
+        })
+    };
+    assert!(older(true).starts_with("note: the CPUs differ"), "{}", older(true));
+    assert!(older(false).starts_with("fault: ") && older(false).contains("node 2"));
+}
+
+#[test]
+fn memory_must_outlast_a_node_and_respect_a_cgroup() {
+    assert!(findings(heap(300), |_| ()).contains("too little if one is lost"));
+    let confined = findings(heap(300), |machine| machine.cgroup_bytes = Some(20 * GIB));
+    assert!(confined.starts_with("fault: the nodes' memory holds a heap of 272G"), "{confined}");
+    assert!(confined.contains("n2: its cgroup is killed at 20G: add --memory-per-node 17G"));
+}
+
+#[test]
+fn a_shared_disk_is_counted_once() {
+    let shared = findings(Needs { shares_disk: true, ..heap(96) }, |_| ());
+    assert!(shared.starts_with("warning: there is room for the checkpoints of a heap of 25G"));
+}

@@ -1,0 +1,41 @@
+//! The file system under a store.
+
+use std::io::{self, Write};
+use std::time::Instant;
+
+use rand::RngCore;
+use rustix::fs::{statfs, statvfs};
+use serde::{Deserialize, Serialize};
+use tessellate_store::Store;
+
+const SAMPLE_BYTES: usize = 16 << 20;
+const TMPFS_MAGIC: i64 = 0x0102_1994;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Disk {
+    /// What it counts as, for the two copies.
+    pub machine: String,
+    pub free_bytes: u64,
+    pub is_memory: bool,
+    pub bytes_per_second: u64,
+}
+
+pub fn measure(store: &Store) -> Result<Disk, String> {
+    try_out(store).map_err(|error| format!("cannot write in {}: {error}", store.path().display()))
+}
+
+fn try_out(store: &Store) -> io::Result<Disk> {
+    let space = statvfs(store.path())?;
+    // Some file systems compress.
+    let mut sample = vec![0; SAMPLE_BYTES];
+    rand::rng().fill_bytes(&mut sample);
+    let (mut file, began) = (tempfile::tempfile_in(store.path())?, Instant::now());
+    file.write_all(&sample)?;
+    file.sync_all()?;
+    Ok(Disk {
+        machine: store.machine().to_string(),
+        free_bytes: space.f_bavail * space.f_frsize,
+        is_memory: statfs(store.path())?.f_type == TMPFS_MAGIC,
+        bytes_per_second: (SAMPLE_BYTES as f64 / began.elapsed().as_secs_f64()) as u64,
+    })
+}
