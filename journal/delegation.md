@@ -20,7 +20,38 @@ since its page visits each of 32 nodes twice.
 The two that were kept turned out to be one protocol, in `crates/protocol/src/coherence/split`. A delegated access finds
 the owner as a futex operation does, and the answer may bring the word with it. The directory is unchanged.
 
-RESULTS
+## What each gains
+
+`scripts/bench-hot-pages`: 32 threads spread on four nodes of 8 cores, on one quiet 32-core AMD host, against natively on 8 cores.
+Thousands of operations a second, worst and best of three runs of 3 or 4 s, which include the time to notice the page.
+
+| | Native | Holds only | At the owner only | Both |
+|---|--:|--:|--:|--:|
+| A counter for each thread, once per 20 us | 396-400 | 227-229 | 232-233 | **804-839** |
+| The same, 1 ms apart at 200 MB/s | 395-408 | | | 793-831 |
+| The same, once per 12 us | 662-665 | | | 957-987 |
+| One atomic counter, once per 200 us | 40 | 18-19 | as for both | **43-69** |
+| One mutex with its data | 25,000-28,000 | 51,000-54,000 | | 50,000-57,000 |
+| The same, 1 ms apart at 200 MB/s | 29,000-31,000 | | | 37,000-41,000 |
+| Barrier of 1,024 threads on 32 nodes, 1 ms apart: round trips | | 67-71 | as for both | **25-29** |
+
+The two middle columns and the first mutex row were measured at 2185f97, when the first version of the policy gave 289 to 627
+for the counters, 20 to 26 for the atomic counter and no gain for the barrier. Running at the owner does nothing for the counters:
+a round trip is longer than their work, so its trials fail. The mutex stays with holds: under 910 pages a second, and no wait
+over 0.15 s.
+
+Real programs, forced to spread, gain nothing that I could measure. Small inputs, 8 threads on four nodes of 2 cores, on a very
+busy host; seconds, range of three:
+
+| | Holds only | Both |
+|---|--:|--:|
+| SOAPdenovo2 | 3.8-4.6 | 3.9-5.3 |
+| `megahit_core assemble` | 5.3-7.3 | 5.3-9.1 |
+| minimap2 | 12.0-14.9 | 10.1-15.2 |
+| The stand-in, `larkspur`, before the 50 ms rule below | 6.0-6.8 | 5.5-8.4 |
+
+An earlier series, also before that rule, had the first two 12 to 48% slower in all six pairs. The noise here is too large to
+say that none of that is left.
 
 ## Stores are never made in a mapped page
 
@@ -61,4 +92,20 @@ Integer moves, arithmetic, comparisons and atomics that lie inside one aligned 8
 to six more instructions in search of another access to the page, which makes a load, add and store one trap. A test runs random
 bytes through it and through the CPU, and compares every register, flag and byte. Vector and floating-point accesses fetch the page.
 
-NEXT
+## Two targets are missed
+
+**The counters run at 2.0 to 2.1 times one machine, not 2.5.** An update takes 39 us, of which 20 are work. At 12 us of work
+a node manages only 245,000 traps a second, so the limit is the [kernel's lock](traps-as-returns.md) and not the protocol: no
+message is sent. I tried two things against it: one trap for the load and the store together, and a path to a kept word that
+takes two locks where it took seven. The second cut the runtime's share of the CPU from 8.1% to 4.7% on two nodes of 4 cores.
+Two ideas are left:
+
+- A trap that changes neither the signal mask nor the alternate stack. In a C probe on an Intel host, 8 threads with 13 us of
+  work between traps paid 6.8 to 7.7 us for ours, and 3.2 to 4.0 us for that. Kicks would then land in the runtime.
+- Patching the instruction, which needs no trap at all. But the usual load or store is shorter than a jump, the code page is itself
+  shared between nodes, and a stopped thread could be inside the patch.
+
+**The barrier takes 25 to 29 round trips, not 20.** glibc's barrier makes about eight accesses and a wait in each thread, and the
+last thread three more, which is the 11.5 that 64 threads take. The rest is probably CPU time: there each node has one core for
+32 threads, and the owner serves 8,000 accesses a round on its own. A node's accesses already wait a fifth of a round trip to travel
+together. Adding them up before they leave would spare the owner.

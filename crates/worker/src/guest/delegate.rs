@@ -97,6 +97,9 @@ impl Guest {
             return;
         };
         node.stats.delegations.add(done);
+        if let Some(meter) = node.placer.meter.as_ref().filter(|_| done > 0) {
+            meter.on_delegation_traps(bill.trap);
+        }
         let goes_on = node.memory.hot.get(page).is_some_and(|mut hot| {
             hot.last_used = ended;
             hot.account.on_bill(bill, ended);

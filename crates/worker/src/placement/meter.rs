@@ -17,6 +17,7 @@ const REMEMBERED_MICROS: i32 = 2_000_000;
 pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
+    delegating: Nanoseconds,
     cold_waits: Nanoseconds,
     table_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
@@ -45,6 +46,7 @@ impl Meter {
         Meter {
             useful: Nanoseconds::default(),
             wasted: Nanoseconds::default(),
+            delegating: Nanoseconds::default(),
             cold_waits: Nanoseconds::default(),
             table_waits: Nanoseconds::default(),
             repeat_waits: Nanoseconds::default(),
@@ -95,6 +97,10 @@ impl Meter {
         self.repeat_waits.add(waited);
     }
 
+    pub fn on_delegation_traps(&self, time: Duration) {
+        self.delegating.add(time);
+    }
+
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
         self.salt.fetch_add(1, Relaxed);
@@ -105,6 +111,7 @@ impl Meter {
         Sample {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
+            delegating: self.delegating.take_over(elapsed),
             cold_waits: self.cold_waits.take_over(elapsed),
             table_waits: self.table_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
