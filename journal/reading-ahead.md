@@ -46,5 +46,5 @@ other stores.
 ## What is left
 
 The counting phase still takes 4 to 5 s, twice a job, on any number of machines. Each thread follows a pointer into
-each of 458 arrays in turn, and each step is a round trip. No history of addresses predicts that. The next idea is to
-fetch what the pointers in a page that has just arrived point to.
+each of 458 arrays in turn, and each step is a round trip. No history of addresses predicts that. [programs-that-gain.md](programs-that-gain.md)
+goes on from here.
