@@ -102,6 +102,7 @@ impl Job {
             awake: threads - stalled,
             stalled,
             cold_waits: if phase.repeats { 0.0 } else { stalled },
+            table_waits: 0.0,
             repeat_waits: if phase.repeats { stalled } else { 0.0 },
             busy: threads as u32,
             movable: threads.ceil() as u32,
