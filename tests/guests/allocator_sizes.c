@@ -65,5 +65,7 @@ static void glibc_takes_our_blocks_and_we_take_its(void) {
 int main(void) {
     RUN(contents_survive());
     RUN(everywhere(impossible_sizes_fail));
+    // A thread that has made others is given more than it asks for.
+    RUN(impossible_sizes_fail());
     RUN(everywhere(glibc_takes_our_blocks_and_we_take_its));
 }

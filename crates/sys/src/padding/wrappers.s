@@ -63,10 +63,11 @@ tessellate_padding:
 .Lreturn:
     ret
 .Lsmall_malloc:
+    # Before rounding, which would make the largest sizes look small.
+    cmp rdi, 16 * .Lsizes - 7
+    jae .Lcount_malloc
     lea rax, [rdi + 7]
     shr rax, 4
-    cmp rax, .Lsizes
-    jae .Lcount_malloc
     cmp byte ptr fs:[rax + .Lcredits], 0
     jne .Lspend_credit
 .Lcount_malloc:
