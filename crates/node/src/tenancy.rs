@@ -74,6 +74,8 @@ pub struct Tenancy {
     pub node: NodeId,
     notice: Arc<Notice>,
     ending: mpsc::Receiver<Result<Ending, Error>>,
+    /// We have stopped trying to reach the daemon, so the worker may live on.
+    is_out_of_reach: bool,
 }
 
 struct Notice {
@@ -139,12 +141,14 @@ impl Tenancy {
     }
 
     /// Waits until the daemon has reaped the worker. [`Error::Closed`] means that the daemon is
-    /// gone, or that this has been answered before.
+    /// gone, or that the ending has been returned before.
     pub fn await_end(&mut self, patience: Duration) -> Result<Ending, Error> {
-        self.ending.recv_timeout(patience).map_err(|error| match error {
-            mpsc::RecvTimeoutError::Timeout => Error::Silent,
-            mpsc::RecvTimeoutError::Disconnected => Error::Closed,
-        })?
+        let outcome = self.ending.recv_timeout(patience).map_err(|error| match error {
+            mpsc::RecvTimeoutError::Disconnected if !self.is_out_of_reach => Error::Closed,
+            _ => Error::Silent,
+        })?;
+        self.is_out_of_reach = matches!(outcome, Err(Error::Silent));
+        outcome
     }
 }
 
@@ -172,7 +176,7 @@ impl Keeper {
         let (report, ending) = mpsc::channel();
         let keep = move || report.send(self.keep(session));
         thread::Builder::new().name("tenancy".into()).spawn(keep)?;
-        Ok(Tenancy { node, notice, ending })
+        Ok(Tenancy { node, notice, ending, is_out_of_reach: false })
     }
 
     fn dial(&self, usual_patience: Duration) -> Result<(Session, Started), Error> {
@@ -225,5 +229,24 @@ impl Keeper {
     fn has_notice(&self) -> bool {
         let bell = PollFd::new(&self.notice.bell, PollFlags::IN);
         poll(&mut [bell], Some(&Timespec::default())) == Ok(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The launcher asks twice about the head of a branch, and takes `Closed` for proof of death.
+    #[test]
+    fn a_daemon_that_was_out_of_reach_is_never_said_to_be_gone() {
+        let bell = eventfd(0, EventfdFlags::CLOEXEC).unwrap();
+        let notice = Arc::new(Notice { bell, is_released: false.into() });
+        let (report, ending) = mpsc::channel();
+        let mut tenancy = Tenancy { node: NodeId(0), notice, ending, is_out_of_reach: false };
+        assert!(report.send(Err(Error::Silent)).is_ok());
+        drop(report);
+        for _ in 0..3 {
+            assert!(matches!(tenancy.await_end(Duration::ZERO), Err(Error::Silent)));
+        }
     }
 }
