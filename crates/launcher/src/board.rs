@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
+use tessellate_origin::Origin;
 use tessellate_types::Epoch;
 
 use crate::control::{NodeStatus, State, Status};
@@ -125,12 +126,13 @@ impl Board {
         self.told_to_stop.get().is_some()
     }
 
-    /// The signal that stops us may have killed a child of the program's. A checkpoint would
-    /// preserve what the program made of that, such as taking half of an input for all of it.
-    pub fn check_children(&self, job: &Job) -> anyhow::Result<()> {
+    /// The signal that stops us may have killed a child of the program's, or whoever was writing its
+    /// input. What the program made of that must not be kept: it may take half an input for all.
+    pub fn check_bystanders(&self, origin: &Origin) -> anyhow::Result<()> {
         let Some(&told) = self.told_to_stop.get() else { return Ok(()) };
-        let may_be_hurt = job.origin().has_had_child_since(told - SIGNAL_SPREAD);
-        ensure!(!may_be_hurt, "the signal may have reached a child process");
+        let since = told - SIGNAL_SPREAD;
+        ensure!(!origin.has_had_child_since(since), "the signal may have reached a child process");
+        ensure!(!origin.has_input_ended_since(since), "the signal may have cut an input short");
         Ok(())
     }
 

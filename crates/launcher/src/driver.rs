@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
-use tessellate_origin::Host;
+use tessellate_origin::{Host, Origin};
 
 use crate::board::{Board, Order, Wish};
 use crate::clock::JobClock;
@@ -74,8 +74,7 @@ impl Driver {
         loop {
             let members = opened.scribe.members.clone();
             let goes_on = match epoch::run(self, opened) {
-                // The same signal may have killed whoever was reading its output.
-                Ok(End::Exited(status, origin)) if status != 0 && self.board.is_stopping() => {
+                Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
                     origin.retire();
                     return Err(self.step_down());
                 }
@@ -133,6 +132,12 @@ impl Driver {
         self.fruitless_epochs = 0;
         self.pool.forgive();
         self.control.iter().for_each(|control| control.note());
+    }
+
+    /// Whether the program's end may be the work of the signal that is stopping us. That can have
+    /// killed whoever was reading its output, too.
+    fn is_in_doubt(&self, status: u8, origin: &Origin) -> bool {
+        self.board.is_stopping() && (status != 0 || self.board.check_bystanders(origin).is_err())
     }
 
     /// No thread runs and no file is being written, so a successor has nothing to wait for.

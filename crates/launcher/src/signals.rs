@@ -66,7 +66,7 @@ fn stop(board: &Board, rule: &StopRule) {
         tell_user(rule.verdict(board));
         process::exit(STOPPED.into())
     };
-    if board.check_children(&job).is_ok() {
+    if board.check_bystanders(job.origin()).is_ok() {
         let _ = board.order(Wish::Stop).recv();
     }
     job.halt(rule.verdict(board).into());

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tessellate_linux::Cluster;
@@ -128,9 +129,15 @@ impl Origin {
         Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
     }
 
-    pub fn has_had_child_since(&self, moment: std::time::Instant) -> bool {
+    pub fn has_had_child_since(&self, moment: Instant) -> bool {
         let has_one = self.0.table.lock().has_running_child();
         has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)
+    }
+
+    /// Whether a pipe that the launcher was given has come to its end since then.
+    pub fn has_input_ended_since(&self, moment: Instant) -> bool {
+        let rollback = self.0.files.rollback.as_ref();
+        rollback.is_some_and(|it| it.host.streams.has_input_ended_since(moment))
     }
 
     /// No recovery will go back further than this. Starts to release the output that it holds.

@@ -287,7 +287,7 @@ impl Rounds {
             });
         let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
         let manifest = Manifest { cluster, time, origin: files?, nodes };
-        self.board.check_children(&self.job)?;
+        self.board.check_bystanders(self.job.origin())?;
         self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
 
         self.base = Some(self.attempt);

@@ -13,6 +13,7 @@ use std::fs::File;
 use std::io::IsTerminal;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 pub use held::{HeldOutput, SavedOutput};
@@ -51,6 +52,10 @@ impl Streams {
 
     pub fn await_release(&self) -> Result<()> {
         self.outputs.lock().values().try_for_each(|output| output.await_release())
+    }
+
+    pub fn has_input_ended_since(&self, moment: Instant) -> bool {
+        self.inputs.lock().values().any(|input| input.has_ended_since(moment))
     }
 
     /// Nothing is taken from an input until the guest shows an interest in it.

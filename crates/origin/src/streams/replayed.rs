@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -45,6 +45,8 @@ pub struct ReplayedInput {
 struct State {
     taken: u64,
     has_ended: bool,
+    /// When we found that, if it was not known from the start.
+    ended_at: Option<Instant>,
     /// How much has gone into the guest's pipe.
     fed: u64,
     writer: Option<Arc<OwnedFd>>,
@@ -130,6 +132,7 @@ impl ReplayedInput {
             let at = state.taken;
             if let Some(count) = MutexGuard::unlocked(state, || self.take(at))? {
                 (state.taken, state.has_ended) = (at + count, count == 0);
+                state.ended_at = state.has_ended.then(Instant::now);
             }
         }
         Ok(())
@@ -161,6 +164,10 @@ impl ReplayedInput {
         }
         let position = state.fed - ioctl_fionread(state.reader.as_ref().expect("it is attached"))?;
         Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.taken })
+    }
+
+    pub fn has_ended_since(&self, moment: Instant) -> bool {
+        self.state.lock().ended_at.is_some_and(|ended| ended >= moment)
     }
 
     pub fn commit(&self, position: u64) {

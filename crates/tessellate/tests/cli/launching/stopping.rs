@@ -1,6 +1,6 @@
 //! SIGTERM stops a job, and only the same command goes on with it.
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, WORKER, signal};
@@ -56,11 +56,21 @@ fn another_command_or_input_does_not_go_on_with_it() {
 #[test]
 fn a_pipe_that_would_miss_its_start_is_refused() {
     let (desk, line) = (Desk::new(), format!("{RUN} -n 2 {ACCOUNTS} | cat >> out"));
+    // An audit is printed and then logged, and a stop can come between the two.
+    let is_all_out = || {
+        let (out, log) = (desk.read("out"), desk.read("log"));
+        out == log || out == format!("{log}{}\n", desk.audits() + 1)
+    };
     stop(&desk, &line, 2);
-    assert_eq!(desk.read("out"), desk.read("log"));
+    assert!(is_all_out());
     desk.assert_refuses(&line, &["standard output", "--stdout-is-log"]);
     let line = line.replace(" -n ", " --stdout-is-log -n ");
     stop(&desk, &line, 2);
+    assert!(is_all_out());
+    let pipeline = crate::support::Owned(desk.shell(&line).spawn().unwrap());
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(pipeline, 0);
     assert_eq!(desk.read("out"), desk.read("log"));
 }
 
@@ -68,11 +78,30 @@ fn a_pipe_that_would_miss_its_start_is_refused() {
 fn piped_input_is_not_taken_to_be_the_same() {
     let desk = Desk::new();
     let program = "bash -c 'read; while :; do echo $REPLY >> log; done'";
-    stop(&desk, &format!("echo one | {RUN} -n 2 -- {program}"), 2);
+    let launcher = desk.start(&format!("{RUN} -n 2 -- {program} < <(echo one)"));
+    desk.await_progress(2);
+    // The stop takes none, since the pipe has only just ended.
+    desk.checkpoint();
+    signal(desk.launcher(), Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    desk.await_no_process();
     desk.assert_refuses(
         &format!("echo two | {RUN} -n 2 -- {program}"),
         &["standard input was a pipe"],
     );
+}
+
+#[test]
+fn no_checkpoint_holds_the_end_of_an_input_whose_writer_the_signal_killed() {
+    let desk = Desk::new();
+    let program = "bash -c 'while read -t 0.01 || [ $? != 1 ]; do echo >> log; done; \
+                   while :; do echo all >> log; done'";
+    let launcher = desk.start(&format!("{RUN} -n 2 -- {program} < <(echo half; sleep 600)"));
+    desk.await_progress(2);
+    kill_process_group(Pid::from_child(&launcher.0), Signal::TERM).unwrap();
+    desk.assert_ends(launcher, 143);
+    assert_eq!(desk.status()["checkpoints_committed"], 0);
+    desk.await_no_process();
 }
 
 #[test]
