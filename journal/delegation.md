@@ -50,7 +50,7 @@ busy host; seconds, range of three:
 | minimap2 | 12.0-14.9 | 10.1-15.2 |
 | The stand-in, `larkspur`, before the 50 ms rule below | 6.0-6.8 | 5.5-8.4 |
 
-An earlier series, also before that rule, had the first two 12 to 48% slower in all six pairs. The noise here is too large to
+An earlier series, also before that rule, had the first two 11 to 48% slower in all six pairs. The noise here is too large to
 say that none of that is left.
 
 ## Stores are never made in a mapped page
@@ -97,7 +97,7 @@ bytes through it and through the CPU, and compares every register, flag and byte
 **The counters run at 2.0 to 2.1 times one machine, not 2.5.** An update takes 39 us, of which 20 are work. At 12 us of work
 a node manages only 245,000 traps a second, so the limit is the [kernel's lock](traps-as-returns.md) and not the protocol: no
 message is sent. I tried two things against it: one trap for the load and the store together, and a path to a kept word that
-takes two locks where it took seven. The second cut the runtime's share of the CPU from 8.1% to 4.7% on two nodes of 4 cores.
+takes two locks for each access where it took five. The second cut the runtime's share of the CPU from 8.1% to 4.7% on two nodes of 4 cores.
 Two ideas are left:
 
 - A trap that changes neither the signal mask nor the alternate stack. In a C probe on an Intel host, 8 threads with 13 us of
