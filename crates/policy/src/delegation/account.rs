@@ -15,6 +15,8 @@ const FETCHES_WATCHED: u32 = 3;
 const LEAST_STALL: f64 = 0.05;
 /// Or before they have waited this long in all: most pages that bounce soon stop.
 const LEAST_LOSS: Duration = Duration::from_millis(50);
+/// By then every node has joined a trial.
+const SETTLING: Duration = Duration::from_millis(100);
 /// After this the page is watched whole again, since the program may have changed its ways.
 const TERM: Duration = Duration::from_secs(4);
 /// It doubles with each failure in a row.
@@ -95,6 +97,16 @@ impl Account {
 
     pub fn is_trying(&mut self, now: JobTime) -> bool {
         matches!(self.state(now), State::Trying(_))
+    }
+
+    /// Whether the page stalls half the node, and delegation has not yet had its chance.
+    pub fn may_soon_be_cured(&mut self, now: JobTime) -> bool {
+        let half = f64::from(self.cores) / 2.0;
+        match (self.failures, self.state(now)) {
+            (0, State::Watching(losses)) => losses.stall() >= half,
+            (0, State::Trying(trial)) => now.since(trial.began) < SETTLING,
+            _ => false,
+        }
     }
 
     pub fn on_bill(&mut self, bill: Bill, now: JobTime) {

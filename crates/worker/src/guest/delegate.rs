@@ -150,6 +150,7 @@ impl Guest {
         let (node, now) = (self.node, self.node.now());
         node.stats.remote_fault(now.since(began));
         node.placer.meter.iter().for_each(|meter| meter.on_delegation(now.since(began)));
+        self.excuse_wait(page, began, now);
         match (node.memory.hot.get(page), ran) {
             (Some(mut hot), Ran::Done { owner, .. }) if owner != node.id => {
                 hot.owner = Some(owner);
@@ -215,6 +216,21 @@ impl Guest {
         if let Some(mut hot) = node.memory.hot.get(page) {
             hot.last_used = ended;
             hot.account.on_fetch(began, ended);
+        }
+        self.excuse_wait(page, began, ended);
+    }
+
+    /// Or automatic placement would gather the threads before delegation had begun.
+    fn excuse_wait(&self, page: Page, began: JobTime, ended: JobTime) {
+        if let Some(meter) = &self.node.placer.meter
+            && self
+                .node
+                .memory
+                .hot
+                .get(page)
+                .is_some_and(|mut it| it.account.may_soon_be_cured(ended))
+        {
+            meter.on_curable_wait(ended.since(began));
         }
     }
 }

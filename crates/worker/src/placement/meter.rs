@@ -21,6 +21,7 @@ pub struct Meter {
     cold_waits: Nanoseconds,
     table_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
+    curable_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
     /// Each has a fetch's tag above the time at which it ended, whose last bit marks a repeat.
     fetches: Box<[AtomicU64]>,
@@ -50,6 +51,7 @@ impl Meter {
             cold_waits: Nanoseconds::default(),
             table_waits: Nanoseconds::default(),
             repeat_waits: Nanoseconds::default(),
+            curable_waits: Nanoseconds::default(),
             spots: Mutex::default(),
             fetches: (0..FETCHES).map(|_| AtomicU64::new(0)).collect(),
             salt: AtomicU32::new(0),
@@ -97,6 +99,11 @@ impl Meter {
         self.repeat_waits.add(waited);
     }
 
+    /// A wait that has been counted is of a kind that may end, so it is no repeat after all.
+    pub fn on_curable_wait(&self, waited: Duration) {
+        self.curable_waits.add(waited);
+    }
+
     pub fn on_delegation_traps(&self, time: Duration) {
         self.delegating.add(time);
     }
@@ -108,13 +115,15 @@ impl Meter {
 
     /// Fills in the sample's times and spots, and starts the next tick.
     pub fn read(&self, elapsed: Duration, sample: Sample) -> Sample {
+        let repeats = self.repeat_waits.take_over(elapsed);
+        let curable = self.curable_waits.take_over(elapsed).min(repeats);
         Sample {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
             delegating: self.delegating.take_over(elapsed),
-            cold_waits: self.cold_waits.take_over(elapsed),
+            cold_waits: self.cold_waits.take_over(elapsed) + curable,
             table_waits: self.table_waits.take_over(elapsed),
-            repeat_waits: self.repeat_waits.take_over(elapsed),
+            repeat_waits: repeats - curable,
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample
         }
