@@ -4,8 +4,8 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{self, Child, Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use anyhow::{Context, Result};
+use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_net::Hatch;
@@ -41,7 +41,10 @@ pub fn report_to_parent<T: DeserializeOwned>() -> Result<(T, Option<OwnedFd>, Ha
     let hatch = Hatch::from_stdin()?;
     let ((parent, orders), socket): ((u32, T), _) =
         hatch.receive().context("this command is for Tessellate's own use")?;
-    ensure!(std::os::unix::process::parent_id() == parent, "the parent process is gone");
+    if std::os::unix::process::parent_id() != parent {
+        // It died too early for the kernel to kill us. The job's last words have been said.
+        kill_process(getpid(), Signal::KILL)?;
+    }
     Ok((orders, socket, hatch))
 }
 

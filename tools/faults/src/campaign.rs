@@ -43,7 +43,9 @@ fn try_one(bed: &Bed, plan: &Plan, directory: &Path, keep: bool) -> Option<Repor
         }
         Ok(report)
     };
-    let (outcome, name) = (trial(), format!("trial {} ({:?})", plan.number, plan.workload));
+    let Plan { number, workload, placement, tree, .. } = plan;
+    let (outcome, name) =
+        (trial(), format!("trial {number} ({workload:?}, {placement}, {tree:?})"));
     match &outcome {
         Ok(report) if report.passed() => println!("{name}: {report}"),
         Ok(report) => println!("{name}: {report}\n  see {}", directory.display()),

@@ -21,6 +21,7 @@ use tessellate_harness::tessellate_binary;
 
 use fault::Fault;
 use history::{Entry, Event, History};
+use inject::Tree;
 use record::{Setup, Workload};
 
 /// Set once we are in namespaces of our own.
@@ -76,13 +77,19 @@ struct Campaign {
     #[arg(long, value_delimiter = ',')]
     #[arg(default_value = "ledger,ledger,standin,ledger,spinning-ledger,ledger,skesa,ledger")]
     workloads: Vec<Workload>,
+    /// Taken in turn
+    #[arg(long, value_delimiter = ',', default_value = "spread,auto,restless")]
+    placements: Vec<String>,
+    /// Taken in turn
+    #[arg(long, value_delimiter = ',', default_value = "flat,deep,flat,flat,deep")]
+    trees: Vec<Tree>,
     /// Use loopback and plain directories. It needs no root, and leaves out some kinds of fault
     #[arg(long)]
     no_sandbox: bool,
     /// Keep the files of trials that pass, too
     #[arg(long)]
     keep: bool,
-    /// More options for `tessellate run`, such as `--fan-out 1` for a deep tree
+    /// More options for `tessellate run`, such as `--consistency sequential`
     #[arg(last = true)]
     options: Vec<String>,
 }
@@ -97,6 +104,8 @@ struct Observe {
     key: PathBuf,
     #[arg(long, default_value = "ledger")]
     workload: Workload,
+    #[arg(long, default_value = "spread")]
+    placement: String,
     /// How long the ledger runs, or the most that an assembler may take
     #[arg(long, default_value = "300")]
     seconds: f64,
@@ -127,8 +136,12 @@ fn campaign(arguments: Campaign) -> Result<bool> {
             .extend(Fault::value_variants().iter().filter(|it| !no_sandbox || !it.needs_sandbox()));
     }
     let mut dealer = inject::Dealer::new(common.seed, kinds);
-    let plan = |(number, &workload)| dealer.plan(number, workload, arguments.faults_per_trial);
-    let mut plans: Vec<_> = (0..trials).zip(workloads.iter().cycle()).map(plan).collect();
+    let plan = |number| {
+        let (workload, tree) = (in_turn(&workloads, number), in_turn(&arguments.trees, number));
+        let placement = in_turn(&arguments.placements, number);
+        dealer.plan(number, workload, placement, tree, arguments.faults_per_trial)
+    };
+    let mut plans: Vec<_> = (0..trials).map(plan).collect();
     plans.retain(|plan| only.is_empty() || only.contains(&plan.number));
 
     let (tessellate, programs) = (tessellate_binary()?, path::absolute(common.programs)?);
@@ -136,6 +149,10 @@ fn campaign(arguments: Campaign) -> Result<bool> {
         inject::Bed { tessellate, programs, is_sandboxed: !no_sandbox, options: arguments.options };
     let directory = path::absolute(common.directory)?;
     Ok(campaign::run(&bed, plans, arguments.jobs, &directory, arguments.keep))
+}
+
+fn in_turn<T: Clone>(choices: &[T], trial: u64) -> T {
+    choices[trial as usize % choices.len()].clone()
 }
 
 /// Starts again in new namespaces, so that no process, mount or network outlives the campaign.
@@ -153,7 +170,8 @@ fn enter_sandbox() -> Result<()> {
 }
 
 fn observe(arguments: Observe) -> Result<bool> {
-    let Observe { common, hosts, key, workload, seconds, stdout_to_file, options } = arguments;
+    let Observe { common, hosts, key, workload, placement, seconds, stdout_to_file, options } =
+        arguments;
     let setup = Setup {
         tessellate: tessellate_binary()?,
         programs: path::absolute(common.programs)?,
@@ -162,6 +180,7 @@ fn observe(arguments: Observe) -> Result<bool> {
         hosts,
         is_local: false,
         workload,
+        placement,
         seed: common.seed,
         stdout_is_file: stdout_to_file,
         options,

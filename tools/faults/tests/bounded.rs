@@ -16,6 +16,8 @@ static PROGRAMS: LazyLock<PathBuf> = LazyLock::new(|| {
     out
 });
 
+const PLAIN: &str = "--placements spread --trees flat";
+
 fn passes(arguments: &str) {
     // The files of a trial that fails are left there.
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
@@ -31,10 +33,17 @@ fn passes(arguments: &str) {
 
 #[test]
 fn the_ledger_survives_one_fault_after_another() {
-    passes("--workloads ledger --trials 6 --jobs 6 --faults-per-trial 2");
+    passes(&format!("{PLAIN} --workloads ledger --trials 6 --jobs 6 --faults-per-trial 2"));
+}
+
+#[test]
+fn it_does_so_when_gathered_or_restless_or_under_a_deep_tree() {
+    let settings = "--placements auto,restless --trees flat,deep,deep,flat";
+    passes(&format!("{settings} --workloads ledger --trials 4 --jobs 4 --faults-per-trial 2"));
 }
 
 #[test]
 fn the_stand_in_gives_its_native_answer_though_nodes_die() {
-    passes("--workloads standin --trials 1 --faults-per-trial 2 --kinds kill-worker,empty-disk");
+    let faults = "--faults-per-trial 2 --kinds kill-worker,empty-disk";
+    passes(&format!("{PLAIN} --workloads standin --trials 1 {faults}"));
 }

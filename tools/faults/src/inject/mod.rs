@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tessellate_harness::EtcdCluster;
 
-pub use plan::{Dealer, Plan};
+pub use plan::{Dealer, Plan, Tree};
 
 use crate::fault::Fault;
 use crate::history::Event;
@@ -62,6 +62,7 @@ pub fn run_trial(bed: &Bed, plan: &Plan, directory: &Path) -> Result<()> {
         hosts: cluster.addresses(),
         is_local: true,
         workload: plan.workload,
+        placement: plan.placement.clone(),
         seed: plan.seed,
         stdout_is_file: plan.stdout_is_file,
         options: [options(plan, etcd.as_ref()), bed.options.clone()].concat(),
@@ -79,6 +80,7 @@ fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     options.extend(plan.migrates.then(|| "--migrate-every=20ms".into()));
     options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
     options.extend(plan.delegates_at_random().then(|| "--delegation=random".into()));
+    options.extend(plan.tree.options().iter().map(|&option| option.into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));
     options
 }

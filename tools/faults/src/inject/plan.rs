@@ -1,5 +1,6 @@
 //! What each trial of a campaign does. The seed decides it; the timing is up to the machine.
 
+use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -15,6 +16,8 @@ pub struct Plan {
     pub number: u64,
     pub seed: u64,
     pub workload: Workload,
+    pub placement: String,
+    pub tree: Tree,
     pub nodes: usize,
     pub stdout_is_file: bool,
     pub migrates: bool,
@@ -22,6 +25,23 @@ pub struct Plan {
     /// With the record in etcd.
     pub has_standby: bool,
     pub blows: Vec<Blow>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Tree {
+    /// The launcher deals with every node
+    Flat,
+    /// A chain of nodes, with no room to spare for connections or for messages
+    Deep,
+}
+
+impl Tree {
+    pub fn options(self) -> &'static [&'static str] {
+        match self {
+            Tree::Flat => &[],
+            Tree::Deep => &["--fan-out=1", "--connections=0", "--send-queue=64K"],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +73,14 @@ impl Dealer {
         Dealer { rng: StdRng::seed_from_u64(seed), kinds, deck: Vec::new() }
     }
 
-    pub fn plan(&mut self, number: u64, workload: Workload, most_faults: usize) -> Plan {
+    pub fn plan(
+        &mut self,
+        number: u64,
+        workload: Workload,
+        placement: String,
+        tree: Tree,
+        most_faults: usize,
+    ) -> Plan {
         let mut blows: Vec<Blow> = Vec::new();
         while blows.len() < most_faults && !blows.last().is_some_and(|it| it.fault.must_be_last()) {
             blows.push(self.blow(blows.is_empty()));
@@ -65,6 +92,8 @@ impl Dealer {
             number,
             seed: rng.random::<u32>().into(),
             workload,
+            placement,
+            tree,
             nodes: rng.random_range(3..=if workload == Workload::Ledger { 5 } else { 3 }),
             stdout_is_file: rng.random_bool(0.3),
             migrates: rng.random_bool(0.3),

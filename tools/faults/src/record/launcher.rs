@@ -31,7 +31,7 @@ impl Job {
     pub(super) fn run(self: &Arc<Job>) -> Result<()> {
         let setup = &self.setup;
         let mut command = Command::new(&setup.tessellate);
-        command.args(["run", "--placement", "spread", "--hosts", &setup.hosts.join(",")]);
+        command.args(["run", "--placement", &setup.placement, "--hosts", &setup.hosts.join(",")]);
         command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
         command.args(&setup.options).arg("--");
         command.args(setup.workload.command(&setup.programs, setup.hosts.len()));

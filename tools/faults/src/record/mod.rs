@@ -39,6 +39,7 @@ pub struct Setup {
     /// Whether the workers are on this kernel, so that their memory can be read.
     pub is_local: bool,
     pub workload: Workload,
+    pub placement: String,
     pub seed: u64,
     pub stdout_is_file: bool,
     /// For `tessellate run`.
