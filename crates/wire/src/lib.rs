@@ -42,6 +42,8 @@ pub enum ToWorker {
     Poke(Tid),
     /// Ignored if the thread has left.
     Migrate(Tid, NodeId),
+    /// The same, for `--migrate-every`. Also ignored if the thread has had no chance to work.
+    Jostle(Tid, NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

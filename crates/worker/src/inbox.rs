@@ -47,11 +47,12 @@ impl Handler for Inbox {
                 self.on_message(from, &bytes.expect("the same build packed it"));
             }
             ToWorker::Poke(tid) => self.node().roster.poke(tid),
-            ToWorker::Migrate(tid, to) => {
-                if to != self.node().id {
-                    self.node().roster.send_away(tid, to);
-                }
+            ToWorker::Migrate(_, to) if to == self.node().id => {}
+            ToWorker::Migrate(tid, to) => self.node().roster.send_away(tid, to),
+            ToWorker::Jostle(tid, to) if self.node().roster.has_had_its_turn(tid) => {
+                self.node().roster.send_away(tid, to);
             }
+            ToWorker::Jostle(..) => {}
         }
     }
 

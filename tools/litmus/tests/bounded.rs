@@ -68,7 +68,8 @@ fn cluster_in_sequential_mode_is_sequentially_consistent_even_on_shared_nodes() 
 #[test]
 fn cluster_in_sequential_mode_stays_so_while_it_gathers_and_spreads() {
     let cluster = "--nodes 3 --placement restless --consistency sequential";
-    obeys("sequential consistency", &format!("--trials 2000 -- {cluster}"));
+    // Gathered on one core, threads do not race, and get through 2,000 trials in one turn.
+    obeys("sequential consistency", &format!("--trials 20000 -- {cluster}"));
 }
 
 #[test]

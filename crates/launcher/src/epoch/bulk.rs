@@ -3,7 +3,7 @@
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
-use tessellate_net::{Lane, Mesh, encode, encoded_size, pack};
+use tessellate_net::{Lane, Mesh, Packing, encode, encoded_size, pack};
 use tessellate_types::NodeId;
 use tessellate_wire::ToWorker;
 
@@ -18,31 +18,46 @@ pub struct BulkSender {
     /// heartbeats need a core too. `None` if nothing is packed.
     vacancies: Option<Mutex<usize>>,
     vacated: Condvar,
+    /// One for each node. Replies that are ready together would otherwise all find the link idle.
+    turns: Vec<Mutex<()>>,
 }
 
 impl BulkSender {
     pub fn new(mesh: Mesh, compresses: bool) -> BulkSender {
         let packers = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
         let vacancies = compresses.then(|| Mutex::new(packers));
-        BulkSender { mesh, vacancies, vacated: Condvar::new() }
+        let turns = NodeId::all(mesh.nodes()).map(|_| Mutex::new(())).collect();
+        BulkSender { mesh, turns, vacancies, vacated: Condvar::new() }
     }
 
     pub fn send(&self, to: NodeId, message: &ToWorker) {
-        self.mesh.send(to, Lane::Bulk, self.packed(message).as_ref().unwrap_or(message));
+        let len = encoded_size(message);
+        let Some(vacancies) = self.vacancies.as_ref().filter(|_| len >= LEAST_PACKED_BYTES) else {
+            return self.mesh.send(to, Lane::Bulk, message);
+        };
+        let turn = self.turns[to.index()].lock();
+        if !self.is_behind() {
+            return self.mesh.send(to, Lane::Bulk, message);
+        }
+        drop(turn);
+        let packed = self.pack(message, vacancies);
+        let packed = packed.map(|(packing, bytes)| ToWorker::Packed { packing, bytes, len });
+        self.mesh.send(to, Lane::Bulk, packed.as_ref().unwrap_or(message));
     }
 
-    fn packed(&self, message: &ToWorker) -> Option<ToWorker> {
-        let (len, is_behind) = (encoded_size(message), || self.mesh.backlog() >= BACKLOG_BYTES);
-        let vacancies =
-            self.vacancies.as_ref().filter(|_| len >= LEAST_PACKED_BYTES && is_behind())?;
+    fn is_behind(&self) -> bool {
+        self.mesh.backlog() >= BACKLOG_BYTES
+    }
+
+    fn pack(&self, message: &ToWorker, vacancies: &Mutex<usize>) -> Option<(Packing, Vec<u8>)> {
         let mut count = vacancies.lock();
         self.vacated.wait_while(&mut count, |count| *count == 0);
         *count -= 1;
         drop(count);
         // A fast link has caught up meanwhile.
-        let packed = if is_behind() { pack(&encode(message)) } else { None };
+        let packed = if self.is_behind() { pack(&encode(message)) } else { None };
         *vacancies.lock() += 1;
         self.vacated.notify_one();
-        packed.map(|(packing, bytes)| ToWorker::Packed { packing, bytes, len })
+        packed
     }
 }

@@ -129,7 +129,7 @@ impl Job {
         let chosen = self.roster.lock().threads().choose(&mut rng);
         if let Some((thread, from)) = chosen.filter(|_| nodes > 1) {
             let to = (u32::from(from.0) + rng.random_range(1..nodes)) % nodes;
-            self.tell(from, ToWorker::Migrate(thread, NodeId(to as u16)));
+            self.tell(from, ToWorker::Jostle(thread, NodeId(to as u16)));
         }
     }
 

@@ -87,7 +87,7 @@ pub fn launch(node: &'static Node, program: Program) {
     node.roster.expect(false);
     node.spawn("guest", move || {
         let caller = Caller { process: program.pid, thread: program.pid };
-        let mut guest = Guest::new(node, Host::new(node), caller, false);
+        let mut guest = Guest::new(node, Host::new(node), caller, false, 0);
         let thread = Thread::launch(&program, &mut guest);
         guest.run(thread);
     });
@@ -110,10 +110,16 @@ pub fn restore(node: &'static Node, traveller: Traveller) {
 }
 
 impl Guest {
-    fn new(node: &'static Node, host: Host, caller: Caller, placed_by_hand: bool) -> Guest {
+    fn new(
+        node: &'static Node,
+        host: Host,
+        caller: Caller,
+        placed_by_hand: bool,
+        moves: u64,
+    ) -> Guest {
         let Host { vcpu, lease_end } = host;
         let mailbox = node.post.open_for_guest();
-        let activity = Activity::new(mailbox.dozing(), placed_by_hand);
+        let activity = Activity::new(mailbox.dozing(), placed_by_hand, moves);
         Guest {
             node,
             caller,
@@ -123,7 +129,7 @@ impl Guest {
             vcpu,
             mailbox,
             cpu_time_elsewhere: Duration::ZERO,
-            moves: 0,
+            moves,
             read_ahead: ReadAhead::default(),
             walks: Walks::default(),
             poller: Poller::default(),
@@ -141,8 +147,8 @@ impl Guest {
     /// Returns when the thread has left this node.
     fn carry_on(node: &'static Node, host: Host, traveller: Traveller) -> Host {
         let Traveller { thread, vector_state, cpu_time, moves, placed_by_hand } = traveller;
-        let mut guest = Guest::new(node, host, thread.caller(), placed_by_hand);
-        (guest.cpu_time_elsewhere, guest.moves) = (cpu_time, moves);
+        let mut guest = Guest::new(node, host, thread.caller(), placed_by_hand, moves);
+        guest.cpu_time_elsewhere = cpu_time;
         if guest.vcpu.set_vector_state(&vector_state).is_err() {
             node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
         }

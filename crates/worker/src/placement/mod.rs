@@ -108,6 +108,9 @@ impl Node {
                     placer.deserted.store(before - width, SeqCst);
                     placer.gathered_in.store(era, SeqCst);
                     self.send_strays_home();
+                } else if self.plan.placement == Placement::Restless {
+                    // Threads that sleep much would otherwise stay gathered, and test nothing.
+                    self.roster.send_idle(self.id, |tid| self.place(tid.0 as u64));
                 }
             }
             Message::Move(order) if order.from != self.id => self.pass_move_down(order),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::time::Duration;
 
 use tessellate_policy::placement::Sample;
 use tessellate_types::{NodeId, Tid};
@@ -11,6 +12,9 @@ use super::{Attention, Roster};
 
 /// A thread is busy if it was not asleep at two of the last three ticks.
 const RECENT_TICKS: u8 = 0b111;
+/// A thread has had its turn on a node after this many waits for others, or this much CPU time.
+const TURN_STALLS: u8 = 16;
+const TURN_CPU_TIME: Duration = Duration::from_millis(1);
 
 /// What one thread is doing, for others to see.
 pub struct Activity {
@@ -18,6 +22,7 @@ pub struct Activity {
     stalled: AtomicBool,
     /// A bit for each tick, with the latest lowest.
     history: AtomicU8,
+    stalls_left_in_turn: AtomicU8,
     /// It stays where the user put it until the layout next changes.
     pub placed_by_hand: AtomicBool,
 }
@@ -32,14 +37,22 @@ impl Drop for Stalled<'_> {
 }
 
 impl Activity {
-    pub fn new(dozing: Arc<AtomicBool>, placed_by_hand: bool) -> Activity {
-        let (stalled, history) = (AtomicBool::new(false), AtomicU8::new(1));
-        Activity { dozing, stalled, history, placed_by_hand: placed_by_hand.into() }
+    pub fn new(dozing: Arc<AtomicBool>, placed_by_hand: bool, moves: u64) -> Activity {
+        Activity {
+            dozing,
+            stalled: AtomicBool::new(false),
+            history: AtomicU8::new(1),
+            // At every other stop it may be moved on at once, which needs testing too.
+            stalls_left_in_turn: AtomicU8::new(if moves % 2 == 1 { TURN_STALLS } else { 0 }),
+            placed_by_hand: placed_by_hand.into(),
+        }
     }
 
     /// For a wait that would not happen if the job were on one node.
     pub fn stall(&self) -> Stalled<'_> {
         self.stalled.store(true, Relaxed);
+        let left = &self.stalls_left_in_turn;
+        left.store(left.load(Relaxed).saturating_sub(1), Relaxed);
         Stalled(self)
     }
 
@@ -72,6 +85,18 @@ impl Roster {
         (!state.halted && state.fork.is_none()).then_some(sample)
     }
 
+    /// A move gives up the fault in hand. So where a fault takes longer than the time between random
+    /// moves, a thread would never get anywhere unless they waited for this.
+    pub fn has_had_its_turn(&self, tid: Tid) -> bool {
+        self.state.lock().threads.get(&tid).is_some_and(|thread| {
+            let Activity { dozing, stalled, stalls_left_in_turn, .. } = &thread.activity;
+            let is_asleep = dozing.load(Relaxed) && !stalled.load(Relaxed);
+            is_asleep
+                || stalls_left_in_turn.load(Relaxed) == 0
+                || thread.cpu_time() >= TURN_CPU_TIME
+        })
+    }
+
     /// The youngest go. The oldest tend to be those that read, write and hand out work.
     pub fn send_busy(&self, count: u32, to: NodeId) {
         let mut busy = self.movable();
@@ -82,6 +107,12 @@ impl Roster {
 
     pub fn send_all(&self, to: impl Fn(Tid) -> NodeId) {
         self.movable().iter().for_each(|(tid, thread)| thread.send(to(*tid)));
+    }
+
+    pub fn send_idle(&self, here: NodeId, to: impl Fn(Tid) -> NodeId) {
+        let mut idle = self.movable();
+        idle.retain(|(tid, thread)| !thread.activity.is_busy() && to(*tid) != here);
+        idle.iter().for_each(|(tid, thread)| thread.send(to(*tid)));
     }
 
     pub fn forget_hands(&self) {

@@ -27,22 +27,32 @@ static void *gather(void *argument) {
     return NULL;
 }
 
+static void *check(void *argument) {
+    uint64_t me = (uintptr_t)argument;
+    for (int i = 0; i < EACH; i++)
+        if (hoards[me][i] != letter(me * EACH + i)) exit(1);
+    return NULL;
+}
+
+static void for_each_hoard(void *(*work)(void *)) {
+    pthread_t threads[THREADS];
+    for (uintptr_t i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, work, (void *)i);
+    for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);
+}
+
 int main(void) {
     FILE *stream = tmpfile();
     for (uint64_t at = 0; at < THREADS * EACH; at++) putc_unlocked(letter(at), stream);
     if (fflush(stream)) return 1;
     file = fileno(stream);
 
-    pthread_t threads[THREADS];
     pthread_barrier_init(&start, NULL, THREADS);
-    for (uintptr_t i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, gather, (void *)i);
-    for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);
+    for_each_hoard(gather);
     fclose(stream);
     puts("ready");
     fflush(stdout);
 
     while (getchar() != EOF) {}
-    for (uint64_t at = 0; at < THREADS * EACH; at++)
-        if (hoards[at / EACH][at % EACH] != letter(at)) return 1;
+    for_each_hoard(check);
     puts("agreed");
 }

@@ -7,9 +7,10 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
 #include <unistd.h>
 
-enum { THREADS = 6, NODES = 3, PAGE = 4096, TABLE_PAGES = 64, POLL_MS = 20 };
+enum { THREADS = 6, NODES = 3, PAGE = 4096, TABLE_PAGES = 64, POLL_MS = 20, LONGEST_GAP_MS = 100 };
 enum phase { COMPUTE, SCATTER, SCATTER_AND_SPIN, SHORT_THREADS, DONE };
 
 struct word {
@@ -61,13 +62,22 @@ static int nodes_in_use(void) {
     return __builtin_popcount(nodes);
 }
 
+static long now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
 /* A trial that fails is over sooner than this, so it cannot pass for a decision. */
 static void go_through(enum phase next, const char *name, int nodes) {
     phase.value = next;
     for (int score_ms = 0; score_ms < 2000;) {
+        long began = now_ms();
         usleep(POLL_MS * 1000);
         int used = nodes_in_use();
-        if (used == nodes) score_ms += POLL_MS;
+        /* Looking takes a fault for each thread. A long gap, though, proves nothing. */
+        long gap = now_ms() - began;
+        if (used == nodes) score_ms += gap < LONGEST_GAP_MS ? gap : LONGEST_GAP_MS;
         else if (used == 1 || nodes == 1) score_ms = 0;
         /* Trials go on during a phase that loses, so a shorter stay must do. */
         if (nodes == 1 && score_ms >= 500) break;

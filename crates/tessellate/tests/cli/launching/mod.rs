@@ -71,8 +71,9 @@ impl Desk {
     }
 
     fn shell(&self, line: &str) -> Command {
-        let mut shell = Command::new("bash");
-        shell.args(["-o", "pipefail", "-c", line]);
+        // Under `nohup`, or in the background, the signals that we send would be ignored.
+        let mut shell = Command::new("env");
+        shell.args(["--default-signal", "bash", "-o", "pipefail", "-c", line]);
         self.prepare(shell)
     }
 

@@ -10,7 +10,7 @@ use crate::live::signal;
 use crate::support::Owned;
 
 const SPREAD: &str = "tessellate run -n 2 --cores-per-node 1 --placement spread --stats stats";
-/// wtdbg2's layout depends on scheduling, even with one thread. Of 120 native runs, 117 gave the first.
+/// wtdbg2's layout depends on scheduling, even with one thread. Of 320 native runs, 308 gave the first.
 const NATIVE_LAYOUTS: [&str; 2] =
     ["0dc518ca9ed581a319db58fa3208bac8", "7f4f8d7522c4b21f1d8ab1cc6b63da4c"];
 const NOBODY: u32 = 65534;
@@ -63,7 +63,7 @@ fn wtdbg2_gives_its_native_answer() {
     succeed_without_root(&desk, "bash both native");
     let binaries = "--binary 'wtdbg2-*' --binary 'wtpoa-cns-*'";
     succeed_without_root(&desk, &format!("{SPREAD} {binaries} -- bash both ours"));
-    desk.succeed("cmp <(zcat native.alignments.gz | sort) <(zcat ours.alignments.gz | sort)");
+    desk.succeed("gunzip {native,ours}.alignments.gz && cmp {native,ours}.alignments");
     desk.succeed("for run in native ours; do zcat $run.ctg.lay.gz | md5sum > $run.md5; done");
     let (layout, native) = (desk.read("ours.md5"), desk.read("native.md5"));
     assert!(layout == native || NATIVE_LAYOUTS.contains(&&layout[..32]), "{layout}");
