@@ -79,20 +79,22 @@ long as the whole phase does gathered, so there is little to win on this input.
 
 ## Where it stands
 
-Four nodes of 8 cores, 32 threads, default options, seconds. The inputs are shorter than the minute that the targets ask for,
-and the slow link was not measured.
+Four nodes of 8 cores, 32 threads, default options, seconds. The inputs are shorter than the minute that the targets ask for.
 
 | | Native, 8 cores | Native, 32 | Tessellate | Aim | |
 |---|--:|--:|--:|---|---|
 | `xz -3`, 500 MB | | 10.8 | 12.0 | 80% of 32 cores | 90% |
 | `zstd -12`, 500 MB | | 6.3 | 8.9 | the same | **71%**; it was not spread until 2.5 s |
-| minimap2, overlaps | 14.1 | 7.0 | 15.7 | the same | **45%** |
+| The same, 1 GB | | 9.7 | 12.2 | the same | 80%, only just |
+| `xz -3`, slow link | | 10.1 | 14.5 | 60% of 32 cores | 70% |
+| `zstd -12`, 1 GB, slow link | | 8.7 | 24.5 | the same | **36%** |
+| minimap2, overlaps | 14.1 | 7.0 | 15.7 | 80% of 32 cores | **45%** |
 | wtpoa-cns | | 3.5 | 13.1 | the same | **27%**, gathered |
 | bwa | | | | the same | **missed**; `spread` does not finish in useful time |
 | SKESA | 32.1 | 12.4 | 33.1 | 1.5 times 8 cores | **1.0** |
 | Stand-in, `lean` | 3.9 | 1.5 | 4.6 | the same | **0.85** |
 
-The figures for `xz`, `zstd`, minimap2 and wtpoa-cns are from `094ff22`, before the changes to small blocks. minimap2 mapping
+The figures for 500 MB on the fast link, minimap2 and wtpoa-cns are from `094ff22`, before the changes to small blocks. minimap2 mapping
 reads to a small reference is still gathered too (7.7 s, against 7.1 s natively on 8 cores): each read is counted and stored in
 pages that all threads share, and its trials see mostly repeats.
 
@@ -111,6 +113,8 @@ pages that all threads share, and its trials see mostly repeats.
   in turn behind the last, might.
 - **minimap2.** Over half of its time on 32 cores is serial. The next idea is to copy the index in the background while the
   job is gathered, and to let gathering keep copies that nobody is writing.
+- **`zstd` on the slow link.** It moved 2.8 GB for 1 GB of input, and was gathered again. Probably its contexts, which pass from
+  worker to worker, account for the rest: each is about 50 MB, and is fetched even where it is about to be cleared.
 - **`lean`.** At this size no phase lasts two seconds, and a trial needs about half a second to begin.
 
 Not built: grouping threads by measured sharing, and spreading over only some nodes. In each trace the hot pages were shared by
