@@ -31,7 +31,7 @@ the page for as long as it runs. Trapping cannot either: about 4% of all look-up
 | Set glibc's `mmap_threshold` to 64 KiB, so large blocks get their own pages | Faults fell to 850,000 in 70 s, but the job was still far from done. Every large `malloc` then updates glibc's statistics, in the page that `memset` reads a threshold from, so cause 1 came back inside libc |
 | **Add a page to the size of large requests**, in the program's own calls of `malloc`, `calloc` and `realloc` | See [main-job.md](main-job.md) |
 
-Padding protects only a block's end. It does not reach `operator new`, calls made by libraries, static programs, or small
+It has since been replaced: see [keeping-blocks-apart.md](keeping-blocks-apart.md). That padding protected only a block's end. It does not reach `operator new`, calls made by libraries, static programs, or small
 objects that sit side by side. It costs at most an eighth more address space, untouched. `--no-padding` turns it off.
 
 A review showed that neither change was as sound as claimed. Some twenty ways of linking gave right answers, but two
