@@ -23,7 +23,6 @@ pub struct Chart {
 }
 
 pub(crate) struct Row {
-    pub number: usize,
     pub name: String,
     pub address: String,
     pub machine: Machine,
@@ -35,12 +34,12 @@ const HEADINGS: [&str; 10] =
     ["NODE", "HOST", "KERNEL", "CORES", "MEMORY", "DISK", "WRITES", "ROUND TRIP", "LINK", "CPU"];
 
 impl Row {
-    fn cells(&self) -> [String; HEADINGS.len()] {
+    fn cells(&self, number: usize) -> [String; HEADINGS.len()] {
         let Row { machine, link, .. } = self;
         let disk = machine.disk.as_ref().and_then(|disk| disk.as_ref().ok());
         let or_dash = |cell: Option<String>| cell.unwrap_or("-".into());
         [
-            self.number.to_string(),
+            number.to_string(),
             self.name.clone(),
             machine.release.clone(),
             machine.cores.to_string(),
@@ -53,7 +52,7 @@ impl Row {
         ]
     }
 
-    pub fn cpu_name(&self) -> String {
+    fn cpu_name(&self) -> String {
         let words = (0x8000_0002..=0x8000_0004).flat_map(|leaf| self.machine.cpu.answer(leaf, 0));
         let bytes = words.flat_map(u32::to_le_bytes).take_while(|&byte| byte != 0);
         String::from_utf8_lossy(&Vec::from_iter(bytes)).trim().into()
@@ -63,7 +62,7 @@ impl Row {
 impl fmt::Display for Chart {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut lines = vec![HEADINGS.map(String::from)];
-        lines.extend(self.rows.iter().map(Row::cells));
+        lines.extend(self.rows.iter().enumerate().map(|(number, row)| row.cells(number)));
         let width = |column: usize| lines.iter().map(|line| line[column].len()).max().unwrap_or(0);
         for line in &lines {
             let pad = |(column, cell)| format!("{cell:0$}  ", width(column));

@@ -20,22 +20,16 @@ pub fn examine(patients: Vec<Patient>, credentials: &Credentials) -> Chart {
     let machines = all_at_once(&patients, |patient| {
         ask(&patient.address.clone()?, credentials, Question::Machine)
     });
-    for (number, (Patient { name, address }, machine)) in
-        patients.into_iter().zip(machines).enumerate()
-    {
+    for (Patient { name, address }, machine) in patients.into_iter().zip(machines) {
         match address.and_then(|address| Ok((address, machine?))) {
-            Ok((address, machine)) => {
-                chart.rows.push(Row { number, name, address, machine, link: None })
-            }
+            Ok((address, machine)) => chart.rows.push(Row { name, address, machine, link: None }),
             Err(why) => chart.absent.push((name, why)),
         }
     }
     if chart.rows.len() > 1 {
         try_pairs(&mut chart, credentials);
         time_ring(&mut chart, credentials);
-    }
-    if let Some(first) = chart.rows.first() {
-        chart.launcher_link = link::measure(&first.address, credentials).ok();
+        chart.launcher_link = link::measure(&chart.rows[0].address, credentials).ok();
     }
     chart
 }

@@ -23,6 +23,7 @@ mod fault;
 pub mod idle;
 pub mod outsiders;
 pub mod padding;
+pub mod resolver;
 mod self_test;
 mod signals;
 mod slate;

@@ -36,6 +36,7 @@ fn main() -> ExitCode {
         }
     };
     raise_descriptor_limit();
+    tessellate_sys::resolver::avoid_plugins();
     ExitCode::from(execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
         let own = if error.is::<Stopped>() { STOPPED } else { OWN_FAILURE };

@@ -17,6 +17,7 @@ const SLOW_LINK: u64 = 50_000_000;
 const MEMORY_PERCENT: u64 = 85;
 /// Two copies, of the last checkpoint and of the next.
 const COPIES: u64 = 4;
+const OLDEST_TESTED_KERNEL: [u32; 2] = [6, 1];
 const ENOUGH_DESCRIPTORS: u64 = 4096;
 
 #[derive(Default)]
@@ -81,6 +82,11 @@ impl Diagnosis {
             Ok(extras) => extras,
             Err(why) => return self.at(name, Fault, format!("{why}: fix that, or leave it out")),
         };
+        let numbers = machine.release.split(|c: char| !c.is_ascii_digit()).map(str::parse::<u32>);
+        if numbers.flatten().lt(OLDEST_TESTED_KERNEL) {
+            let text = "its kernel passes the trial, but none before Linux 6.1 has been tested";
+            self.at(name, Warning, format!("{text}: check an answer against a native run"));
+        }
         let missing = [
             (!extras.huge_pages, "huge pages (Linux 6.3, and transparent_hugepage not `never`)"),
             (

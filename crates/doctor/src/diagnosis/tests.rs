@@ -24,7 +24,7 @@ fn healthy(number: usize) -> Row {
         disk: Some(Ok(disk)),
     };
     let link = Link { round_trip: Duration::from_micros(100), bytes_per_second };
-    Row { number, address: name.clone(), name, machine, link: Some(link) }
+    Row { address: name.clone(), name, machine, link: Some(link) }
 }
 
 fn findings(needs: Needs, spoil: impl Fn(&mut Machine)) -> String {
@@ -70,4 +70,11 @@ fn memory_must_outlast_a_node_and_respect_a_cgroup() {
 fn a_shared_disk_is_counted_once() {
     let shared = findings(Needs { shares_disk: true, ..heap(96) }, |_| ());
     assert!(shared.starts_with("warning: there is room for the checkpoints of a heap of 25G"));
+}
+
+#[test]
+fn an_untested_kernel_is_a_warning() {
+    let on = |release: &str| findings(heap(1), |machine| machine.release = release.into());
+    assert!(on("5.14.0-427.el9.x86_64").starts_with("warning: n2: its kernel"));
+    assert!(on("6.1.0-61-amd64").starts_with("note"));
 }
