@@ -29,7 +29,10 @@ Thousands of operations a second, worst and best of three runs of 3 or 4 s, whic
 |---|--:|--:|--:|--:|
 | A counter for each thread, once per 20 us | 396-400 | 227-229 | 232-233 | **804-839** |
 | The same, 1 ms apart at 200 MB/s | 395-408 | | | 793-831 |
+| The same, placed automatically | 398-401 | | | 660-768 in five runs, 373 in one |
 | The same, once per 12 us | 662-665 | | | 957-987 |
+| The same, with no work between | 1,011,000-1,120,000 | 722,000-777,000 | | 705,000-804,000 |
+| A word that all read once per 20 us, and one seldom writes | 396-407 | 1,310-1,465 | | 1,180-1,385 |
 | One atomic counter, once per 200 us | 40 | 18-19 | as for both | **43-69** |
 | One mutex with its data | 25,000-28,000 | 51,000-54,000 | | 50,000-57,000 |
 | The same, 1 ms apart at 200 MB/s | 29,000-31,000 | | | 37,000-41,000 |
@@ -38,7 +41,8 @@ Thousands of operations a second, worst and best of three runs of 3 or 4 s, whic
 The two middle columns and the first mutex row were measured at 2185f97, when the first version of the policy gave 289 to 627
 for the counters, 20 to 26 for the atomic counter and no gain for the barrier. Running at the owner does nothing for the counters:
 a round trip is longer than their work, so its trials fail. The mutex stays with holds: under 910 pages a second, and no wait
-over 0.15 s.
+over 0.15 s. **The word that is mostly read loses 5 to 10%** to trials that fail. They come half as often each time, so
+a longer run should lose less; I did not measure one.
 
 Real programs, forced to spread, gain nothing that I could measure. Small inputs, 8 threads on four nodes of 2 cores, on a very
 busy host; seconds, range of three:
@@ -50,8 +54,9 @@ busy host; seconds, range of three:
 | minimap2 | 12.0-14.9 | 10.1-15.2 |
 | The stand-in, `larkspur`, before the 50 ms rule below | 6.0-6.8 | 5.5-8.4 |
 
-An earlier series, also before that rule, had the first two 11 to 48% slower in all six pairs. The noise here is too large to
-say that none of that is left.
+An earlier series, also before that rule, had the first two 11 to 48% slower in all six pairs. A later one, with it, had
+delegation slower in eight pairs of twelve, by 2 to 23% except for one at 77%, and faster in four. So a loss of a few per cent
+is likely, and the noise here is too large to size it.
 
 ## Stores are never made in a mapped page
 
@@ -83,6 +88,9 @@ it 50 ms, and pays for each trap and wait out of what the fetches were costing. 
   several round trips. Swaps tell them apart: a lock needs two for each sleep, and a barrier one for a whole round. So per-thread
   mutexes in one page are not helped.
 - **Pages that bounce for a moment are not worth it.** Without the 50 ms, minimap2 spread gave up 81 trials in 4.5 s.
+- **Automatic placement gave up first.** Its scouts were called back after 0.1 to 0.2 s, with every thread stalled, before
+  any trial had begun: 0.9 times native in five runs of six. Now waits for a page that is about to be tried do not count as
+  thrashing, and half of the traps' time counts for the scouts as work.
 
 Nodes tell each other nothing. They stay in step because rests and terms end at round numbers on the job clock.
 
@@ -106,6 +114,7 @@ Two ideas are left:
   shared between nodes, and a stopped thread could be inside the patch.
 
 **The barrier takes 25 to 29 round trips, not 20.** glibc's barrier makes about eight accesses and a wait in each thread, and the
-last thread three more, which is the 11.5 that 64 threads take. The rest is probably CPU time: there each node has one core for
+last thread three more, which is the 11.5 that 64 threads take. The rest is mostly not the network: 2 ms apart, a round took 33 to 35 ms,
+or 17 round trips. On that host each node has one core for
 32 threads, and the owner serves 8,000 accesses a round on its own. A node's accesses already wait a fifth of a round trip to travel
 together. Adding them up before they leave would spare the owner.
