@@ -15,6 +15,7 @@ use crate::epoch::Job;
 use crate::pool::Name;
 use crate::record::Keeper;
 use crate::stats::Tally;
+use crate::watch::Watch;
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
 const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
@@ -23,6 +24,7 @@ pub struct Board {
     pub keeper: Arc<Keeper>,
     pub scene: Mutex<Scene>,
     pub tally: Mutex<Tally>,
+    pub watch: Watch,
     /// Each stays until it is answered, through any number of recoveries.
     orders: Mutex<VecDeque<Arc<Order>>>,
     /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
@@ -36,6 +38,8 @@ pub struct Scene {
     pub epoch: Epoch,
     pub names: Vec<Name>,
     pub nodes: Vec<NodeStatus>,
+    /// What it is waiting for.
+    pub stall: Option<String>,
     /// Set while the program runs.
     pub job: Option<Arc<Job>>,
 }
@@ -67,12 +71,26 @@ pub enum Wish {
 pub type Answer = Result<String, String>;
 
 impl Board {
-    pub fn new(keeper: Arc<Keeper>) -> Board {
+    pub fn new(keeper: Arc<Keeper>, started: Instant) -> Board {
         let epoch = keeper.record().standing.epoch;
-        let scene =
-            Scene { state: State::Starting, epoch, names: vec![], nodes: vec![], job: None };
+        let scene = Scene {
+            state: State::Starting,
+            epoch,
+            names: vec![],
+            nodes: vec![],
+            stall: None,
+            job: None,
+        };
         let (tally, orders, signals, told_to_stop) = Default::default();
-        Board { keeper, scene: Mutex::new(scene), tally, orders, signals, told_to_stop }
+        Board {
+            keeper,
+            watch: Watch::new(started),
+            scene: Mutex::new(scene),
+            tally,
+            orders,
+            signals,
+            told_to_stop,
+        }
     }
 
     pub fn job(&self) -> Option<Arc<Job>> {
@@ -92,6 +110,7 @@ impl Board {
             launcher_pid: std::process::id(),
             exit_status: None,
             error: None,
+            stall: scene.stall.clone(),
             nodes,
         }
     }

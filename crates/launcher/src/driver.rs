@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
 use tessellate_origin::{Host, Origin};
+use tessellate_report::EventKind;
 
 use crate::board::{Board, Order, Wish};
 use crate::clock::JobClock;
@@ -131,6 +132,8 @@ impl Driver {
     pub fn on_commit(&mut self) {
         self.fruitless_epochs = 0;
         self.pool.forgive();
+        let count = self.board.keeper.record().checkpoints_committed;
+        self.board.watch.note(EventKind::Checkpoint, format!("checkpoint {count} committed"));
         self.control.iter().for_each(|control| control.note());
     }
 

@@ -8,6 +8,7 @@
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
 //! - `signals` go to the program, or stop the job until its command is run again.
 //! - `control` serves the other commands, from the `board` that outlasts the epochs.
+//! - `watch` keeps what the nodes report of their threads, for reports, metrics and the log.
 
 mod board;
 mod clock;
@@ -23,13 +24,17 @@ mod resume;
 mod run;
 mod signals;
 mod stats;
+mod watch;
 
-pub use control::{NodeStatus, State, Status, checkpoint, drain, join, migrate, status};
+pub use control::{
+    NodeStatus, State, Status, checkpoint, drain, join, live, migrate, report, status,
+};
 pub use options::{Nodes, Recipe, Site};
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
 pub use signals::{STOPPED, Stopped};
 pub use tessellate_linux::loader::Relink;
+pub use watch::Watching;
 
 /// The release, and a hash of the sources. Only the same one can share a job.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");
@@ -40,5 +45,7 @@ pub const OWN_FAILURE: u8 = 125;
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
     use std::io::Write;
-    let _ = std::io::stderr().write_all(format!("tessellate: {text}\n").as_bytes());
+    let (line, stderr) = (format!("tessellate: {text}\n").into_bytes(), std::io::stderr);
+    let _ = tessellate_origin::terminal::make_way(stderr(), &line, || stderr().write_all(&line));
+    watch::log("message", serde_json::json!({ "text": text.to_string() }));
 }

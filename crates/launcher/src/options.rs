@@ -69,6 +69,7 @@ pub struct Site {
     /// `etcd://...`, if the record is not in the job's directory.
     pub record: Option<String>,
     pub stats: Option<PathBuf>,
+    pub watching: crate::Watching,
     pub rerun_children: bool,
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,

@@ -9,12 +9,13 @@ use tessellate_origin::{Host, Settings};
 
 use crate::board::Board;
 use crate::commit::Opened;
-use crate::control::JobDir;
+use crate::control::{JobDir, State};
 use crate::driver::Driver;
 use crate::pool::Pool;
 use crate::record::{self, JobRecord, Keeper};
 use crate::signals::{STOPPED, StopRule, Stopped};
 use crate::stats::StatsFile;
+use crate::watch::Watchers;
 use crate::{OWN_FAILURE, Site, tell_user};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
@@ -22,6 +23,7 @@ pub struct Outlets {
     started: Instant,
     stats: Option<StatsFile>,
     job_dir: Option<JobDir>,
+    watchers: Watchers,
 }
 
 impl Outlets {
@@ -30,19 +32,21 @@ impl Outlets {
             started: Instant::now(),
             stats: site.stats.as_deref().map(StatsFile::create).transpose()?,
             job_dir: site.job_dir.as_deref().map(enter).transpose()?,
+            watchers: Watchers::open(&site.watching)?,
         })
     }
 
     /// Drives the job from the epoch that `open` begins.
     pub fn lead(
-        self,
+        mut self,
         site: &Site,
         keeper: &Arc<Keeper>,
         mut pool: Pool,
         open: impl FnOnce(&mut Pool) -> Result<Opened>,
     ) -> Result<u8> {
         record::leave_pointer(site)?;
-        let board = Arc::new(Board::new(keeper.clone()));
+        let board = Arc::new(Board::new(keeper.clone(), self.started));
+        self.watchers.start(&board)?;
         let credentials = pool.credentials.clone();
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool).and_then(|opened| {
@@ -60,12 +64,13 @@ impl Outlets {
         if let Some(Err(error)) = written {
             tell_user(format_args!("warning: after the program ended: {error:#}"));
         }
+        let status = match &outcome {
+            Ok(status) => *status,
+            Err(error) if error.is::<Stopped>() => STOPPED,
+            Err(_) => OWN_FAILURE,
+        };
+        self.watchers.finish(&board, State::after(outcome.as_ref().err()), status);
         if let Some(control) = control {
-            let status = match &outcome {
-                Ok(status) => *status,
-                Err(error) if error.is::<Stopped>() => STOPPED,
-                Err(_) => OWN_FAILURE,
-            };
             control.close(status, outcome.as_ref().err());
         }
         outcome

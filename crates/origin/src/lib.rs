@@ -14,6 +14,7 @@ mod pool;
 mod process;
 mod program;
 mod streams;
+pub mod terminal;
 mod undo;
 
 use std::collections::HashMap;
@@ -208,6 +209,11 @@ impl Origin {
     /// Whether a thread that has just arrived on a node must be poked.
     pub fn has_pending(&self, thread: Tid) -> bool {
         self.0.table.lock().has_pending(thread)
+    }
+
+    /// The files that the guest has mapped, by id.
+    pub fn mapped_files(&self) -> Vec<PathBuf> {
+        self.0.files.mapped_paths()
     }
 
     pub fn set_usage(&self, usage: Usage) {

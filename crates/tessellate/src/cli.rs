@@ -11,6 +11,7 @@ use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 
 use crate::doctor::DoctorArguments;
+use crate::watching::{ReportArguments, WatchingArguments};
 use crate::{VERSION, values};
 
 /// Runs an unmodified Linux program with its threads spread over many machines.
@@ -49,6 +50,17 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         #[arg(long)]
         json: bool,
     },
+    /// Watch a running job: each node's threads, and what they are waiting for
+    Top {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+        /// Print it once, as when the output is not a terminal
+        #[arg(long)]
+        once: bool,
+    },
+    /// Show where a run's time went, and estimate its speed-up on other machines
+    Report(ReportArguments),
     /// Move a running thread to another node, and wait until it is there
     Migrate {
         /// The job's --job-dir
@@ -251,6 +263,9 @@ pub struct RunArguments {
     /// Do not leave a page on each side of the program's large allocations
     #[arg(long)]
     pub no_padding: bool,
+    /// Never look at what threads are doing, to measure what reports and metrics cost
+    #[arg(long)]
+    pub no_sampling: bool,
     /// Keep the job's record and control socket here [default under Slurm or ssh: in ./.tessellate]
     #[arg(long, value_name = "DIR")]
     pub job_dir: Option<PathBuf>,
@@ -269,6 +284,8 @@ pub struct RunArguments {
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
+    #[command(flatten)]
+    pub watching: WatchingArguments,
 }
 
 #[derive(Args)]
@@ -323,6 +340,8 @@ pub struct ResumeArguments {
     /// Write statistics as JSON at exit
     #[arg(long, value_name = "FILE")]
     pub stats: Option<PathBuf>,
+    #[command(flatten)]
+    pub watching: WatchingArguments,
 }
 
 #[derive(Args)]

@@ -7,6 +7,7 @@ mod manual;
 mod run;
 mod values;
 mod venue;
+mod watching;
 mod wrapper;
 
 use std::io::{self, Write};
@@ -53,6 +54,8 @@ fn execute(command: Command) -> Result<u8> {
             serve(&listen, &key, store.as_deref(), machine)?
         }
         Command::Status { job_dir, json } => show_status(&job_dir, json)?,
+        Command::Top { job_dir, once } => watching::top(&job_dir, once)?,
+        Command::Report(arguments) => watching::report(&arguments)?,
         Command::Migrate { job_dir, tid, node } => {
             tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
         }

@@ -40,9 +40,11 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
 /// For one run: returns its binary. The script may have left the directory where paths were given.
 pub fn enter(arguments: &mut RunArguments) -> Option<OsString> {
     let [binary, directory, number] = std::mem::take(&mut arguments.inside).try_into().ok()?;
-    let RunArguments { key, job_dir, stats, launching, .. } = arguments;
+    let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
-    for path in [key, job_dir, stats, &mut launching.hostfile, &mut launching.store] {
+    let (report, log) = (&mut watching.report, &mut watching.log);
+    report.iter_mut().for_each(|page| _ = page.set_extension(format!("{}.html", number.display())));
+    for path in [key, job_dir, stats, report, log, &mut launching.hostfile, &mut launching.store] {
         *path = path.take().map(|path| Path::new(&directory).join(path));
     }
     Some(binary)

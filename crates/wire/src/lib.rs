@@ -155,6 +155,8 @@ pub struct Shortcuts {
     pub oversleep: bool,
     /// Pages that come straight back after an eviction are kept in preference to others.
     pub ranked_eviction: bool,
+    /// Threads are looked at for reports. This one costs time rather than saving it.
+    pub sampling: bool,
 }
 
 /// When an access goes to its page, rather than the page to the access.

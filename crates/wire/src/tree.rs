@@ -9,6 +9,7 @@ use std::mem::{self, Discriminant, discriminant};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessellate_figures::Figures;
 use tessellate_net::encoded_size;
 use tessellate_types::{NodeId, Tree, Usage};
 
@@ -58,6 +59,7 @@ pub enum Down {
 pub struct Up {
     pub beats: Vec<Beat>,
     pub answers: Vec<(NodeId, Answer)>,
+    pub figures: Box<Figures>,
 }
 
 impl Down {
@@ -118,6 +120,7 @@ impl Collector {
     /// Returns what is to go up now.
     pub fn add(&mut self, news: Up) -> Vec<Up> {
         self.held.beats.extend(news.beats);
+        self.held.figures.merge(*news.figures);
         let mut due = Vec::new();
         for (node, mut answer) in news.answers {
             let size = encoded_size(&answer);
@@ -169,7 +172,7 @@ mod tests {
     use super::*;
 
     fn from(node: u16, progress: Progress) -> Up {
-        Up { beats: vec![], answers: vec![(NodeId(node), Answer::Checkpoint(progress))] }
+        Up { answers: vec![(NodeId(node), Answer::Checkpoint(progress))], ..Up::default() }
     }
 
     #[test]

@@ -96,6 +96,7 @@ impl Inbox {
                 let node = self.node();
                 node.roster.halt();
                 node.note_overhead();
+                relay.add_figures(node.sampler.take_last(node));
                 let decisions = node.placer.decisions.lock().clone();
                 relay
                     .answer(Answer::Finished(Box::new(node.stats.report(node.usage(), decisions))));

@@ -6,6 +6,7 @@
 //! - [`placement`] watches the threads, and moves them when the job is spread or gathered.
 //! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
 //! - [`relay`] is its place in the launcher's tree, and [`postponed`] its back-pressure.
+//! - The [`sampler`] finds out what the threads are doing, for reports.
 //!
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
@@ -31,6 +32,7 @@ mod placement;
 mod porters;
 mod postponed;
 mod relay;
+mod sampler;
 mod stats;
 mod threads;
 
@@ -62,6 +64,7 @@ pub fn run(mesh: Mesh, store: Home) -> ! {
     });
     let usage = || {
         let node = inbox.node.get().inspect(|node| node.note_overhead());
+        node.inspect(|node| node.relay.add_figures(node.sampler.take()));
         node.map(|node| node.usage()).unwrap_or_default()
     };
     inbox.surroundings.relay.keep_beating(usage)

@@ -30,6 +30,7 @@ use crate::placement::{self, Placer};
 use crate::porters::Porters;
 use crate::postponed::Postponed;
 use crate::relay::Relay;
+use crate::sampler::{self, Sampler};
 use crate::stats::Stats;
 use crate::threads::Roster;
 
@@ -74,6 +75,7 @@ pub struct Node {
     pub lines: Lines,
     pub spare_hosts: SpareHosts,
     pub stats: Stats,
+    pub sampler: Sampler,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
     pub canvasses: Canvasses,
@@ -108,6 +110,7 @@ impl Node {
             spare_hosts: SpareHosts::default(),
             lines: Lines::new(mesh.clone()),
             stats: Stats::default(),
+            sampler: Sampler::default(),
             lease,
             relay,
             canvasses: Canvasses::default(),
@@ -136,6 +139,9 @@ impl Node {
         node.spawn("sweeper", || memory::sweep(node, to_sweep));
         node.spawn("evictor", || memory::evict(node));
         node.spawn("placement", || placement::watch(node));
+        if node.plan.shortcuts.sampling {
+            node.spawn("sampler", || sampler::watch(node));
+        }
         node.spawn("checkpoints", || checkpoint::serve(node, store, steps));
         node
     }

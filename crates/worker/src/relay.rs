@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tessellate_figures::Figures;
 use tessellate_net::{Lane, Mesh};
 use tessellate_sys::uptime;
 use tessellate_types::{NodeId, Usage};
@@ -37,7 +38,12 @@ impl Relay {
         // So that there is a lease by the time that threads come.
         let is_early = matches!(answer, Answer::Hello(_) | Answer::Ready);
         let beats = Vec::from_iter(is_early.then(|| self.beat(Usage::default())));
-        self.on_child(Up { beats, answers: vec![(self.mesh.id(), answer)] });
+        self.on_child(Up { beats, answers: vec![(self.mesh.id(), answer)], ..Up::default() });
+    }
+
+    /// They go with the next heartbeat or answer.
+    pub fn add_figures(&self, figures: Figures) {
+        self.on_child(Up { figures: Box::new(figures), ..Up::default() });
     }
 
     pub fn on_child(&self, news: Up) {

@@ -33,7 +33,7 @@ impl Counter {
         self.0.fetch_add(count.into(), Ordering::Relaxed);
     }
 
-    fn get(&self) -> u64 {
+    pub fn get(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
 }
@@ -50,6 +50,10 @@ impl Stats {
         let recorded =
             self.fault_us.lock().get_or_insert_with(new).record(waited.as_micros() as u64);
         recorded.expect("the histogram grows to fit");
+    }
+
+    pub fn remote_faults(&self) -> u64 {
+        self.fault_us.lock().as_ref().map_or(0, Histogram::len)
     }
 
     pub fn report(&self, usage: Usage, decisions: Vec<Decision>) -> NodeStats {

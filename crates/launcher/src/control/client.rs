@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
+use tessellate_report::{Live, Run};
 use tessellate_types::{NodeId, Tid};
 
 use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
@@ -26,6 +27,15 @@ pub fn status(job_dir: &Path) -> Result<Status> {
         status.error = Some("the launcher is gone".into());
     }
     Ok(status)
+}
+
+pub fn live(job_dir: &Path) -> Result<Live> {
+    ask(job_dir, &Request::Live)?.with_context(|| no_job(job_dir))
+}
+
+/// Of a running job, so far.
+pub fn report(job_dir: &Path) -> Result<Run> {
+    ask(job_dir, &Request::Report)?.with_context(|| no_job(job_dir))
 }
 
 /// Returns once the thread runs on `node`.
@@ -60,7 +70,10 @@ fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<
         let directory = Directory::open(job_dir)?;
         let socket = UnixStream::connect(directory.join(SOCKET))?;
         // A checkpoint takes as long as it takes.
-        let is_quick = matches!(request, Request::Status | Request::Migrate(..));
+        let is_quick = matches!(
+            request,
+            Request::Status | Request::Live | Request::Report | Request::Migrate(..)
+        );
         socket.set_read_timeout(is_quick.then_some(PATIENCE))?;
         serde_json::to_writer(&socket, request)?;
         socket.shutdown(Shutdown::Write)?;

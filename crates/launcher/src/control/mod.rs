@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, Tid};
 
-pub use client::{checkpoint, drain, join, migrate, status};
+pub use client::{checkpoint, drain, join, live, migrate, report, status};
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
 
@@ -26,6 +26,9 @@ const LAST_STATUS: &str = "status.json";
 enum Request {
     /// Answered with a [`Status`].
     Status,
+    /// These two are answered in the forms of [`tessellate_report`].
+    Live,
+    Report,
     /// This and the rest are answered with a `Result<String, String>`, once done or given up.
     Migrate(Tid, NodeId),
     Checkpoint,

@@ -17,7 +17,7 @@ use tessellate_wire::ToWorker;
 
 use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
 use crate::board::{Board, Wish};
-use crate::{Nodes, Stopped, tell_user};
+use crate::{Nodes, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -86,11 +86,8 @@ impl Control {
             return;
         }
         let last = Status {
-            state: match error {
-                None => State::Finished,
-                Some(error) if error.is::<Stopped>() => State::Stopped,
-                Some(_) => State::Halted,
-            },
+            state: State::after(error),
+            stall: None,
             exit_status: Some(exit_status),
             error: error.map(|error| format!("{error:#}")),
             ..self.board.status()
@@ -112,19 +109,19 @@ impl Control {
         fs::rename(draft, self.directory.join(LAST_STATUS))
     }
 
-    fn answer(&self, mut client: UnixStream) -> Result<()> {
+    fn answer(&self, client: UnixStream) -> Result<()> {
         let user = socket_peercred(&client)?.uid;
         ensure!(user == geteuid() || user.is_root(), "the job is another user's");
         let outcome = match serde_json::from_reader(&client)? {
-            Request::Status => {
-                return Ok(client.write_all(&serde_json::to_vec(&self.board.status())?)?);
-            }
+            Request::Status => return send(client, &self.board.status()),
+            Request::Live => return send(client, &self.board.live()),
+            Request::Report => return send(client, &self.board.report()),
             Request::Migrate(thread, node) => self.migrate(thread, node).map(|()| String::new()),
             Request::Checkpoint => self.order(Ok(Wish::Checkpoint)),
             Request::Drain(node) => self.order(self.wish_to_drain(node)),
             Request::Join(host) => self.order(self.wish_to_join(host)),
         };
-        Ok(client.write_all(&serde_json::to_vec(&outcome.map_err(|why| format!("{why:#}")))?)?)
+        send(client, &outcome.map_err(|why| format!("{why:#}")))
     }
 
     fn order(&self, wish: Result<Wish>) -> Result<String> {
@@ -174,6 +171,10 @@ impl Control {
         }
         bail!("{thread} has not moved after {:.0?}", started.elapsed())
     }
+}
+
+fn send(mut client: UnixStream, answer: &impl serde::Serialize) -> Result<()> {
+    Ok(client.write_all(&serde_json::to_vec(answer)?)?)
 }
 
 fn check_exists(node: NodeId, nodes: usize) -> Result<()> {

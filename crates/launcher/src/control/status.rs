@@ -16,6 +16,8 @@ pub struct Status {
     pub exit_status: Option<u8>,
     /// Why the job halted.
     pub error: Option<String>,
+    /// What the job is waiting for, if it is stalled.
+    pub stall: Option<String>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -44,14 +46,33 @@ pub struct NodeStatus {
     pub guest_bytes: u64,
 }
 
+impl State {
+    pub fn after(error: Option<&anyhow::Error>) -> State {
+        match error {
+            None => State::Finished,
+            Some(error) if error.is::<crate::Stopped>() => State::Stopped,
+            Some(_) => State::Halted,
+        }
+    }
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}, {}", format!("{:?}", self.state).to_lowercase(), self.epoch)?;
+        write!(f, "{}, {}", self.state, self.epoch)?;
         if let Some(status) = self.exit_status {
             write!(f, ", exit status {status}")?;
         }
         if let Some(error) = &self.error {
             write!(f, ": {error}")?;
+        }
+        if let Some(stall) = &self.stall {
+            write!(f, "\nstalled: {stall}")?;
         }
         write!(f, "\n{} checkpoints, {} recoveries", self.checkpoints_committed, self.recoveries)?;
         write!(

@@ -27,6 +27,7 @@ use crate::board::Order;
 use crate::control::NodeStatus;
 use crate::record::Keeper;
 use crate::tell_user;
+use crate::watch::Watch;
 
 /// Larger replies would hold up pokes and small calls.
 const LARGEST_URGENT_REPLY: usize = 16 << 10;
@@ -77,12 +78,13 @@ pub struct Job {
     is_current: Mutex<bool>,
     bulk: Arc<BulkSender>,
     leases: Mutex<Leases>,
+    watch: Watch,
     warnings: Mutex<HashSet<String>>,
     events: Sender<Event>,
 }
 
 impl Job {
-    pub fn new(mesh: Mesh, keeper: Arc<Keeper>, events: Sender<Event>) -> Job {
+    pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> Job {
         let compresses = keeper.record().recipe.shortcuts.compression;
         Job {
             bulk: Arc::new(BulkSender::new(mesh.clone(), compresses)),
@@ -90,6 +92,7 @@ impl Job {
             leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,
             keeper,
+            watch,
             exit_status: OnceLock::new(),
             wants_checkpoint: AtomicBool::new(false),
             post: Mutex::default(),
@@ -185,16 +188,23 @@ impl Job {
         }
     }
 
-    fn on_news(&self, Up { beats, answers }: Up) {
+    fn on_news(&self, Up { beats, answers, figures }: Up) {
         if !beats.is_empty() {
             self.on_heartbeats(&beats);
         }
+        let mut history = self.watch.history.lock();
+        beats.iter().for_each(|beat| history.hear(beat.node, beat.usage));
+        history.add(*figures);
+        drop(history);
         for (node, answer) in answers {
             match answer {
                 Answer::Hello(report) => self.report(Event::Hello(node, report)),
                 Answer::Ready => self.report(Event::Ready(node)),
                 Answer::Checkpoint(progress) => self.on_progress(node, progress),
-                Answer::Finished(stats) => self.report(Event::Finished(node, *stats)),
+                Answer::Finished(stats) => {
+                    self.watch.history.lock().hear(node, stats.usage);
+                    self.report(Event::Finished(node, *stats));
+                }
             }
         }
     }

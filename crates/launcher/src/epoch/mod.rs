@@ -83,7 +83,8 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
         driver.pool.credentials.clone(),
         driver.clock.now(),
     );
-    let job = Arc::new(Job::new(mesh, driver.board.keeper.clone(), events));
+    let job =
+        Arc::new(Job::new(mesh, driver.board.keeper.clone(), driver.board.watch.clone(), events));
     let urgent = members.len().div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
     if driver.recipe.shortcuts.polling {
         idle::allow_polling()?;
@@ -105,6 +106,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     });
     let has_exited = matches!(end, Ok(End::Exited(..)));
     if has_started {
+        driver.board.watch.note_files(&job);
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
         driver.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tessellate_linux::Program;
 use tessellate_origin::{Origin, Source};
+use tessellate_report::EventKind;
 use tessellate_store::{Catalog, Reader};
 use tessellate_types::{NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
@@ -58,6 +59,13 @@ pub fn start(
         damaged.extend(await_loaded(supervisor)?);
     }
 
+    let addresses = Vec::from_iter(scribe.members.iter().map(|it| it.address.clone()));
+    let watch = &driver.board.watch;
+    watch.history.lock().begin_epoch(job.mesh.now(), &addresses, &plan.capacities);
+    watch.note(
+        EventKind::Epoch,
+        format!("{} began on {} node(s)", scribe.client.epoch, addresses.len()),
+    );
     driver.raise_curtain(job)?;
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &driver.recipe))),

@@ -269,6 +269,11 @@ impl Mesh {
         self.0.backlog.bytes() + self.0.shaper.as_ref().map_or(0, Shaper::backlog)
     }
 
+    /// In this epoch, with framing but without what was sent again.
+    pub fn bytes_sent_to(&self, peer: NodeId) -> u64 {
+        Lane::ALL.map(|lane| self.0.channel(Route { peer, lane }).outbox.lock().sent()).iter().sum()
+    }
+
     /// Has `peer` reported as lost if it cannot be reached, even though nothing is sent to it.
     pub fn probe(&self, peer: NodeId) {
         self.0.signal(Route { peer, lane: Lane::Urgent }, Kind::Ping);

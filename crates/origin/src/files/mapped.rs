@@ -1,9 +1,12 @@
 //! The files behind mappings. They stay open for the rest of the job.
 
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -215,5 +218,12 @@ impl Request<'_> {
         let Some(file) = shared else { return Ok(()) };
         let overlap = Overlap { file, bytes: bytes()?, changes };
         if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
+    }
+}
+
+impl Files {
+    pub fn mapped_paths(&self) -> Vec<PathBuf> {
+        let path = |it: &Mapped| OsString::from_vec(it.reader.path().unwrap_or_default()).into();
+        self.mapped.all().iter().map(path).collect()
     }
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::fs::{FileType, OFlags, fcntl_getfl};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Position};
 
@@ -14,6 +14,7 @@ use super::description::Kind;
 use super::read::{Claim, span};
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files};
+use crate::terminal;
 
 pub enum LongWrite {
     Placed { claim: Claim, start: u64 },
@@ -34,7 +35,13 @@ impl Request<'_> {
             && !matches!(at, Position::Socket(_))
             && self.settled.is_none();
         if !is_long {
-            let count = self.transfer(&file, || self.files.write(&file, at, bytes))?;
+            let write = || self.transfer(&file, || self.files.write(&file, at, bytes));
+            let count = match file.file_type {
+                FileType::CharacterDevice if file.kind == Kind::Stream => {
+                    terminal::make_way(&file, bytes, write)?
+                }
+                _ => write()?,
+            };
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {

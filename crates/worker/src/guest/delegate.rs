@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tessellate_emulator::{Step, next_access};
+use tessellate_figures::Doing;
 use tessellate_policy::delegation::{Habits, Tab, TrapCost};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Delegation, Ran};
@@ -129,6 +130,7 @@ impl Guest {
             _ => self.experience.habits.is_own(addr),
         };
         let began = node.now();
+        let shown = self.attention.show(Doing::FoughtPage, addr);
         let has_left = self.visit(ticket, addr, Op::Delegation(Delegation { update, borrow }));
         let at_once = if has_left { None } else { self.mailbox.take() };
         let was_here = at_once.is_some();
@@ -136,6 +138,7 @@ impl Guest {
             let _stalled = self.attention.activity.stall();
             self.mailbox.wait()
         });
+        drop(shown);
         let ran = unpack!(mail, Mail::Delegation(ran) => ran);
         if !was_here || ran == Ran::Unwilling {
             *waited += self.book_journey(addr.page(), ran, began);

@@ -56,6 +56,7 @@ impl Refusal {
 impl Guest {
     /// Serves a fault of the guest's own code.
     pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+        self.last_fault = fault.addr;
         self.tighten_grip();
         self.sight_fault(registers);
         self.is_spinning = self.looks_like_spinning(registers);

@@ -1,6 +1,8 @@
 //! The calling thread's part in a futex operation: see [`tessellate_protocol::futex`].
 
+use tessellate_figures::Doing;
 use tessellate_linux::{Errno, Interrupted, WaitEnd};
+use tessellate_policy::locks::CONTENDED;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_types::{Access, Addr, JobTime};
@@ -36,7 +38,10 @@ impl Guest {
             drop(pins);
             self.let_go();
             let began = self.node.now();
+            let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
+            let shown = self.attention.show(doing, word);
             let outcome = self.sleep_in_queue(ticket, deadline);
+            drop(shown);
             self.book_sleep(word.page(), began);
             match outcome {
                 (End::Woken, _) => {
@@ -98,6 +103,7 @@ impl Guest {
 
     fn wake_some(&self, word: Addr, count: u32, bitset: u32) -> Wake {
         let _stalled = self.attention.activity.stall();
+        let _shown = self.attention.show(Doing::Page, word);
         let (ticket, extent) = (self.mailbox.ticket(), word.page().extent());
         let mut shard = self.node.shard(extent);
         let neighbours_first = self.may_favour_neighbours(&mut shard, extent);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_figures::Doing;
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
@@ -125,7 +126,9 @@ impl Machine for Guest {
 
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {
         let later = self.begin_sleep(deadline);
+        let shown = self.attention.show(Doing::Sleep, Addr::NULL);
         let slept = self.sleep(Patience::UntilWanted, later);
+        drop(shown);
         self.end_sleep(slept.is_ok());
         slept
     }

@@ -62,6 +62,7 @@ struct Guest {
     poller: Poller,
     /// The page and instruction of the last fault, if it was served as a load.
     last_load: Option<(Page, Addr)>,
+    last_fault: Addr,
     grip: Option<Grip>,
     /// Since its last wake, the thread has waited for a page while a hot lock was taken.
     stalled_with_lock: bool,
@@ -134,6 +135,7 @@ impl Guest {
             walks: Walks::default(),
             poller: Poller::default(),
             last_load: None,
+            last_fault: Addr::NULL,
             grip: None,
             stalled_with_lock: false,
             latency: Latency::default(),
@@ -192,6 +194,7 @@ impl Guest {
             true => self.force_one_instruction(&mut thread.registers),
             false => self.vcpu.run(&mut thread.registers),
         };
+        self.attention.activity.beacon.on_trap(&thread.registers);
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_net::Line;
 use tessellate_protocol::loan::Attempt;
 use tessellate_sys::idle;
-use tessellate_types::NodeId;
+use tessellate_types::{Addr, NodeId};
 use tessellate_wire::{CallId, ToLauncher};
 
 use super::{Guest, Patience};
@@ -20,6 +21,7 @@ type Answer = Result<Reply, Interrupted>;
 
 impl Guest {
     pub fn call_origin(&self, caller: Caller, call: Call, patience: Patience) -> Answer {
+        let _shown = self.attention.show(Doing::Call, Addr::NULL);
         // Node 0 is where threads are gathered, so its calls take no longer than they must.
         let stall = || (self.node.id != NodeId(0)).then(|| self.attention.activity.stall());
         while let Call::File(call) = &call {

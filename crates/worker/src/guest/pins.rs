@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tessellate_figures::Doing;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_linux::{Interrupted, Machine};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
-use tessellate_types::{Access, Backing, Extent, Page, PageSet, Region};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Region};
 
 use super::fault::{Miss, Refusal};
 use super::{Guest, Patience};
@@ -103,12 +104,17 @@ impl Guest {
         shard.heat_mut(need.extent).on_fault(need.pages, access, self.is_spinning, began);
         shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
         let at_once = self.mailbox.take();
+        let is_fought =
+            at_once.is_none() && shard.heat(need.extent).bouncing().hot_page().overlaps(need.pages);
         drop(shard);
 
         let mail = match at_once {
             Some(mail) => mail,
             None => {
                 let _stalled = self.attention.activity.stall();
+                let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
+                let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
+                let _shown = self.attention.show(doing, self.exactly(page));
                 let mail =
                     self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
                 let ended = node.now();
@@ -123,6 +129,11 @@ impl Guest {
             Outcome::NoRoom => Err(Setback::NoRoom),
             outcome => unpack!(outcome, Outcome::Pinned => Ok(())),
         }
+    }
+
+    /// Which byte of `page` is wanted, if that is known, so that a report can name a variable.
+    fn exactly(&self, page: Page) -> Addr {
+        if self.last_fault.page() == page { self.last_fault } else { page.addr() }
     }
 
     /// Returns whether any page was blank.

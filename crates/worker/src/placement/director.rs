@@ -53,6 +53,11 @@ impl Director {
         self.place_directory();
         if let Some(Layout { width, reason }) = layout {
             node.on_placement(Message::Width(width));
+            node.sampler.note_layout(tessellate_figures::Layout {
+                at: node.now(),
+                nodes: width,
+                reason: reason.clone(),
+            });
             node.placer.decisions.lock().push(Decision {
                 at: self.began.elapsed(),
                 nodes: width,

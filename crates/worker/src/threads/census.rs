@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
+use tessellate_figures::Doing;
 use tessellate_policy::placement::Sample;
-use tessellate_types::{NodeId, Tid};
+use tessellate_types::{Addr, JobTime, NodeId, Tid};
 
 use super::{Attention, Roster};
+use crate::sampler::{Beacon, Sighting, Waiting};
 
 /// A thread is busy if it was not asleep at two of the last three ticks.
 const RECENT_TICKS: u8 = 0b111;
@@ -18,6 +20,7 @@ const TURN_CPU_TIME: Duration = Duration::from_millis(1);
 
 /// What one thread is doing, for others to see.
 pub struct Activity {
+    pub beacon: Beacon,
     dozing: Arc<AtomicBool>,
     stalled: AtomicBool,
     /// A bit for each tick, with the latest lowest.
@@ -39,6 +42,7 @@ impl Drop for Stalled<'_> {
 impl Activity {
     pub fn new(dozing: Arc<AtomicBool>, placed_by_hand: bool, moves: u64) -> Activity {
         Activity {
+            beacon: Beacon::default(),
             dozing,
             stalled: AtomicBool::new(false),
             history: AtomicU8::new(1),
@@ -62,6 +66,11 @@ impl Activity {
 }
 
 impl Attention {
+    /// The thread is waiting for `addr`, as far as reports are concerned.
+    pub fn show(&self, doing: Doing, addr: Addr) -> Waiting<'_> {
+        self.activity.beacon.show(doing, addr)
+    }
+
     fn is_movable(&self) -> bool {
         !self.activity.placed_by_hand.load(SeqCst) && !self.must_move.load(SeqCst)
     }
@@ -95,6 +104,27 @@ impl Roster {
                 || stalls_left_in_turn.load(Relaxed) == 0
                 || thread.cpu_time() >= TURN_CPU_TIME
         })
+    }
+
+    pub fn sightings(&self, now: JobTime, cores: usize) -> Vec<(Tid, Sighting)> {
+        let state = self.state.lock();
+        let threads = Vec::from_iter(state.threads.iter().map(|(&tid, thread)| {
+            (tid, thread.activity.beacon.sight(now), thread.activity.dozing.load(Relaxed))
+        }));
+        let (is_halted, is_forking) = (state.halted, state.fork.is_some());
+        drop(state);
+        // Where cores are short nobody polls, so one that is awake has its answer and lacks a core.
+        let is_crowded = threads.iter().filter(|(.., dozing)| !dozing).count() > cores;
+        let judge = |(tid, sighting, dozing): (Tid, Sighting, bool)| {
+            let doing = match sighting.doing {
+                _ if is_halted => Doing::Checkpoint,
+                Doing::Computing if dozing || is_forking => Doing::Runtime,
+                _ if is_crowded && !dozing => Doing::Computing,
+                doing => doing,
+            };
+            (tid, Sighting { doing, ..sighting })
+        };
+        threads.into_iter().map(judge).collect()
     }
 
     /// The youngest go. The oldest tend to be those that read, write and hand out work.

@@ -1,0 +1,239 @@
+//! All that the nodes have reported, in a size that does not grow with the job's length.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tessellate_figures::{Figures, Hot, LongWait, SLICE, Totals, group_size, keep_worst, slice_at};
+use tessellate_report::{Event, EventKind, Node, Run, Traffic};
+use tessellate_types::{Capacity, JobTime, NodeId, Usage};
+use tessellate_wire::HEARTBEAT;
+
+/// A longer timeline has its slices joined in pairs.
+const MOST_SLICES: usize = 1024;
+const MOST_EVENTS: usize = 2000;
+/// Of each subject.
+const MOST_SPOTS: usize = 1024;
+/// What is older than this is no longer news.
+const FRESH: Duration = HEARTBEAT.saturating_mul(2);
+
+pub struct History {
+    started: Instant,
+    /// The job clock at `started`.
+    origin: Option<JobTime>,
+    timeline: Vec<Totals>,
+    /// How many of the nodes' slices make one of ours.
+    joined: u64,
+    events: VecDeque<Event>,
+    /// How many events there have been, kept or not.
+    pub event_count: usize,
+    hot: Hot,
+    /// The present period's, and the one before.
+    lately: (Instant, Hot, Hot),
+    earlier_cpu_s: f64,
+    /// By id.
+    pub files: Vec<PathBuf>,
+    /// The rest is of the present epoch. Each node is with when it was last heard.
+    nodes: Vec<(Node, Instant)>,
+    traffic: BTreeMap<(u16, u16), u64>,
+    waits: VecDeque<(Instant, LongWait)>,
+    width: u16,
+}
+
+pub fn seconds(slices: u64) -> f64 {
+    slices as f64 * SLICE.as_secs_f64()
+}
+
+impl History {
+    pub fn new(started: Instant) -> History {
+        let (timeline, events, hot, files, nodes, traffic, waits) = Default::default();
+        let lately = (started, Hot::default(), Hot::default());
+        let (origin, joined, event_count, earlier_cpu_s, width) = (None, 1, 0, 0.0, 1);
+        History {
+            started,
+            origin,
+            timeline,
+            joined,
+            events,
+            event_count,
+            hot,
+            lately,
+            earlier_cpu_s,
+            files,
+            nodes,
+            traffic,
+            waits,
+            width,
+        }
+    }
+
+    pub fn begin_epoch(&mut self, now: JobTime, addresses: &[String], capacities: &[Capacity]) {
+        let since = self.started.elapsed().as_nanos() as u64;
+        self.origin.get_or_insert(JobTime(now.0.saturating_sub(since)));
+        self.earlier_cpu_s = self.cpu_s();
+        let node = |(address, capacity): (&String, &Capacity)| {
+            let node = Node { address: address.clone(), cores: capacity.cores, ..Node::default() };
+            (node, Instant::now())
+        };
+        let old =
+            mem::replace(&mut self.nodes, addresses.iter().zip(capacities).map(node).collect());
+        // Numbers mean other nodes now.
+        if !old.iter().map(|it| &it.0.address).eq(addresses) {
+            self.traffic.clear();
+        }
+        (self.waits, self.width) = (VecDeque::new(), 1);
+    }
+
+    pub fn hear(&mut self, node: NodeId, usage: Usage) {
+        if let Some((node, heard)) = self.nodes.get_mut(node.index()) {
+            (node.cpu_s, *heard) = (usage.cpu.as_secs_f64(), Instant::now());
+            (node.guest_bytes, node.peak_guest_bytes) =
+                (usage.resident_bytes, usage.peak_resident_bytes);
+        }
+    }
+
+    pub fn add(&mut self, figures: Figures) {
+        let (Some(origin), now) = (self.origin, Instant::now()) else { return };
+        for (slice, totals) in figures.slices {
+            *self.slice(slice.saturating_sub(slice_at(origin))) += totals;
+        }
+        for (node, totals) in figures.nodes {
+            if let Some((node, _)) = self.nodes.get_mut(node.index()) {
+                node.total += totals;
+                node.recent = totals;
+            }
+        }
+        figures
+            .traffic
+            .into_iter()
+            .for_each(|(way, it)| *self.traffic.entry(way).or_default() += it);
+        for layout in figures.layouts {
+            let (kind, verb) = match layout.nodes > mem::replace(&mut self.width, layout.nodes) {
+                true => (EventKind::Spread, "spread"),
+                false => (EventKind::Gather, "gathered"),
+            };
+            let text = format!("{verb} on {} node(s): {}", layout.nodes, layout.reason);
+            self.keep(Event { at_s: layout.at.since(origin).as_secs_f64(), kind, text });
+        }
+        self.waits.retain(|(heard, _)| now - *heard < FRESH);
+        self.waits.extend(figures.waits.into_iter().map(|wait| (now, wait)));
+        let (began, present, before) = &mut self.lately;
+        if now - *began >= FRESH {
+            (*began, *before) = (now, mem::take(present));
+        }
+        present.merge(figures.hot.clone(), MOST_SPOTS);
+        self.hot.merge(figures.hot, MOST_SPOTS);
+    }
+
+    fn slice(&mut self, slice: u64) -> &mut Totals {
+        while (slice / self.joined) as usize >= MOST_SLICES {
+            self.timeline = self.timeline.chunks(2).map(|it| it.iter().copied().sum()).collect();
+            self.joined *= 2;
+        }
+        let index = (slice / self.joined) as usize;
+        self.timeline.resize(self.timeline.len().max(index + 1), Totals::default());
+        &mut self.timeline[index]
+    }
+
+    pub fn note(&mut self, kind: EventKind, text: String) {
+        self.keep(Event { at_s: self.wall_s(), kind, text });
+    }
+
+    fn keep(&mut self, event: Event) {
+        if self.events.len() == MOST_EVENTS {
+            self.events.pop_front();
+        }
+        self.event_count += 1;
+        self.events.push_back(event);
+    }
+
+    /// Those that came after the first `count`.
+    pub fn events_after(&self, count: usize) -> Vec<Event> {
+        let old = self.events.len().saturating_sub(self.event_count - count);
+        self.events.iter().skip(old).cloned().collect()
+    }
+
+    /// Seconds since the last such event.
+    pub fn since(&self, kind: EventKind) -> Option<f64> {
+        self.events.iter().rfind(|it| it.kind == kind).map(|it| self.wall_s() - it.at_s)
+    }
+
+    pub fn wall_s(&self) -> f64 {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    fn cpu_s(&self) -> f64 {
+        self.earlier_cpu_s + self.nodes.iter().map(|it| it.0.cpu_s).sum::<f64>()
+    }
+
+    pub fn files_and_first_slice(&self) -> (Vec<PathBuf>, u64) {
+        (self.files.clone(), self.origin.map_or(0, slice_at))
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let node = |(node, heard): &(Node, Instant)| Node {
+            silent_s: heard.elapsed().as_secs_f64(),
+            ..node.clone()
+        };
+        self.nodes.iter().map(node).collect()
+    }
+
+    /// The worst first.
+    pub fn waits(&self) -> Vec<LongWait> {
+        let fresh = self.waits.iter().filter(|(heard, _)| heard.elapsed() < FRESH);
+        let mut waits = fresh.map(|(_, wait)| wait.clone()).collect();
+        keep_worst(&mut waits);
+        waits
+    }
+
+    pub fn recently_hot(&self) -> Hot {
+        let mut hot = self.lately.1.clone();
+        hot.merge(self.lately.2.clone(), MOST_SPOTS);
+        hot
+    }
+
+    /// As much of it as needs no names.
+    pub fn run(&self) -> (Run, Hot) {
+        let group_size = group_size(self.nodes.len() as u16);
+        let groups = 0..(self.nodes.len() as u16).div_ceil(group_size);
+        let sent = |from, to| self.traffic.get(&(from, to)).copied().unwrap_or(0);
+        let bytes = groups.clone().map(|from| groups.clone().map(|to| sent(from, to)).collect());
+        let mut events = Vec::from(self.events.clone());
+        events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let run = Run {
+            wall_s: self.wall_s(),
+            cpu_s: self.cpu_s(),
+            slice_s: seconds(self.joined),
+            timeline: self.timeline.clone(),
+            events,
+            traffic: Traffic { group_size, bytes: bytes.collect() },
+            ..Run::default()
+        };
+        (run, self.hot.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_job_keeps_all_its_time_in_a_bounded_history() {
+        let mut history = History::new(Instant::now());
+        history.begin_epoch(JobTime(0), &[], &[]);
+        let mut totals = Totals::default();
+        totals.remote_faults = 1;
+        for slice in 0..100_000 {
+            history.add(Figures { slices: [(slice, totals)].into(), ..Figures::default() });
+            history.note(EventKind::Checkpoint, slice.to_string());
+        }
+        let (run, _) = history.run();
+        assert_eq!(
+            (run.totals().remote_faults, run.timeline.len(), run.slice_s),
+            (100_000, 782, 12.8)
+        );
+        assert_eq!(run.events.len(), MOST_EVENTS);
+        assert_eq!(history.events_after(99_999)[0].text, "99999");
+    }
+}

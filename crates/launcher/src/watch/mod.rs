@@ -1,0 +1,216 @@
+//! Keeps what the nodes report of their threads, and tells whoever is watching the job.
+//!
+//! Nothing here can hold up the job or change its course.
+
+mod history;
+mod log;
+mod monitor;
+mod scrape;
+mod stall;
+mod symbols;
+
+use std::fs::File;
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+pub use history::History;
+pub use log::log;
+use parking_lot::Mutex;
+use serde_json::json;
+use symbols::Symbols;
+use tessellate_figures::{Hot, Subject};
+use tessellate_origin::terminal;
+use tessellate_report::{EventKind, HotRow, Live, Machines, Node, Run};
+use tessellate_wire::Placement;
+
+use crate::board::Board;
+use crate::control::State;
+use crate::epoch::Job;
+use crate::{VERSION, tell_user};
+
+/// Of each table, in a report and on the screen.
+const REPORTED_ROWS: usize = 25;
+const LIVE_ROWS: usize = 3;
+
+/// How the user wants to follow the job.
+#[derive(Clone, Default)]
+pub struct Watching {
+    pub report: Option<PathBuf>,
+    pub log: Option<PathBuf>,
+    /// Where to serve metrics.
+    pub metrics: Option<String>,
+    /// Even so, only on a terminal.
+    pub progress: bool,
+}
+
+/// Opened before the job starts, so that a bad path or a port in use does not come to light late.
+pub struct Watchers {
+    report: Option<File>,
+    scrapes: Option<TcpListener>,
+    progress: bool,
+}
+
+#[derive(Clone)]
+pub struct Watch {
+    pub history: Arc<Mutex<History>>,
+    symbols: Arc<Mutex<Symbols>>,
+    /// How many events are in the log.
+    logged: Arc<Mutex<usize>>,
+}
+
+impl Watchers {
+    pub fn open(watching: &Watching) -> Result<Watchers> {
+        watching.log.as_deref().map(log::open).transpose()?;
+        let create = |path| File::create(path).with_context(|| cannot_write(path));
+        let listen = |at| TcpListener::bind(at).with_context(|| format!("cannot listen on {at}"));
+        Ok(Watchers {
+            report: watching.report.as_deref().map(create).transpose()?,
+            scrapes: watching.metrics.as_deref().map(listen).transpose()?,
+            progress: watching.progress,
+        })
+    }
+
+    pub fn start(&mut self, board: &Arc<Board>) -> Result<()> {
+        let (job, program) = (board.status().job, board.program());
+        let metrics = self.scrapes.as_ref().map(TcpListener::local_addr).transpose()?;
+        log(
+            "start",
+            json!({ "job": job, "program": program, "version": VERSION, "metrics": metrics }),
+        );
+        self.scrapes.take().map(|listener| scrape::serve(listener, board.clone())).transpose()?;
+        monitor::start(board.clone(), self.progress)
+    }
+
+    /// Also when the job has halted or been stopped, which is when a report is wanted most.
+    pub fn finish(self, board: &Board, state: State, exit_status: u8) {
+        terminal::retire();
+        board.watch.log_events();
+        let wall_s = board.watch.history.lock().wall_s();
+        log("end", json!({ "state": state, "exit_status": exit_status, "wall_s": wall_s }));
+        let Some(mut file) = self.report else { return };
+        let run = Run { state: state.to_string(), ..board.report() };
+        let machines = Machines::like(&run);
+        if let Err(error) = file.write_all(tessellate_report::page(&run, machines).as_bytes()) {
+            tell_user(format_args!("warning: cannot write the report: {error}"));
+        }
+        let _ = writeln!(std::io::stderr(), "\n{}", tessellate_report::summary(&run, machines));
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+impl Watch {
+    pub fn new(started: Instant) -> Watch {
+        Watch {
+            history: Arc::new(Mutex::new(History::new(started))),
+            symbols: Arc::default(),
+            logged: Arc::default(),
+        }
+    }
+
+    pub fn note(&self, kind: EventKind, text: String) {
+        self.history.lock().note(kind, text);
+    }
+
+    /// The origin forgets them when its epoch is given up, and a report may come after that.
+    pub fn note_files(&self, job: &Job) {
+        let files = job.origin().mapped_files();
+        if !files.is_empty() {
+            self.history.lock().files = files;
+        }
+    }
+
+    fn log_events(&self) {
+        let mut logged = self.logged.lock();
+        let history = self.history.lock();
+        let events = history.events_after(std::mem::replace(&mut *logged, history.event_count));
+        drop(history);
+        for event in events {
+            log(event.kind, json!({ "at_s": event.at_s, "text": event.text }));
+        }
+    }
+
+    /// Reads files, so the history must not be locked: the network's threads need it.
+    fn rows(&self, hot: &Hot, subject: Subject, most: usize) -> Vec<HotRow> {
+        let (files, first_slice) = self.history.lock().files_and_first_slice();
+        let mut symbols = self.symbols.lock();
+        symbols.learn(&files, hot.places());
+        let row = |(_, spot): (_, tessellate_figures::Spot)| HotRow {
+            waited_s: spot.micros as f64 / 1e6,
+            fought_s: spot.fought_micros as f64 / 1e6,
+            at_s: history::seconds(spot.slice.saturating_sub(first_slice)),
+            data: symbols.locate(spot.data),
+            code: symbols.locate(spot.code),
+            caller: spot.caller.map(|it| symbols.locate(it)),
+        };
+        hot.ranked(subject).into_iter().take(most).map(row).collect()
+    }
+}
+
+impl Board {
+    /// The run so far.
+    pub fn report(&self) -> Run {
+        let (nodes, state) = (self.nodes(), self.scene.lock().state);
+        let (run, hot) = self.watch.history.lock().run();
+        let rows = |subject| self.watch.rows(&hot, subject, REPORTED_ROWS);
+        Run {
+            program: self.program(),
+            version: VERSION.into(),
+            state: state.to_string(),
+            is_always_spread: self.keeper.record().recipe.placement == Placement::Spread,
+            nodes,
+            pages: rows(Subject::Page),
+            mappings: rows(Subject::Mapping),
+            instructions: rows(Subject::Instruction),
+            locks: rows(Subject::Lock),
+            conditions: rows(Subject::Condition),
+            ..run
+        }
+    }
+
+    /// Without its hot pages and locks.
+    pub fn glance(&self) -> Live {
+        let (status, nodes, program) = (self.status(), self.nodes(), self.program());
+        let history = self.watch.history.lock();
+        Live {
+            program,
+            state: status.state.to_string(),
+            wall_s: history.wall_s(),
+            epoch: status.epoch.0.into(),
+            checkpoints_committed: status.checkpoints_committed,
+            checkpoint_age_s: history.since(EventKind::Checkpoint),
+            recoveries: status.recoveries,
+            stall: status.stall,
+            nodes,
+            ..Live::default()
+        }
+    }
+
+    pub fn live(&self) -> Live {
+        let (live, hot) = (self.glance(), self.watch.history.lock().recently_hot());
+        let rows = |subject| self.watch.rows(&hot, subject, LIVE_ROWS);
+        Live { pages: rows(Subject::Page), locks: rows(Subject::Lock), ..live }
+    }
+
+    fn nodes(&self) -> Vec<Node> {
+        let mut nodes = self.watch.history.lock().nodes();
+        if let Some(job) = self.job() {
+            self.watch.note_files(&job);
+            for (_, node) in job.roster.lock().threads() {
+                nodes.get_mut(node.index()).into_iter().for_each(|it| it.threads += 1);
+            }
+        }
+        nodes
+    }
+
+    fn program(&self) -> String {
+        let program = PathBuf::from(self.keeper.record().recipe.program);
+        program.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+}

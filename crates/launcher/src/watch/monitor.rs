@@ -1,0 +1,81 @@
+//! The thread that looks at the job every second: for stalls, the log and the progress line.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde_json::{Map, json};
+use tessellate_figures::Doing;
+use tessellate_origin::terminal;
+use tessellate_report::{EventKind, Live, progress_line};
+
+use super::{log, stall};
+use crate::board::Board;
+use crate::tell_user;
+
+const TICK: Duration = Duration::from_secs(1);
+const TICKS_BETWEEN_LOGS: u64 = 10;
+/// By now a lost node would have been replaced, or have halted the job, and that been said.
+const TICKS_OF_STALL_TO_TELL: u64 = 35;
+
+pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
+    let mut monitor = Monitor { board, stalled_ticks: 0 };
+    let watch = move || {
+        for tick in 1u64.. {
+            thread::sleep(TICK);
+            let live = monitor.look();
+            if tick.is_multiple_of(TICKS_BETWEEN_LOGS) {
+                log_progress(&live);
+            }
+            if shows_progress {
+                monitor.show(&live);
+            }
+        }
+    };
+    Ok(thread::Builder::new().name("monitor".into()).spawn(watch).map(drop)?)
+}
+
+struct Monitor {
+    board: Arc<Board>,
+    stalled_ticks: u64,
+}
+
+impl Monitor {
+    fn look(&mut self) -> Live {
+        let (board, live) = (&self.board, self.board.glance());
+        let stall = stall::diagnose(&board.watch, &live);
+        board.scene.lock().stall.clone_from(&stall);
+        match (&stall, self.stalled_ticks) {
+            (Some(why), 0) => board.watch.note(EventKind::Stall, format!("stalled: {why}")),
+            (Some(why), TICKS_OF_STALL_TO_TELL) => tell_user(format_args!("stalled: {why}")),
+            (None, 1..) => log("stall_over", json!({ "lasted_s": self.stalled_ticks })),
+            _ => {}
+        }
+        self.stalled_ticks = if stall.is_some() { self.stalled_ticks + 1 } else { 0 };
+        board.watch.log_events();
+        Live { stall, ..live }
+    }
+
+    /// A child writes to the terminal behind our back, so it has it to itself.
+    fn show(&self, live: &Live) {
+        let since = Instant::now() - TICK;
+        match self.board.job().is_some_and(|job| job.origin().has_had_child_since(since)) {
+            true => terminal::clear(),
+            false => terminal::show(|width| progress_line(live, width)),
+        }
+    }
+}
+
+fn log_progress(live: &Live) {
+    let name = |doing| json!(doing).as_str().unwrap_or_default().to_owned();
+    let threads = Doing::ALL.map(|doing| (name(doing), json!(live.now(&[doing]).round() as u64)));
+    let fields = json!({
+        "state": live.state,
+        "wall_s": live.wall_s,
+        "threads": Map::from_iter(threads),
+        "guest_bytes": live.nodes.iter().map(|node| node.guest_bytes).sum::<u64>(),
+        "stall": live.stall,
+    });
+    log("progress", fields);
+}

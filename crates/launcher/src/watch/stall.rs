@@ -1,0 +1,42 @@
+//! Says what a stalled job is waiting for.
+
+use tessellate_figures::{Doing, LongWait};
+use tessellate_report::{Live, Node, time};
+
+use super::Watch;
+
+pub fn diagnose(watch: &Watch, live: &Live) -> Option<String> {
+    if live.state != "running" {
+        return None;
+    }
+    // A lock may be held for long by a thread that is at work, or is waiting for its input.
+    let is_deadlock = Doing::ALL.iter().all(|&it| it.is_for_futex() || live.now(&[it]) == 0.0);
+    let waits = watch.history.lock().waits();
+    let wait = waits.iter().find(|it| it.doing.is_for_page() || is_deadlock);
+    let reasons = [silence(&live.nodes), wait.map(|wait| describe(watch, wait))];
+    reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+}
+
+/// A node passes on the heartbeats of later ones, so the first that is silent is the likeliest cause.
+fn silence(nodes: &[Node]) -> Option<String> {
+    let mut silent = nodes.iter().enumerate().filter(|(_, it)| it.silent_s >= Node::SILENT_S);
+    let (index, Node { address, silent_s, .. }) = silent.next()?;
+    let others = match silent.count() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    Some(format!("waiting for node {index} ({address}){others}, silent for {}", time(*silent_s)))
+}
+
+fn describe(watch: &Watch, wait: &LongWait) -> String {
+    let LongWait { node, thread, doing, waited, data } = wait;
+    let (files, _) = watch.history.lock().files_and_first_slice();
+    let mut symbols = watch.symbols.lock();
+    symbols.learn(&files, [*data].into_iter());
+    let (location, waited) = (symbols.locate(*data), time(waited.as_secs_f64()));
+    let what = match doing {
+        Doing::Lock => format!("the lock at {location}, and no thread is running"),
+        _ => format!("page {:#x} ({location})", data.addr.page_floor().0),
+    };
+    format!("{thread} on {node} has waited {waited} for {what}")
+}

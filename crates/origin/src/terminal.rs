@@ -1,0 +1,72 @@
+//! Shares the launcher's terminal between the guest and a progress line.
+//!
+//! The line is taken away before anything else is written, and drawn only where a line begins. The
+//! cursor is left at its start, so a stranger that writes to the terminal writes over it.
+
+use std::io::stderr;
+use std::os::fd::AsFd;
+
+use parking_lot::Mutex;
+use rustix::process::getpgrp;
+use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
+
+const ERASE_REST: &str = "\x1b[K";
+
+struct Screen {
+    is_shown: bool,
+    is_mid_line: bool,
+    writers: usize,
+    is_retired: bool,
+}
+
+static SCREEN: Mutex<Screen> =
+    Mutex::new(Screen { is_shown: false, is_mid_line: false, writers: 0, is_retired: false });
+
+/// Does nothing unless standard error is a terminal that has us in its foreground. `line` is told
+/// how long it may be.
+pub fn show(line: impl FnOnce(usize) -> String) {
+    let is_dumb = std::env::var_os("TERM").is_some_and(|it| it == "dumb");
+    if is_dumb || tcgetpgrp(stderr()) != Ok(getpgrp()) {
+        return;
+    }
+    let columns = tcgetwinsize(stderr()).map(|it| it.ws_col).ok().filter(|&it| it > 0);
+    let text = line(usize::from(columns.unwrap_or(80)) - 1);
+    let mut screen = SCREEN.lock();
+    if !screen.is_retired && !screen.is_mid_line && screen.writers == 0 {
+        screen.is_shown = true;
+        let _ = rustix::io::write(stderr(), format!("\r{text}{ERASE_REST}\r").as_bytes());
+    }
+}
+
+pub fn clear() {
+    SCREEN.lock().clear();
+}
+
+/// Clears it for good.
+pub fn retire() {
+    let mut screen = SCREEN.lock();
+    screen.is_retired = true;
+    screen.clear();
+}
+
+/// `write` is to put `bytes` in `file`, which may be the terminal.
+pub fn make_way<T>(file: impl AsFd, bytes: &[u8], write: impl FnOnce() -> T) -> T {
+    if bytes.is_empty() || !isatty(file) {
+        return write();
+    }
+    let mut screen = SCREEN.lock();
+    screen.clear();
+    (screen.writers, screen.is_mid_line) = (screen.writers + 1, !bytes.ends_with(b"\n"));
+    drop(screen);
+    let result = write();
+    SCREEN.lock().writers -= 1;
+    result
+}
+
+impl Screen {
+    fn clear(&mut self) {
+        if std::mem::take(&mut self.is_shown) {
+            let _ = rustix::io::write(stderr(), ERASE_REST.as_bytes());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! Explains a job to its user. Everything here turns plain data into text, and talks to no job.
+//!
+//! - A [`Run`] is the whole story so far. It becomes a [`summary`] or a [`page`], each with
+//!   advice and an [`estimate`] for other machines.
+//! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`top`], or
+//!   [`metrics`].
+
+mod advice;
+mod estimate;
+mod html;
+mod live;
+mod metrics;
+mod run;
+mod summary;
+mod words;
+
+pub use estimate::{Estimate, Machines, estimate};
+pub use html::{page, read};
+pub use live::{Live, progress_line, top};
+pub use metrics::metrics;
+pub use run::{Event, EventKind, HotRow, Location, Node, Run, Traffic};
+pub use summary::summary;
+pub use words::{bytes, time};

@@ -1,0 +1,145 @@
+//! What is known of a run. Pipelines read its JSON: add fields freely, but rename none.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tessellate_figures::{Doing, Totals};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Run {
+    /// Without its directory or its arguments, which may say whose data it read.
+    pub program: String,
+    pub version: String,
+    pub state: String,
+    pub wall_s: f64,
+    /// Of the program's threads, in all epochs.
+    pub cpu_s: f64,
+    pub is_always_spread: bool,
+    /// Of the last epoch.
+    pub nodes: Vec<Node>,
+    /// How long each part of the timeline is.
+    pub slice_s: f64,
+    pub timeline: Vec<Totals>,
+    pub events: Vec<Event>,
+    pub traffic: Traffic,
+    pub pages: Vec<HotRow>,
+    pub mappings: Vec<HotRow>,
+    pub instructions: Vec<HotRow>,
+    pub locks: Vec<HotRow>,
+    pub conditions: Vec<HotRow>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Node {
+    pub address: String,
+    pub cores: u32,
+    pub threads: usize,
+    pub cpu_s: f64,
+    pub guest_bytes: u64,
+    pub peak_guest_bytes: u64,
+    pub silent_s: f64,
+    /// Since the epoch began, and in the last second or so.
+    pub total: Totals,
+    pub recent: Totals,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    pub kind: EventKind,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Epoch,
+    Spread,
+    Gather,
+    Checkpoint,
+    Stall,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// How many neighbouring nodes share a row.
+    pub group_size: u16,
+    /// By sender, then by receiver.
+    pub bytes: Vec<Vec<u64>>,
+}
+
+/// Something that threads waited for. All but the times describe one typical wait.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HotRow {
+    pub waited_s: f64,
+    pub fought_s: f64,
+    pub at_s: f64,
+    pub data: Location,
+    pub code: Location,
+    pub caller: Option<Location>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Location {
+    pub address: u64,
+    pub mapping: String,
+    /// The address as `addr2line` and `objdump` know it, if the mapping is of a program or library.
+    pub in_file: Option<u64>,
+    pub symbol: Option<String>,
+}
+
+/// The activities of a thread that has work to do.
+pub const BUSY: [Doing; 5] =
+    [Doing::Computing, Doing::Core, Doing::Page, Doing::FoughtPage, Doing::Lock];
+
+impl Run {
+    pub fn totals(&self) -> Totals {
+        self.timeline.iter().copied().sum()
+    }
+
+    pub fn cores(&self) -> u32 {
+        self.nodes.iter().map(|node| node.cores).sum()
+    }
+
+    pub fn count(&self, kind: EventKind) -> usize {
+        self.events.iter().filter(|event| event.kind == kind).count()
+    }
+
+    /// How much of the time in which threads seemed to compute they really had a core.
+    pub fn share_of_host(&self) -> f64 {
+        (self.cpu_s / self.totals().seconds(&[Doing::Computing])).min(1.0)
+    }
+}
+
+impl Traffic {
+    pub fn total(&self) -> u64 {
+        self.bytes.iter().flatten().sum()
+    }
+}
+
+impl HotRow {
+    /// The instruction, and who called its library.
+    pub fn site(&self) -> String {
+        match &self.caller {
+            Some(caller) => format!("{}, called from {caller}", self.code),
+            None => self.code.to_string(),
+        }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match (&self.symbol, self.in_file) {
+            (Some(symbol), _) => write!(f, "{symbol} in {}", self.mapping),
+            (None, Some(address)) => write!(f, "{}+{address:#x}", self.mapping),
+            (None, None) => write!(f, "{:#x} in {}", self.address, self.mapping),
+        }
+    }
+}
+
+impl Node {
+    /// Three heartbeats have been missed.
+    pub const SILENT_S: f64 = 3.0;
+}

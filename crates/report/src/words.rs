@@ -1,0 +1,62 @@
+//! Names and units, the same wherever they appear.
+
+use tessellate_figures::Doing;
+
+pub fn label(doing: Doing) -> &'static str {
+    match doing {
+        Doing::Computing => "computing",
+        Doing::Core => "waiting for a core",
+        Doing::Page => "waiting for pages",
+        Doing::FoughtPage => "fighting over pages",
+        Doing::Lock => "waiting for locks",
+        Doing::Threads => "waiting for other threads",
+        Doing::Call => "in files and system calls",
+        Doing::Runtime => "waiting for Tessellate",
+        Doing::Checkpoint => "stopped for a checkpoint",
+        Doing::Sleep => "sleeping",
+    }
+}
+
+/// As in JSON.
+pub fn key(doing: Doing) -> String {
+    serde_json::json!(doing).as_str().expect("it has no fields").into()
+}
+
+pub fn time(seconds: f64) -> String {
+    let whole = seconds.round() as u64;
+    match seconds {
+        ..0.9995 => format!("{:.0} ms", seconds * 1e3),
+        ..99.95 => format!("{seconds:.1} s"),
+        ..3599.5 => format!("{} min {} s", whole / 60, whole % 60),
+        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
+pub fn bytes(count: f64) -> String {
+    let power = (count.max(1.0).log(1000.0) as usize).min(4);
+    let digits = usize::from(power > 0);
+    format!("{:.digits$} {}B", count / 1000f64.powi(power as i32), ["", "k", "M", "G", "T"][power])
+}
+
+/// Zero if there is no whole.
+pub fn ratio(part: f64, whole: f64) -> f64 {
+    if whole > 0.0 { part / whole } else { 0.0 }
+}
+
+pub fn percent(part: f64, whole: f64) -> String {
+    format!("{:.0}%", 100.0 * ratio(part, whole))
+}
+
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// Cuts `text` to `width` characters, and keeps a hostile symbol from steering the terminal.
+pub fn fit(text: &str, width: usize) -> String {
+    let mut kept = Vec::from_iter(text.chars().filter(|it| !it.is_control()));
+    if kept.len() > width {
+        kept.truncate(width.saturating_sub(1));
+        kept.push('~');
+    }
+    kept.into_iter().collect()
+}
