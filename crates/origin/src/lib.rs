@@ -211,9 +211,10 @@ impl Origin {
         self.0.table.lock().has_pending(thread)
     }
 
-    /// The files that the guest has mapped, by id.
-    pub fn mapped_files(&self) -> Vec<PathBuf> {
-        self.0.files.mapped_paths()
+    /// The programs and libraries that the guest has mapped, by id. Data files have empty paths: to
+    /// open and close one in this process would drop the guest's POSIX locks on it.
+    pub fn mapped_code(&self) -> Vec<PathBuf> {
+        self.0.files.mapped_code()
     }
 
     pub fn set_usage(&self, usage: Usage) {

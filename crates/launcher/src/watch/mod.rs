@@ -120,7 +120,7 @@ impl Watch {
 
     /// The origin forgets them when its epoch is given up, and a report may come after that.
     pub fn note_files(&self, job: &Job) {
-        let files = job.origin().mapped_files();
+        let files = job.origin().mapped_code();
         if !files.is_empty() {
             self.history.lock().files = files;
         }
@@ -156,6 +156,7 @@ impl Watch {
 impl Board {
     /// The run so far.
     pub fn report(&self) -> Run {
+        self.job().inspect(|job| self.watch.note_files(job));
         let (nodes, state) = (self.nodes(), self.scene.lock().state);
         let (run, hot) = self.watch.history.lock().run();
         let rows = |subject| self.watch.rows(&hot, subject, REPORTED_ROWS);
@@ -193,6 +194,7 @@ impl Board {
     }
 
     pub fn live(&self) -> Live {
+        self.job().inspect(|job| self.watch.note_files(job));
         let (live, hot) = (self.glance(), self.watch.history.lock().recently_hot());
         let rows = |subject| self.watch.rows(&hot, subject, LIVE_ROWS);
         Live { pages: rows(Subject::Page), locks: rows(Subject::Lock), ..live }
@@ -201,7 +203,6 @@ impl Board {
     fn nodes(&self) -> Vec<Node> {
         let mut nodes = self.watch.history.lock().nodes();
         if let Some(job) = self.job() {
-            self.watch.note_files(&job);
             for (_, node) in job.roster.lock().threads() {
                 nodes.get_mut(node.index()).into_iter().for_each(|it| it.threads += 1);
             }

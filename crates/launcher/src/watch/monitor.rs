@@ -44,7 +44,7 @@ struct Monitor {
 impl Monitor {
     fn look(&mut self) -> Live {
         let (board, live) = (&self.board, self.board.glance());
-        let stall = stall::diagnose(&board.watch, &live);
+        let stall = stall::diagnose(board, &live);
         board.scene.lock().stall.clone_from(&stall);
         match (&stall, self.stalled_ticks) {
             (Some(why), 0) => board.watch.note(EventKind::Stall, format!("stalled: {why}")),

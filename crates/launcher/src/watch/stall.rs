@@ -3,17 +3,17 @@
 use tessellate_figures::{Doing, LongWait};
 use tessellate_report::{Live, Node, time};
 
-use super::Watch;
+use crate::board::Board;
 
-pub fn diagnose(watch: &Watch, live: &Live) -> Option<String> {
+pub fn diagnose(board: &Board, live: &Live) -> Option<String> {
     if live.state != "running" {
         return None;
     }
     // A lock may be held for long by a thread that is at work, or is waiting for its input.
     let is_deadlock = Doing::ALL.iter().all(|&it| it.is_for_futex() || live.now(&[it]) == 0.0);
-    let waits = watch.history.lock().waits();
+    let waits = board.watch.history.lock().waits();
     let wait = waits.iter().find(|it| it.doing.is_for_page() || is_deadlock);
-    let reasons = [silence(&live.nodes), wait.map(|wait| describe(watch, wait))];
+    let reasons = [silence(&live.nodes), wait.map(|wait| describe(board, wait))];
     reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
 }
 
@@ -28,7 +28,9 @@ fn silence(nodes: &[Node]) -> Option<String> {
     Some(format!("waiting for node {index} ({address}){others}, silent for {}", time(*silent_s)))
 }
 
-fn describe(watch: &Watch, wait: &LongWait) -> String {
+fn describe(board: &Board, wait: &LongWait) -> String {
+    let watch = &board.watch;
+    board.job().inspect(|job| watch.note_files(job));
     let LongWait { node, thread, doing, waited, data } = wait;
     let (files, _) = watch.history.lock().files_and_first_slice();
     let mut symbols = watch.symbols.lock();

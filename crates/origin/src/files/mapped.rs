@@ -222,8 +222,13 @@ impl Request<'_> {
 }
 
 impl Files {
-    pub fn mapped_paths(&self) -> Vec<PathBuf> {
-        let path = |it: &Mapped| OsString::from_vec(it.reader.path().unwrap_or_default()).into();
-        self.mapped.all().iter().map(path).collect()
+    pub fn mapped_code(&self) -> Vec<PathBuf> {
+        let path = |Mapped { reader, was_shared, .. }: &Mapped| {
+            let mut magic = [0; 4];
+            rustix::io::pread(reader, &mut magic, 0).ok()?;
+            reader.path().ok().filter(|_| magic == *b"\x7fELF" && !was_shared)
+        };
+        let known = self.mapped.all();
+        known.iter().map(|it| OsString::from_vec(path(it).unwrap_or_default()).into()).collect()
     }
 }

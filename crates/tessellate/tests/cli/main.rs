@@ -18,3 +18,4 @@ mod resume;
 mod strangers;
 mod support;
 mod tree;
+mod watching;

@@ -1,0 +1,195 @@
+//! Reports, `top`, metrics, the log, stalls and the progress line.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::live::{LiveJob, WORKER, signal};
+use crate::support::{TESSELLATE, assert_refused, eventually, guest, tessellate};
+
+/// `guests/crowd.c` keeps this beside its hot variable, and on its stacks.
+const SECRET: &str = "GATTACA";
+
+fn path(scratch: &TempDir, name: &str) -> String {
+    format!("{}/{name}", scratch.path().display())
+}
+
+fn report(source: &str) -> Value {
+    let outcome = tessellate(["report", source, "--json"]);
+    serde_json::from_str(&outcome.stdout).unwrap_or_else(|_| panic!("{outcome}"))
+}
+
+fn events(log: &str) -> Vec<Value> {
+    fs::read_to_string(log).unwrap().lines().map(|it| serde_json::from_str(it).unwrap()).collect()
+}
+
+fn has_symbol(location: &Value, name: &str) -> bool {
+    location["symbol"].as_str().is_some_and(|it| it.starts_with(name))
+}
+
+fn names_the_culprits(run: &Value) -> bool {
+    let (page, lock) = (&run["pages"][0], &run["locks"][0]);
+    has_symbol(&page["data"], "shared_counter")
+        && has_symbol(&page["code"], "bump_counter")
+        && has_symbol(&lock["data"], "big_lock")
+        && has_symbol(&lock["caller"], "take_turns")
+}
+
+#[test]
+fn a_report_names_the_hot_page_and_lock_and_a_browser_shows_it() {
+    let scratch = TempDir::new().unwrap();
+    let (page, log) = (path(&scratch, "run.html"), path(&scratch, "log"));
+    // A chain, so that every figure but the first node's is merged on its way.
+    let options = ["--nodes", "3", "--fan-out", "1", "--report", &page, "--log", &log];
+    let mut job = LiveJob::of("crowd", &options);
+    eventually("the culprits", || names_the_culprits(&report(&job.job_dir)).then_some(()));
+    assert!(tessellate(["checkpoint", &job.job_dir]).succeeded());
+    eventually("top to agree", || {
+        let top = tessellate(["top", &job.job_dir]).stdout;
+        (top.contains("running on 3 nodes") && top.contains("big_lock in crowd")).then_some(())
+    });
+    drop(job.launcher.0.stdin.take());
+    assert_eq!((job.await_exit(), &*job.read("stdout")), (0, "ready\nagreed\n"));
+
+    let run = report(&page);
+    assert!(names_the_culprits(&run), "{run}");
+    for node in 0..3 {
+        assert!(run["nodes"][node]["total"]["remote_faults"].as_u64() > Some(0), "{run}");
+        assert!(run["traffic"]["bytes"][node][(node + 1) % 3].as_u64() > Some(0), "{run}");
+    }
+    let summary = job.read("stderr");
+    assert!(summary.contains("little or no gain") && !summary.contains('\x1b'), "{summary}");
+    let kinds = Vec::from_iter(events(&log).iter().map(|it| it["event"].clone()));
+    assert!(["start", "epoch", "checkpoint", "end"].iter().all(|&it| kinds.contains(&it.into())));
+    for text in [&page, &log].map(|it| fs::read_to_string(it).unwrap()) {
+        assert!(!text.contains(SECRET));
+    }
+    check_in_browser(&scratch, &page);
+}
+
+/// A copy of the page is given a script that measures how it was laid out.
+fn check_in_browser(scratch: &TempDir, page: &str) {
+    let html = fs::read_to_string(page).unwrap();
+    assert!(!["src=", "href=", "url(", "@import"].iter().any(|it| html.contains(it)));
+    let probe = r#"<script>
+        const box = (it) => document.querySelector(it).getBoundingClientRect();
+        const drawn = ['#advice li', '#timeline path.lock', '#traffic .sent', '#pages b', '#locks b'];
+        const faults = drawn.filter((it) => !(box(it).width > 1 && box(it).height > 1));
+        if (document.documentElement.scrollWidth > innerWidth) faults.push('too wide');
+        const colours = [...document.querySelectorAll('#timeline path')].map((it) => getComputedStyle(it).fill);
+        if (colours.includes('rgb(0, 0, 0)')) faults.push('no colour');
+        document.title = 'faults: [' + faults + ']';
+    </script>"#;
+    let probed = path(scratch, "probed.html");
+    fs::write(&probed, html.replace("default-src 'none';", "") + probe).unwrap();
+    let output = Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage"])
+        .args(["--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND"])
+        .arg(format!("--user-data-dir={}", path(scratch, "browser")))
+        .args([
+            "--window-size=800,600",
+            "--timeout=60000",
+            "--dump-dom",
+            &format!("file://{probed}"),
+        ])
+        .output()
+        .expect("chromium is installed by scripts/test");
+    let dom = String::from_utf8_lossy(&output.stdout);
+    let title = dom.split_once("<title>").and_then(|(_, rest)| rest.split_once("</title>"));
+    assert_eq!(
+        title.map(|it| it.0),
+        Some("faults: []"),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
+
+#[test]
+fn a_stalled_job_says_which_node_and_page_it_waits_for() {
+    let scratch = TempDir::new().unwrap();
+    let log = path(&scratch, "log");
+    let options = ["--nodes", "3", "--patience", "5m", "--log", &log, "--metrics", "127.0.0.1:0"];
+    let mut job = LiveJob::of("crowd", &options);
+    let address = events(&log)[0]["metrics"].as_str().unwrap().to_owned();
+    let await_metric = |line: &str| {
+        eventually(line, || {
+            let (mut server, mut text) = (TcpStream::connect(&address).unwrap(), String::new());
+            server.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+            server.read_to_string(&mut text).unwrap();
+            assert!(text.starts_with("HTTP/1.1 200") && text.ends_with("# EOF\n"), "{text}");
+            text.replace("{}", "").contains(line).then_some(())
+        })
+    };
+    // One that says nothing must not keep the others out.
+    let _mute = TcpStream::connect(&address).unwrap();
+    await_metric("tessellate_thread_seconds_total{node=\"2\",doing=\"lock\"}");
+    await_metric("tessellate_stalled 0");
+
+    // The job may be caught with its hot pages elsewhere, and then only the node is waited for.
+    let stall = || job.status()["stall"].as_str().map(str::to_owned);
+    eventually("a page to be waited for", || {
+        signal(job.pids[1][WORKER], Signal::STOP);
+        let why =
+            eventually("a stall", || stall().filter(|it| it.contains("waiting for node 1 (")));
+        await_metric("tessellate_stalled 1");
+        let why = stall().unwrap_or(why);
+        signal(job.pids[1][WORKER], Signal::CONT);
+        eventually("the stall to end", || stall().is_none().then_some(()));
+        (why.contains("for page 0x") && why.contains("in crowd")).then_some(())
+    });
+    job.assert_finishes();
+    assert!(
+        ["stall", "stall_over"]
+            .iter()
+            .all(|kind| events(&log).iter().any(|it| it["event"] == *kind))
+    );
+}
+
+/// What a terminal is sent while `command` runs in a shell.
+fn on_terminal(command: &str) -> String {
+    let mut script = Command::new("script");
+    script.args(["--quiet", "--return", "--command", command, "/dev/null"]).env("TERM", "xterm");
+    let output = script.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn progress_is_shown_only_on_a_terminal_and_gives_way_to_the_program() {
+    let (scratch, crowd) = (TempDir::new().unwrap(), guest("crowd"));
+    let (out, err) = (path(&scratch, "out"), path(&scratch, "err"));
+    let run = |options: &str, redirections: &str| {
+        // The program's input ends only when the launcher has had time to draw.
+        let log = path(&scratch, &format!("log{}", options.len() + redirections.len()));
+        let wait = format!("until grep -qs epoch {log}; do sleep 0.1; done; sleep 2.5");
+        let job = format!("{TESSELLATE} run --log {log} {options} -- {}", crowd.display());
+        on_terminal(&format!("({wait}) | {job} {redirections}"))
+    };
+    let cases =
+        [("", ""), ("", &*format!(">{out}")), ("", &*format!("2>{err}")), ("--no-progress", "")];
+    let [shared, alone, redirected, unwanted] = std::thread::scope(|scope| {
+        cases
+            .map(|(options, to)| scope.spawn(move || run(options, to)))
+            .map(|it| it.join().unwrap())
+    });
+    assert!(shared.contains("cores busy") && shared.contains("\r\x1b[Kagreed\r\n"), "{shared:?}");
+    assert!(alone.contains("cores busy") && alone.ends_with("\r\x1b[K"), "{alone:?}");
+    assert_eq!([redirected, unwanted], ["ready\r\nagreed\r\n"; 2]);
+    assert_eq!([out, err].map(|it| fs::read_to_string(it).unwrap()), ["ready\nagreed\n", ""]);
+}
+
+#[test]
+fn mistakes_get_one_line() {
+    let manifest = Path::new(env!("CARGO_MANIFEST_DIR")).join("Cargo.toml");
+    assert_refused(&tessellate(["report", manifest.to_str().unwrap()]), 125, &["not a report"]);
+    assert_refused(&tessellate(["top", "/"]), 125, &["no job is running"]);
+    for option in ["--report", "--log", "--metrics"] {
+        assert_refused(&tessellate(["run", option, "/no/where", "true"]), 125, &["/no/where"]);
+    }
+}
