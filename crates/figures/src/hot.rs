@@ -41,12 +41,13 @@ pub struct Spot {
     pub micros: u64,
     /// The part of that in which the page was being fought over.
     pub fought_micros: u64,
+    /// When the waits were, on average.
+    pub slice: f64,
     /// These describe one of the waits: a typical one, as far as merging can tell.
     pub data: Place,
     pub code: Place,
     /// Where the program called the library that `code` is in.
     pub caller: Option<Place>,
-    pub slice: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,7 +98,8 @@ fn add(table: &mut BTreeMap<Addr, Row>, key: Addr, new: Row) {
         let example = if new.lead > old.lead { new.spot } else { old.spot };
         let micros = old.spot.micros + new.spot.micros;
         let fought_micros = old.spot.fought_micros + new.spot.fought_micros;
-        *old = Row { spot: Spot { micros, fought_micros, ..example }, lead };
+        let shift = (new.spot.slice - old.spot.slice) * new.spot.micros as f64 / micros.max(1) as f64;
+        *old = Row { spot: Spot { micros, fought_micros, slice: old.spot.slice + shift, ..example }, lead };
     };
     table.entry(key).and_modify(merge).or_insert(new);
 }

@@ -75,6 +75,7 @@ pub struct Traffic {
 pub struct HotRow {
     pub waited_s: f64,
     pub fought_s: f64,
+    /// When, on average.
     pub at_s: f64,
     pub data: Location,
     pub code: Location,

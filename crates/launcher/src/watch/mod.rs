@@ -144,7 +144,7 @@ impl Watch {
         let row = |(_, spot): (_, tessellate_figures::Spot)| HotRow {
             waited_s: spot.micros as f64 / 1e6,
             fought_s: spot.fought_micros as f64 / 1e6,
-            at_s: history::seconds(spot.slice.saturating_sub(first_slice)),
+            at_s: history::seconds((spot.slice as u64).saturating_sub(first_slice)),
             data: symbols.locate(spot.data),
             code: symbols.locate(spot.code),
             caller: spot.caller.map(|it| symbols.locate(it)),

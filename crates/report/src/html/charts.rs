@@ -51,7 +51,7 @@ pub fn timeline(run: &Run) -> Markup {
                 span { i class=(key(doing)) {} (label(doing)) " " (percent(totals.seconds(&[doing]), totals.seconds(&Doing::ALL))) }
             }
         }
-        svg #timeline viewBox="0 0 1080 520" role="img" aria-label="Timeline" {
+        svg #timeline viewBox="0 -14 1080 534" role="img" aria-label="Timeline" {
             (stack(run, &columns, "threads", (24.0, 220.0), &threads))
             (stack(run, &columns, "cores computing", (270.0, 60.0), &threads[..1]))
             (stack(run, &columns, "nodes at work", (356.0, 50.0), &[nodes]))
@@ -100,7 +100,7 @@ fn marks(run: &Run) -> Markup {
     };
     html! {
         @for event in &run.events {
-            text.middle.mark x=(x(run, event.at_s)) y="9" { (sign(event.kind)) title { (time(event.at_s)) ": " (event.text) } }
+            text.middle.mark x=(x(run, event.at_s)) y="-2" { (sign(event.kind)) title { (time(event.at_s)) ": " (event.text) } }
         }
     }
 }

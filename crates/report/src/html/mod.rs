@@ -61,9 +61,9 @@ fn estimates(run: &Run, machines: Machines) -> Markup {
     html! {
         @if !rows.is_empty() {
             table #estimates {
-                tr { th.number { "Machines" } th.number { "Speed-up" } th.number { "This input would take" } th { "Main limit" } }
+                tr { th.number { "Machines" } th.number { "Speed-up" } th { "Main limit" } }
                 @for (count, it) in rows {
-                    tr { td.number { (count) } td.number { (format!("{:.1}×", it.speed_up())) } td.number { (time(it.spread_s)) } td { (it.limit()) } }
+                    tr { td.number { (count) } td.number { (format!("{:.1}×", it.speed_up())) } td { (it.limit()) } }
                 }
             }
             p.note {
@@ -122,7 +122,7 @@ fn hot(id: &str, title: &str, rows: &[HotRow], whole_s: f64) -> Markup {
         @if rows.is_empty() { p.note { "No thread was seen waiting." } } @else {
             .scroll { table.hot id=(id) {
                 tr {
-                    @for title in ["Waited", "Share", "Fought", "Seen at"] { th.number { (title) } }
+                    @for title in ["Waited", "Share", "Fought", "Around"] { th.number { (title) } }
                     th { "Typical data" } th { "Typical instruction" }
                 }
                 @for row in rows {

@@ -66,7 +66,8 @@ impl Sampler {
     /// Traffic is counted too, if that was last done `traffic_period` ago.
     fn count(&self, node: &Node, mut totals: Totals, traffic_period: Duration) {
         let (told, now, nodes) = (&mut *self.told.lock(), node.now(), node.plan.nodes);
-        let gain = |told: &mut u64, now: u64| now - mem::replace(told, now);
+        // A dead peer's count goes back to zero.
+        let gain = |told: &mut u64, now: u64| now.saturating_sub(mem::replace(told, now));
         totals.remote_faults = gain(&mut told.remote_faults, node.stats.remote_faults());
         totals.pages_sent = gain(&mut told.pages_sent, node.stats.page_transfers.get());
         let mut traffic = Vec::new();
@@ -132,7 +133,7 @@ fn examine(node: &Node, threads: &[(Tid, Sighting)], micros: u64, now: JobTime) 
             file(
                 &mut hot,
                 kind,
-                Spot { micros, fought_micros, data, code, caller, slice: slice_at(now) },
+                Spot { micros, fought_micros, data, code, caller, slice: slice_at(now) as f64 },
             );
         }
     }
