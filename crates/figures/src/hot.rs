@@ -98,8 +98,12 @@ fn add(table: &mut BTreeMap<Addr, Row>, key: Addr, new: Row) {
         let example = if new.lead > old.lead { new.spot } else { old.spot };
         let micros = old.spot.micros + new.spot.micros;
         let fought_micros = old.spot.fought_micros + new.spot.fought_micros;
-        let shift = (new.spot.slice - old.spot.slice) * new.spot.micros as f64 / micros.max(1) as f64;
-        *old = Row { spot: Spot { micros, fought_micros, slice: old.spot.slice + shift, ..example }, lead };
+        let shift =
+            (new.spot.slice - old.spot.slice) * new.spot.micros as f64 / micros.max(1) as f64;
+        *old = Row {
+            spot: Spot { micros, fought_micros, slice: old.spot.slice + shift, ..example },
+            lead,
+        };
     };
     table.entry(key).and_modify(merge).or_insert(new);
 }

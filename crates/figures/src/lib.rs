@@ -100,7 +100,8 @@ mod tests {
         let place = |addr| Place { addr: Addr(addr), area: Area::Unknown };
         for (addr, micros) in [(1 << 40, 10), (node.into(), 5)] {
             let data = place(addr);
-            let spot = Spot { micros, fought_micros: 0, data, code: data, caller: None, slice: 7.0 };
+            let spot =
+                Spot { micros, fought_micros: 0, data, code: data, caller: None, slice: 7.0 };
             figures.hot.add(Subject::Page, data.addr, spot);
         }
         let doing = if node == 3 { Doing::Page } else { Doing::Lock };
