@@ -52,6 +52,7 @@ busy host; seconds, range of three:
 | SOAPdenovo2 | 3.8-4.6 | 3.9-5.3 |
 | `megahit_core assemble` | 5.3-7.3 | 5.3-9.1 |
 | minimap2 | 12.0-14.9 | 10.1-15.2 |
+| bwa | bwa | | |
 | The stand-in, `larkspur`, before the 50 ms rule below | 6.0-6.8 | 5.5-8.4 |
 
 An earlier series, also before that rule, had the first two 11 to 48% slower in all six pairs. A later one, with it, had
