@@ -52,12 +52,17 @@ busy host; seconds, range of three:
 | SOAPdenovo2 | 3.8-4.6 | 3.9-5.3 |
 | `megahit_core assemble` | 5.3-7.3 | 5.3-9.1 |
 | minimap2 | 12.0-14.9 | 10.1-15.2 |
-| bwa | bwa | | |
+| bwa, range of seven | 0.6-1.5 | **1.4-1.9** |
 | The stand-in, `larkspur`, before the 50 ms rule below | 6.0-6.8 | 5.5-8.4 |
 
 An earlier series, also before that rule, had the first two 11 to 48% slower in all six pairs. A later one, with it, had
 delegation slower in eight pairs of twelve, by 2 to 23% except for one at 77%, and faster in four. So a loss of a few per cent
 is likely, and the noise here is too large to size it.
+
+**bwa's one-second run is plainly slower**, in all seven pairs, and that is not cured. One traced run made only 603 delegated
+accesses. All were trials of about one page, which every node gave up three times, and in one of them two nodes waited some
+90 ms. So the cost seems to be a few long waits and not the traps. My guess is a delegation that waits behind a hold and keeps
+new pins out meanwhile. Rests double, so a run of minutes should hardly notice, but I did not measure one.
 
 ## Stores are never made in a mapped page
 
