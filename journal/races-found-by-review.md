@@ -46,3 +46,32 @@ Linux, after `SIGSTOP` and `SIGCONT`.
 A requeue's count is different, because it is proof. So a waiter that had been requeued returns as if woken, which
 futex(2) allows. Doing that for every waiter was rejected: the program that guesses from the clock would then run on early,
 and a wrong answer is worse than a hang.
+
+## A second review: where the speed work meets the rest
+
+Delegation, custody, sublets, clean pages, huge first touches, couriers, lines and the tree were written side by side, and then
+read together for lock order and for what a cut, a fork, a migration or a change of mapping can come between. That found
+nothing in the memory system. What it found was at the edges. The machine was shared, and heavily loaded.
+
+| Suspicion | Test | Before the fix |
+|---|---|---|
+| The signal that stops a job also kills whoever writes its input, and the last checkpoint holds that false end | `no_checkpoint_holds_the_end_of_an_input_…` | A program that counts its input said 4 for 8 bytes, with status 0, after the `resume` that our own message suggested |
+| The same, through a named pipe | The same test | 4 for 8, after simply running the command again |
+| The wrapper of `malloc` rounds a size before it looks whether it is small | `allocator_sizes` | `malloc(SIZE_MAX)` gave a block of 4 KiB, in a thread that had made others |
+| The launcher asks twice whether the head of a branch has ended, and the second answer to "out of reach" was "gone" | `a_daemon_that_was_out_of_reach_…` | It would not have waited for that lease. Not provoked in a real job |
+
+**A stop trusts no pipe that has just ended.** Nothing tells a reader why its writer went. So if a pipe from outside ended, or a
+named one was open, from a second before the signal onwards, no checkpoint is committed and an exit is not believed either.
+Marking the checkpoint as doubtful instead was only reasoned about: it would replace an older one that may be good. A socket
+that the launcher was given is not watched in this way.
+
+**Tried, and found sound:**
+
+- The wrappers, with C++ built as PIE, not PIE, `-fno-plt`, static, `-lmcheck` and `-fsanitize=undefined`; under `dlmopen` and
+  `RTLD_DEEPBIND`; with jemalloc, mimalloc and `libc_malloc_debug` preloaded. Only glibc 2.36 was tried. `dladdr` finds no
+  library for `malloc`. The address and leak sanitizers stop at their start, since they need addresses that we do not offer.
+- Every guest with `--placement restless --delegation random` and a deep tree, with checkpoints and then with kills.
+- One throwaway guest that mixes hot words, a large mapped file, growing heaps, `mremap`, `munmap` from another node, new threads
+  and forks, in nine mixtures of those options with small budgets. Three of the runs lost 41 workers between them.
+
+Waking a whole convoy is visible only as a spurious wake, which futex(2) tells every caller to expect.

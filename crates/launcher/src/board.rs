@@ -151,7 +151,7 @@ impl Board {
         let Some(&told) = self.told_to_stop.get() else { return Ok(()) };
         let since = told - SIGNAL_SPREAD;
         ensure!(!origin.has_had_child_since(since), "the signal may have reached a child process");
-        ensure!(!origin.has_input_ended_since(since), "the signal may have cut an input short");
+        ensure!(!origin.may_have_lost_pipe_since(since), "the signal may have cut a pipe short");
         Ok(())
     }
 

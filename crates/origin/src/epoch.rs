@@ -134,10 +134,11 @@ impl Origin {
         has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)
     }
 
-    /// Whether a pipe that the launcher was given has come to its end since then.
-    pub fn has_input_ended_since(&self, moment: Instant) -> bool {
-        let rollback = self.0.files.rollback.as_ref();
-        rollback.is_some_and(|it| it.host.streams.has_input_ended_since(moment))
+    /// Whether a pipe from outside the job may have come to its end since then.
+    pub fn may_have_lost_pipe_since(&self, moment: Instant) -> bool {
+        let Files { rollback, named_pipes, .. } = &self.0.files;
+        named_pipes.was_any_open_since(moment)
+            || rollback.as_ref().is_some_and(|it| it.host.streams.has_input_ended_since(moment))
     }
 
     /// No recovery will go back further than this. Starts to release the output that it holds.

@@ -11,6 +11,7 @@ use rustix::fs::{FileType, Mode, OFlags, Stat};
 use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
+use super::named_pipes::OpenPipe;
 use crate::undo::Tracked;
 
 /// The major number of `/dev/null`, `/dev/zero` and their like.
@@ -36,6 +37,7 @@ pub struct Description {
     pub habit: Mutex<Habit>,
     /// For a directory: whether it is clear of the trees in which names are made up.
     pub is_ordinary: OnceLock<bool>,
+    pub named_pipe: OnceLock<OpenPipe>,
 }
 
 /// What a checkpoint must know of an object, and the kernel will not say.
@@ -120,6 +122,7 @@ impl Description {
             orphan: OnceLock::new(),
             habit: Mutex::default(),
             is_ordinary: OnceLock::new(),
+            named_pipe: OnceLock::new(),
         })
     }
 

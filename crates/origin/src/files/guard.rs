@@ -68,6 +68,7 @@ impl Files {
             }
             FileType::Fifo if host.given.passed(file.inode).is_none() => {
                 if let Some(name) = Location::of(file) {
+                    file.named_pipe.get_or_init(|| self.named_pipes.open());
                     tracker.irreversible(format!("has used the named pipe {}", name.display()))?;
                 }
             }

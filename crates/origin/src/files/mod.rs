@@ -13,6 +13,7 @@ mod loans;
 mod look;
 mod made_up;
 mod mapped;
+mod named_pipes;
 mod open;
 mod read;
 mod request;
@@ -39,6 +40,7 @@ use tessellate_types::Tid;
 
 use self::loans::Loans;
 use self::mapped::MappedFiles;
+use self::named_pipes::NamedPipes;
 use self::request::{Request, Stop};
 use self::table::Table;
 use crate::cancel::Cancel;
@@ -50,6 +52,7 @@ use crate::{Asker, Job, Served};
 pub(crate) struct Files {
     tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
     mapped: MappedFiles,
+    pub named_pipes: NamedPipes,
     pub loans: Arc<Loans>,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
@@ -86,6 +89,7 @@ impl Files {
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
+            named_pipes: NamedPipes::default(),
             loans: Arc::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),

@@ -93,15 +93,19 @@ fn piped_input_is_not_taken_to_be_the_same() {
 
 #[test]
 fn no_checkpoint_holds_the_end_of_an_input_whose_writer_the_signal_killed() {
-    let desk = Desk::new();
-    let program = "bash -c 'while read -t 0.01 || [ $? != 1 ]; do echo >> log; done; \
+    const WRITER: &str = "(echo half; sleep 600)";
+    let program = "bash -c 'while read -t 0.01 || [ $? != 1 ]; do echo >> log; done < $0; \
                    while :; do echo all >> log; done'";
-    let launcher = desk.start(&format!("{RUN} -n 2 -- {program} < <(echo half; sleep 600)"));
-    desk.await_progress(2);
-    kill_process_group(Pid::from_child(&launcher.0), Signal::TERM).unwrap();
-    desk.assert_ends(launcher, 143);
-    assert_eq!(desk.status()["checkpoints_committed"], 0);
-    desk.await_no_process();
+    for input in [format!("/dev/stdin < <{WRITER}"), format!("named 3< <({WRITER} > named)")] {
+        let desk = Desk::new();
+        desk.succeed("mkfifo named");
+        let launcher = desk.start(&format!("{RUN} -n 2 -- {program} {input}"));
+        desk.await_progress(2);
+        kill_process_group(Pid::from_child(&launcher.0), Signal::TERM).unwrap();
+        desk.assert_ends(launcher, 143);
+        assert_eq!(desk.status()["checkpoints_committed"], 0, "{input}");
+        desk.await_no_process();
+    }
 }
 
 #[test]
