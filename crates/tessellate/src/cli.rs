@@ -199,6 +199,9 @@ pub struct RunArguments {
     /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
     #[arg(long)]
     pub no_room_to_grow: bool,
+    /// Change the host's protection each time that a heap grows, to measure what doing it ahead gains
+    #[arg(long)]
+    pub no_open_ahead: bool,
     /// Compress neither large checkpoints nor input that waits for the network
     #[arg(long)]
     pub no_compression: bool,

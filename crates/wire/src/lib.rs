@@ -135,6 +135,8 @@ pub struct Shortcuts {
     pub rousing: bool,
     /// A mapping that had to move in order to grow goes where it can grow again.
     pub room_to_grow: bool,
+    /// The host's protection is opened ahead of a heap that grows by `mprotect`.
+    pub open_ahead: bool,
     /// Large checkpoints are compressed, and so are files that are read faster than the link goes.
     pub compression: bool,
     /// While threads are gathered on one node, the whole directory is kept there too.

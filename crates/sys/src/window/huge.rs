@@ -7,6 +7,7 @@ use std::fs;
 
 use tessellate_types::{Addr, Span};
 
+use super::access;
 use super::reservation::Reservation;
 
 pub const HUGE_PAGE_SIZE: u64 = 2 << 20;
@@ -48,8 +49,9 @@ impl Huge {
     pub fn collapse(&self, window: &Reservation, span: Span) -> bool {
         // The process's other faults wait while the kernel copies, and in a virtual machine the
         // first touch of a frame can take ten times as long as that. So touch one first, and free
-        // it just in time to be chosen.
-        let _ = self.scratch.advise(self.aligned, libc::MADV_POPULATE_WRITE);
+        // it just in time to be chosen. A store takes no lock that `mprotect` would wait for.
+        // SAFETY: no Rust object lives in the reservation.
+        let _ = unsafe { access::write(self.aligned, self.aligned.start, &[0]) };
         let _ = self.scratch.advise(self.aligned, libc::MADV_DONTNEED);
         window.advise(span, MADV_COLLAPSE).is_ok()
     }

@@ -110,10 +110,14 @@ impl Guest {
                 && region.span.start < span.start
                 && region.span.end == span.end
         };
-        if self.node.plan.read_ahead
+        let may_be_growth = self.node.plan.read_ahead
             && prot == Prot::READ_WRITE
             && span.len() <= Extent::SIZE
-            && self.node.view.region(span.start - 1).is_some()
+            && self.node.view.region(span.start - 1).is_some();
+        if may_be_growth && self.node.plan.shortcuts.open_ahead {
+            self.node.open_ahead(span);
+        }
+        if may_be_growth
             && self.node.keeps_directory()
             && self.ask_rights(span.start).is_some_and(|region| is_growth(&region))
         {

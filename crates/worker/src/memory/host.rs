@@ -96,6 +96,7 @@ impl Host for Driver<'_> {
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
         }
+        spans(extent, pages).for_each(|span| self.node.view.shut_if_ajar(span));
         content.install(self.node.window, extent, pages, access);
         if access == Access::Write {
             self.note_writable(extent, pages);

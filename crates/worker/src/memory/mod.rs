@@ -36,7 +36,7 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, HugeBets, Lookups, Updates, Worth};
 use tessellate_protocol::coherence::{Holdings, Piece, Shard};
-use tessellate_types::{Access, Addr, Extent, NodeId, PAGE_SIZE, Page, WINDOW};
+use tessellate_types::{Access, Addr, Extent, NodeId, PAGE_SIZE, Page, Span, WINDOW};
 use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
@@ -150,6 +150,17 @@ impl Node {
     pub fn shard(&'static self, extent: Extent) -> Locked {
         let state = self.memory.shards[shard_index(extent)].lock();
         Locked { node: self, state, _errands: Due(self) }
+    }
+
+    /// Prepares for a heap to grow over `span`, and on to the end of its extent.
+    pub fn open_ahead(&'static self, span: Span) {
+        for extent in Extent::covering(span) {
+            let ahead = Span { start: span.start.max(extent.span().start), ..extent.span() };
+            let shard = self.shard(extent);
+            if (shard.holdings(extent).resident & extent.pages_in(ahead)).is_empty() {
+                self.view.set_ajar(ahead);
+            }
+        }
     }
 
     /// See [`Shard::cut`].
