@@ -37,6 +37,32 @@ static void is_the_same_for_all(void) {
     join(start(grow_and_lose_it));
 }
 
+static void fill_the_rest(void) {
+    OK(mprotect(top, STEPS * PAGE, READ_WRITE));
+    memset(top, 9, STEPS * PAGE);
+    OK(mprotect(top, STEPS * PAGE, PROT_NONE));
+}
+
+static void grow_by_a_page(void) {
+    OK(mprotect(top, PAGE, READ_WRITE));
+    *top = 7;
+    top += PAGE;
+    CHECK_EQ(attempt(LOAD, top), FORBIDDEN);
+    CHECK_EQ(attempt(STORE, top + PAGE), FORBIDDEN);
+}
+
+/* What lies beyond the top is forbidden even if it has content, wherever that is. */
+static void grow_towards_old_content(void) {
+    top = heap = map_pages(2 * STEPS, PROT_NONE);
+    REPEAT(3) grow_by_a_page();
+    fill_the_rest();
+    REPEAT(3) grow_by_a_page();
+    join(start(fill_the_rest));
+    REPEAT(STEPS / 2) grow_by_a_page();
+    CHECK_EQ(top[-1], 9);
+}
+
 int main(void) {
+    RUN(everywhere(grow_towards_old_content));
     for (int round = 0; round < 5; round++) RUN(is_the_same_for_all());
 }

@@ -1,7 +1,7 @@
 // A thread keeps its registers, thread-local storage and id, whatever it is doing when it is moved.
 //
 // The compiler is kept away from the vector and x87 registers, and nothing between loading and
-// storing them calls the C library, so only the kernel or the runtime could change them.
+// storing them calls more of the C library than a bare wrapper, so only the kernel or the runtime could change them.
 // flags: -mgeneral-regs-only
 #include "guest.h"
 #include <linux/futex.h>
@@ -119,6 +119,13 @@ static void sleeping(void) {
     OK(bare_syscall(SYS_nanosleep, (long)&span, 0, 0, 0));
 }
 
+// The C library's calls take a shorter way into the runtime.
+static void calling(void) {
+    REPEAT(2000) CHECK(gettid() > 0);
+    struct timespec span = timespec_of(MS);
+    OK(nanosleep(&span, NULL));
+}
+
 // A handler starts with the default modes, and what it loads does not outlast it.
 HANDLER(use_other_values) {
     uint32_t mxcsr;
@@ -162,5 +169,6 @@ int main(void) {
     for (int i = 0; i < 8; i++) CHECK_EQ(contended[i][0], 2 * ROUNDS * THREADS);
     RUN(survives(waiting));
     RUN(survives(sleeping));
+    RUN(survives(calling));
     RUN(survives(in_a_handler));
 }

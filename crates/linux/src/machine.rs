@@ -99,6 +99,12 @@ pub trait Machine {
         panic!("this machine cannot pad allocations")
     }
 
+    /// A word outside the window, at the same address on every node. Code that jumps through it, with
+    /// the address of a `syscall` instruction in `rcx`, makes that call. `r11` and the flags are lost.
+    fn call_entrance(&self) -> Option<Addr> {
+        None
+    }
+
     // Futexes. Words are aligned. Private and shared futexes are the same thing.
 
     /// `EAGAIN` if the word is not `expected`. Can be interrupted.

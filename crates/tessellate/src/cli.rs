@@ -202,6 +202,9 @@ pub struct RunArguments {
     /// Change the host's protection each time that a heap grows, to measure what doing it ahead gains
     #[arg(long)]
     pub no_open_ahead: bool,
+    /// Leave glibc's code as it is, so that each of its system calls is a signal
+    #[arg(long)]
+    pub no_direct_calls: bool,
     /// Compress neither large checkpoints nor input that waits for the network
     #[arg(long)]
     pub no_compression: bool,

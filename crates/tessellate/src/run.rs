@@ -145,6 +145,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
             rousing: !arguments.no_rousing,
             room_to_grow: !arguments.no_room_to_grow,
             open_ahead: !arguments.no_open_ahead,
+            direct_calls: !arguments.no_direct_calls,
             compression: !arguments.no_compression,
             custody: !arguments.no_custody,
             pipelined_mappings: !arguments.no_pipelined_mappings,

@@ -137,6 +137,8 @@ pub struct Shortcuts {
     pub room_to_grow: bool,
     /// The host's protection is opened ahead of a heap that grows by `mprotect`.
     pub open_ahead: bool,
+    /// glibc's system calls reach the runtime without a signal.
+    pub direct_calls: bool,
     /// Large checkpoints are compressed, and so are files that are read faster than the link goes.
     pub compression: bool,
     /// While threads are gathered on one node, the whole directory is kept there too.

@@ -36,6 +36,8 @@ pub struct Elf {
     pub interpreter: Option<Range<u64>>,
     pub executable_stack: bool,
     pub dynamic: Option<Addr>,
+    /// The sorted table of functions that unwinders search.
+    pub unwind_table: Option<Addr>,
 }
 
 #[derive(Debug)]
@@ -95,6 +97,7 @@ impl Elf {
             segments,
             interpreter: interpreter.transpose()?,
             dynamic: of_kind(abi::PT_DYNAMIC).next().map(|entry| Addr(entry.p_vaddr)),
+            unwind_table: of_kind(abi::PT_GNU_EH_FRAME).next().map(|entry| Addr(entry.p_vaddr)),
             executable_stack: of_kind(abi::PT_GNU_STACK)
                 .any(|entry| entry.p_flags & abi::PF_X != 0),
         })

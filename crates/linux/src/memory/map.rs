@@ -38,8 +38,11 @@ pub fn mmap(
     let start = shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?;
     shared_files::warn_of_children(cx, mapping)?;
     // The kernel ignores this flag, and only the dynamic linker still gives it.
-    let is_library = has(libc::MAP_DENYWRITE) && offset == 0 && mapping.sharing == Sharing::Private;
-    if is_library && cx.machine.cluster().relink.pad_allocations {
+    let is_library = has(libc::MAP_DENYWRITE) && mapping.sharing == Sharing::Private;
+    if is_library && has(MAP_FIXED) && mapping.prot.covers(Prot::EXEC) {
+        loader::shorten_calls(cx.machine, Span::at(Addr(start), len), offset)?;
+    }
+    if is_library && offset == 0 && cx.machine.cluster().relink.pad_allocations {
         loader::wrap_allocator(cx.machine, Span::at(Addr(start), len))?;
     }
     Ok(start)

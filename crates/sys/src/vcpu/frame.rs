@@ -7,9 +7,10 @@ use std::ptr::{self, NonNull};
 
 use libc::{mcontext_t, siginfo_t, stack_t};
 use linux_raw_sys::general::SS_AUTODISARM;
-use linux_raw_sys::prctl::{PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, PR_SYS_DISPATCH_ON};
+use linux_raw_sys::prctl::{PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, PR_SYS_DISPATCH_ON, SYSCALL_DISPATCH_FILTER_BLOCK};
 use tessellate_types::Registers;
 
+use super::direct::{self, OwnFrame};
 use super::switch::{self, Switch};
 use crate::{arch, checked, signals};
 
@@ -18,10 +19,24 @@ thread_local!(static IN_USE: Cell<bool> = const { Cell::new(false) });
 /// The code and stack selectors of a 64-bit program, as a frame packs them.
 const LONG_MODE_SELECTORS: i64 = 0x33 | 0x2b << 48;
 
+/// How a guest came back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrival {
+    Signal,
+    DirectCall,
+    /// It never left.
+    OwedKick,
+}
+
 /// The pointer keeps it on its thread, whose settings it puts back when dropped.
 pub struct Frame {
     switch: NonNull<Switch>,
+    /// The guest's.
     gs_base: u64,
+    /// What GS really holds while the guest's is zero.
+    unused_gs: u64,
+    /// The guest came by a direct call, and kicks have not been blocked since.
+    is_open_to_kicks: bool,
     old_mask: u64,
     old_stack: stack_t,
 }
@@ -32,7 +47,7 @@ impl Frame {
         signals::install_handlers();
         let old_mask = signals::replace_mask(signals::runtime_mask());
         let old_stack = replace_stack(None).expect("asking for the signal stack cannot fail");
-        let mut frame = Frame { switch: allocate(has_fsgsbase), gs_base: 0, old_mask, old_stack };
+        let mut frame = Frame { switch: allocate(has_fsgsbase), gs_base: 0, unused_gs: 0, is_open_to_kicks: false, old_mask, old_stack };
         // A new thread inherits GS from its creator, which may have been running a guest.
         frame.set_gs_base(0);
         frame.make_first().map_err(|error| format!("cannot set up a signal stack: {error}"))?;
@@ -50,10 +65,38 @@ impl Frame {
         // SAFETY: the handlers are installed and the stack is armed, so this returns, with a frame.
         // The kernel's signal mask is the first word of libc's.
         unsafe {
+            (*switch).selector = SYSCALL_DISPATCH_FILTER_BLOCK as u8;
             switch::enter(switch);
             (&raw mut (*(*switch).context).uc_sigmask).cast::<u64>().write(signals::guest_mask());
         }
         Ok(())
+    }
+
+    pub fn allow_direct_calls(&mut self) {
+        let switch = self.switch.as_ptr();
+        if self.has_fsgsbase() && self.unused_gs == 0 {
+            // SAFETY: until now the frame has always been the kernel's.
+            unsafe {
+                let frame = OwnFrame::copy_of((*switch).context, self.xsave_pointer());
+                (*switch).own_frame = Box::into_raw(frame);
+            }
+            self.unused_gs = switch as u64;
+            self.set_gs_base(self.gs_base);
+        }
+    }
+
+    /// Whether a kick came during a direct call. Kicks must be blocked.
+    fn take_owed_kick(&mut self) -> bool {
+        let plain = direct::plain_way_out();
+        // SAFETY: the switch is ours, and no handler can be changing it.
+        unsafe { (&raw mut (*self.switch.as_ptr()).way_out).replace(plain) != plain }
+    }
+
+    /// Without the kernel, only what an ordinary call leaves behind can be put back.
+    fn can_go_back(&self, registers: &Registers) -> bool {
+        let flags = self.context().gregs[libc::REG_EFL as usize] as u64;
+        self.is_open_to_kicks
+            && (registers.rip, registers.rflags, registers.gs_base) == (registers.rcx, flags, 0)
     }
 
     fn trap_syscalls(&self) -> io::Result<()> {
@@ -75,9 +118,16 @@ impl Frame {
         is_valid(registers.fs_base) && is_valid(registers.gs_base)
     }
 
-    /// Runs the guest until the next signal.
-    pub fn run(&mut self, registers: &mut Registers) {
+    /// Runs the guest until the next signal or direct call.
+    pub fn run(&mut self, registers: &mut Registers) -> Arrival {
         assert!(self.accepts(registers));
+        let goes_back = self.can_go_back(registers);
+        if std::mem::take(&mut self.is_open_to_kicks) && !goes_back {
+            signals::replace_mask(signals::runtime_mask());
+            if self.take_owed_kick() {
+                return Arrival::OwedKick;
+            }
+        }
         if registers.gs_base != self.gs_base {
             self.set_gs_base(registers.gs_base);
         }
@@ -87,25 +137,37 @@ impl Frame {
 
         let switch = self.switch.as_ptr();
         // SAFETY: the frame is the kernel's own, changed only in ways that it accepts, and FS is
-        // valid. Whatever the guest does ends in a signal, whose handler restores the host's state.
-        unsafe {
+        // valid. Whatever the guest does ends in a signal or a direct call, and either restores the
+        // host's state.
+        self.is_open_to_kicks = unsafe {
             (*switch).guest_fs = registers.fs_base;
-            switch::enter(switch);
+            if goes_back { direct::go_back(switch) } else { switch::enter(switch) }
             registers.fs_base = (*switch).guest_fs;
-        }
+            (*switch).info.is_null()
+        };
 
         let saved = &self.context().gregs;
         saved.iter().zip(in_frame_order(registers)).for_each(|(slot, r)| *r = *slot as u64);
         if self.has_fsgsbase() {
             // SAFETY: the kernel has enabled the instruction.
             unsafe { asm!("rdgsbase {}", out(reg) self.gs_base, options(nomem, nostack)) };
+            if self.gs_base == self.unused_gs {
+                self.gs_base = 0;
+            }
             registers.gs_base = self.gs_base;
         }
+        if self.is_open_to_kicks {
+            return Arrival::DirectCall;
+        }
+        // If one was owed, the guest got no further than the threshold, which counts as a kick.
+        self.take_owed_kick();
+        Arrival::Signal
     }
 
-    /// The runtime makes no use of GS, so the guest's stays loaded.
+    /// The runtime's own code makes no use of GS, so the guest's stays loaded.
     fn set_gs_base(&mut self, base: u64) {
         self.gs_base = base;
+        let base = if base == 0 { self.unused_gs } else { base };
         if self.has_fsgsbase() {
             // SAFETY: the kernel has enabled the instruction, and the base is canonical.
             unsafe { asm!("wrgsbase {}", in(reg) base, options(nomem, nostack)) };
@@ -125,6 +187,7 @@ impl Frame {
         self.context().gregs[libc::REG_CSGSFS as usize] as u16 == LONG_MODE_SELECTORS as u16
     }
 
+    /// Only just after [`Arrival::Signal`].
     pub fn info(&self) -> &siginfo_t {
         // SAFETY: it is in the frame, which changes only in methods that borrow us mutably.
         unsafe { &*(*self.switch.as_ptr()).info }
@@ -167,10 +230,15 @@ impl Drop for Frame {
         let (option, off) = (PR_SET_SYSCALL_USER_DISPATCH as i32, u64::from(PR_SYS_DISPATCH_OFF));
         // SAFETY: it takes only numbers. It fails only where it could never be turned on.
         unsafe { libc::prctl(option, off, 0_u64, 0_u64, 0_u64) };
+        self.unused_gs = 0;
+        self.set_gs_base(0);
         replace_stack(Some(&self.old_stack)).expect("the old signal stack was valid");
         signals::replace_mask(self.old_mask);
-        // SAFETY: it came from a box, and the kernel no longer refers to it.
-        drop(unsafe { Box::from_raw(self.switch.as_ptr()) });
+        // SAFETY: both came from boxes, and the kernel no longer refers to them.
+        unsafe {
+            let switch = Box::from_raw(self.switch.as_ptr());
+            drop(NonNull::new(switch.own_frame).map(|frame| Box::from_raw(frame.as_ptr())));
+        }
         IN_USE.set(false);
     }
 }
@@ -182,6 +250,7 @@ fn allocate(has_fsgsbase: bool) -> NonNull<Switch> {
     unsafe {
         switch.cast::<u8>().write_bytes(0, std::mem::offset_of!(Switch, stack));
         (*switch).has_fsgsbase = has_fsgsbase;
+        (*switch).way_out = direct::plain_way_out();
         checked(libc::syscall(libc::SYS_arch_prctl, arch::GET_FS, &raw mut (*switch).host_fs))
             .expect("a thread can ask for its own FS");
         NonNull::new_unchecked(switch)

@@ -2,6 +2,7 @@
 
 mod deadline;
 mod decode;
+pub(crate) mod direct;
 mod frame;
 mod kicker;
 pub(crate) mod switch;
@@ -15,7 +16,7 @@ use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
-use frame::Frame;
+use frame::{Arrival, Frame};
 pub use kicker::Kicker;
 pub use xsave::InvalidVectorState;
 use xsave::Layout;
@@ -68,6 +69,15 @@ impl Vcpu {
         } else {
             Err("this node cannot trap CPUID, so it cannot hide its CPU's features".into())
         }
+    }
+
+    /// Lets the guest make a system call without a signal, by a jump through
+    /// [`vdso::CALL_ENTRANCE`] with the address of its `syscall` instruction in `rcx`.
+    ///
+    /// Kicks may then interrupt the runtime's own system calls, and a guest that has left GS at zero
+    /// finds otherwise with `rdgsbase`.
+    pub fn allow_direct_calls(&mut self) {
+        self.frame.allow_direct_calls();
     }
 
     pub fn kicker(&self) -> Kicker {
@@ -136,8 +146,11 @@ impl Vcpu {
             let trap_number = GENERAL_PROTECTION_VECTOR;
             return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
         }
-        self.frame.run(registers);
-        let trap = self.classify(registers);
+        let trap = match self.frame.run(registers) {
+            Arrival::Signal => self.classify(registers),
+            Arrival::DirectCall => return Some(Trap::Syscall),
+            Arrival::OwedKick => return Some(Trap::Kicked),
+        };
         let was_in_gate = vdso::leave_gate(registers, self.frame.xsave_area());
         match trap {
             // The host's vDSO cannot read this machine's clock.
@@ -160,6 +173,12 @@ impl Vcpu {
         }
         if !self.frame.was_in_long_mode() {
             return Trap::Exception(refusal(libc::SIGILL));
+        }
+        if direct::is_on_threshold(registers.rip) {
+            registers.rip = registers.rcx;
+            if signal != libc::SIGTRAP {
+                return Trap::Kicked;
+            }
         }
         match signal {
             signals::KICK => Trap::Kicked,

@@ -120,6 +120,10 @@ impl Machine for Guest {
         tessellate_sys::padding::code()
     }
 
+    fn call_entrance(&self) -> Option<Addr> {
+        self.node.plan.shortcuts.direct_calls.then_some(tessellate_sys::vdso::CALL_ENTRANCE)
+    }
+
     fn vdso(&self) -> Option<&'static [u8]> {
         self.node.plan.shortcuts.vdso.then(tessellate_sys::vdso::image)
     }

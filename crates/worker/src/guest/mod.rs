@@ -118,7 +118,10 @@ impl Guest {
         placed_by_hand: bool,
         moves: u64,
     ) -> Guest {
-        let Host { vcpu, lease_end } = host;
+        let Host { mut vcpu, lease_end } = host;
+        if node.plan.shortcuts.direct_calls {
+            vcpu.allow_direct_calls();
+        }
         let mailbox = node.post.open_for_guest();
         let activity = Activity::new(mailbox.dozing(), placed_by_hand, moves);
         Guest {

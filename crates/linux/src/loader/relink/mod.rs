@@ -7,12 +7,17 @@
 //! - `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
 //!   a table that everybody reads. So large blocks are padded: see [`padding`].
 //!
+//! A third change only makes system calls cheaper: see [`calls`].
+//!
 //! A slot is reached through its stub and its relocation, so those are rewritten. A program that
 //! discards its own code gets the old stubs back from the file, so each old slot leads to the new.
 
+mod calls;
+mod glibc;
 mod imports;
 mod padding;
 
+pub(crate) use calls::{leave_detour, shorten_calls};
 use imports::{Import, JUMP_LEN, jump_via};
 pub(crate) use padding::wrap_allocator;
 use serde::{Deserialize, Serialize};

@@ -12,9 +12,9 @@ use elf::string_table::StringTable;
 use elf::symbol::SymbolTable;
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
 
-use super::imports::{Dynamic, ENTRY_LEN};
+use super::glibc::{self, read};
+use super::imports::ENTRY_LEN;
 use super::{Edit, WORD, overwrite};
-use crate::loader::elf::{Elf, Header};
 use crate::{Errno, Machine, Place};
 
 /// In the wrappers' order. What takes a block is wrapped under each name that it may have.
@@ -30,7 +30,6 @@ const FUNCTIONS: [&[&str]; 6] = [
 const REQUIRED: usize = 5;
 /// The versions of one name are in one short chain of the hash table.
 const LONGEST_CHAIN: usize = 32;
-const GLIBC: &[u8; 10] = b"libc.so.6\0";
 /// Of the tables of symbols and names.
 const LARGEST_TABLES: u64 = 1 << 20;
 const VALUE_IN_SYMBOL: u64 = 8;
@@ -62,20 +61,8 @@ pub fn wrap_allocator(machine: &mut dyn Machine, library: Span) -> Result<(), Er
 }
 
 fn find_allocator(machine: &mut dyn Machine, library: Span) -> Option<Vec<Function>> {
-    let head = read(machine, library, 0, PAGE_SIZE)?;
-    let header = Header::parse(&head, library.len()).ok()?;
-    let table = head.get(header.table.start as usize..header.table.end as usize)?;
-    let elf = Elf::parse(&header, table, u64::MAX).ok()?;
-
-    // Only the first segment is where it belongs yet.
-    let first = elf.segments.first().filter(|it| it.file.start == 0 && it.memory.start.0 == 0)?;
-    let dynamic = elf.in_file(elf.dynamic?).filter(|&offset| offset < library.len())?;
-    let dynamic = Dynamic::read(machine, library.start + dynamic).ok()?;
-    let name = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_SONAME))?;
-    if read(machine, library, name, GLIBC.len() as u64)? != GLIBC {
-        return None;
-    }
-
+    let (elf, dynamic) = glibc::recognise(machine, library)?;
+    let first = elf.segments.first()?;
     let end = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_STRSZ))?;
     let tables = read(machine, library, 0, end.min(first.file.end).min(LARGEST_TABLES))?;
     let from = |tag| tables.get(dynamic.value(tag) as usize..);
@@ -102,10 +89,4 @@ fn find_allocator(machine: &mut dyn Machine, library: Span) -> Option<Vec<Functi
     };
     let found = FUNCTIONS.iter().map(find_function).enumerate();
     found.map(|(index, it)| it.or_else(|| (index >= REQUIRED).then(Function::default))).collect()
-}
-
-fn read(machine: &mut dyn Machine, library: Span, offset: u64, len: u64) -> Option<Vec<u8>> {
-    offset.checked_add(len).filter(|&end| end <= library.len())?;
-    let mut bytes = vec![0; len as usize];
-    machine.read(library.start + offset, &mut bytes).ok().map(|()| bytes)
 }
