@@ -1,8 +1,12 @@
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_sys::Alarm;
+
+// Making one costs more than most calls do, so a thread keeps one that has not been rung.
+thread_local!(static SPARE_ALARM: Cell<Option<Alarm>> = const { Cell::new(None) });
 
 /// Tells a blocked call that its thread wants it back.
 #[derive(Default)]
@@ -19,7 +23,7 @@ impl Cancel {
 
     /// Runs `wait`, whose blocking system calls fail with `EINTR` once the call is cancelled.
     pub fn interrupting<T>(&self, wait: impl FnOnce() -> T) -> Result<T, Errno> {
-        let alarm = Alarm::for_this_thread()?;
+        let alarm = SPARE_ALARM.take().map_or_else(Alarm::for_this_thread, Ok)?;
         let mut armed = self.alarm.lock();
         if self.check().is_err() {
             alarm.ring();
@@ -27,7 +31,8 @@ impl Cancel {
         *armed = Some(alarm);
         drop(armed);
         let result = wait();
-        *self.alarm.lock() = None;
+        let alarm = self.alarm.lock().take();
+        SPARE_ALARM.set(alarm.filter(|_| self.check().is_ok()));
         Ok(result)
     }
 

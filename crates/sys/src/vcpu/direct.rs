@@ -48,7 +48,11 @@ impl OwnFrame {
             let mut frame: Box<OwnFrame> = Box::new(mem::zeroed());
             let area = &mut frame.xsave[..xsave.len() + MARK_LEN];
             ptr::copy_nonoverlapping(xsave.cast(), area.as_mut_ptr(), area.len());
-            ptr::copy_nonoverlapping(context.cast::<u8>(), (&raw mut frame.context).cast(), CONTEXT_LEN);
+            ptr::copy_nonoverlapping(
+                context.cast::<u8>(),
+                (&raw mut frame.context).cast(),
+                CONTEXT_LEN,
+            );
             frame.context.uc_mcontext.fpregs = frame.xsave.as_mut_ptr().cast();
             frame
         }
@@ -77,7 +81,8 @@ pub fn plain_way_out() -> u64 {
 }
 
 pub fn is_on_threshold(rip: u64) -> bool {
-    let (start, end) = (tessellate_threshold_start as *const (), tessellate_threshold_end as *const ());
+    let (start, end) =
+        (tessellate_threshold_start as *const (), tessellate_threshold_end as *const ());
     (start as u64..end as u64).contains(&rip)
 }
 

@@ -7,7 +7,10 @@ use std::ptr::{self, NonNull};
 
 use libc::{mcontext_t, siginfo_t, stack_t};
 use linux_raw_sys::general::SS_AUTODISARM;
-use linux_raw_sys::prctl::{PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, PR_SYS_DISPATCH_ON, SYSCALL_DISPATCH_FILTER_BLOCK};
+use linux_raw_sys::prctl::{
+    PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, PR_SYS_DISPATCH_ON,
+    SYSCALL_DISPATCH_FILTER_BLOCK,
+};
 use tessellate_types::Registers;
 
 use super::direct::{self, OwnFrame};
@@ -47,7 +50,14 @@ impl Frame {
         signals::install_handlers();
         let old_mask = signals::replace_mask(signals::runtime_mask());
         let old_stack = replace_stack(None).expect("asking for the signal stack cannot fail");
-        let mut frame = Frame { switch: allocate(has_fsgsbase), gs_base: 0, unused_gs: 0, is_open_to_kicks: false, old_mask, old_stack };
+        let mut frame = Frame {
+            switch: allocate(has_fsgsbase),
+            gs_base: 0,
+            unused_gs: 0,
+            is_open_to_kicks: false,
+            old_mask,
+            old_stack,
+        };
         // A new thread inherits GS from its creator, which may have been running a guest.
         frame.set_gs_base(0);
         frame.make_first().map_err(|error| format!("cannot set up a signal stack: {error}"))?;
@@ -141,7 +151,11 @@ impl Frame {
         // host's state.
         self.is_open_to_kicks = unsafe {
             (*switch).guest_fs = registers.fs_base;
-            if goes_back { direct::go_back(switch) } else { switch::enter(switch) }
+            if goes_back {
+                direct::go_back(switch)
+            } else {
+                switch::enter(switch)
+            }
             registers.fs_base = (*switch).guest_fs;
             (*switch).info.is_null()
         };

@@ -20,7 +20,10 @@ const DETOUR_LEN: u64 = 32;
 const AFTER_LEA: u64 = 12;
 
 /// What programs call in their inner loops. Each site costs a private copy of its page.
-const FREQUENT: [i64; 16] = [
+const FREQUENT: [i64; 19] = [
+    libc::SYS_openat,
+    libc::SYS_newfstatat,
+    libc::SYS_close,
     libc::SYS_write,
     libc::SYS_lseek,
     libc::SYS_pread64,
@@ -112,9 +115,9 @@ fn find_sites(machine: &mut dyn Machine, code: Span, offset: u64) -> Option<Vec<
     let functions = function_starts(machine, library, &elf)?;
     let bytes = read(machine, code, 0, code.len())?;
 
-    let candidates = (0..).zip(bytes.array_windows::<7>()).filter(|(_, bytes)| {
-        bytes[5..] == SYSCALL && bytes[0] == MOVE_TO_EAX
-    });
+    let candidates = (0..)
+        .zip(bytes.array_windows::<7>())
+        .filter(|(_, bytes)| bytes[5..] == SYSCALL && bytes[0] == MOVE_TO_EAX);
     let sites = candidates.filter_map(|(start, found): (usize, _)| {
         let number = u32::from_le_bytes(*found[1..].first_chunk()?);
         let earlier = &functions[..functions.partition_point(|&it| it <= offset + start as u64)];
@@ -134,7 +137,9 @@ fn function_starts(machine: &mut dyn Machine, library: Span, elf: &Elf) -> Optio
     let head = read(machine, library, table, HEAD_LEN).filter(|head| head.starts_with(&FORMAT))?;
     let count = u32::from_le_bytes(*head.last_chunk()?);
     let entries = read(machine, library, table + HEAD_LEN, u64::from(count) * 8)?;
-    let start = |entry: &[u8; 8]| table.checked_add_signed(i32::from_le_bytes(*entry.first_chunk()?).into());
+    let start = |entry: &[u8; 8]| {
+        table.checked_add_signed(i32::from_le_bytes(*entry.first_chunk()?).into())
+    };
     entries.as_chunks().0.iter().map(start).collect::<Option<Vec<_>>>().filter(|it| it.is_sorted())
 }
 

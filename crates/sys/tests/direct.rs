@@ -1,0 +1,80 @@
+mod common;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Once};
+use std::time::Duration;
+use std::{fs, thread};
+
+use tessellate_sys::{Trap, Vcpu, vdso};
+use tessellate_types::{CpuModel, Registers};
+
+/// A guest that makes direct calls for ever, and counts their returns in `r8`.
+fn caller() -> (Vcpu, Registers) {
+    static GATE: Once = Once::new();
+    GATE.call_once(|| vdso::open_gate(Arc::default(), Duration::ZERO).unwrap());
+    let mut vcpu = Vcpu::new(&CpuModel::default());
+    vcpu.allow_direct_calls();
+    let start =
+        guest!("2: lea rcx, [rip + 3f]", "jmp qword ptr [rbx]", "3: syscall", "inc r8", "jmp 2b");
+    (vcpu, Registers { rbx: vdso::CALL_ENTRANCE.0, ..start })
+}
+
+/// A signal leaves kicks blocked, and a direct call does not.
+fn came_directly() -> bool {
+    let status = fs::read_to_string("/proc/thread-self/status").unwrap();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:\t")).unwrap();
+    u64::from_str_radix(mask, 16).unwrap() & 1 << (libc::SIGURG - 1) == 0
+}
+
+#[test]
+fn a_direct_call_leaves_what_a_trapped_one_would() {
+    let (mut vcpu, start) = caller();
+    let [direct, trapped] = [0, 0x1000].map(|gs_base| {
+        let mut registers = Registers { gs_base, rax: 1, rdx: 2, r9: 3, r15: 4, ..start };
+        for _ in 0..3 {
+            assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+            assert_eq!((registers.gs_base, came_directly()), (gs_base, gs_base == 0));
+        }
+        Registers { gs_base: 0, rflags: 0, r11: 0, ..registers }
+    });
+    assert_eq!((direct, direct.r8), (trapped, 2));
+}
+
+#[test]
+fn after_a_kick_during_a_call_no_instruction_runs() {
+    let (mut vcpu, mut registers) = caller();
+    for needs_the_kernel in [false, true] {
+        assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+        registers.rcx += u64::from(needs_the_kernel);
+        let before = registers;
+        vcpu.kicker().kick();
+        assert_eq!((vcpu.run(&mut registers), registers), (Trap::Kicked, before));
+    }
+    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+}
+
+#[test]
+fn kicks_neither_lose_a_call_nor_repeat_one() {
+    let (mut vcpu, mut registers) = caller();
+    let (kicker, is_done) = (vcpu.kicker(), AtomicBool::new(false));
+    let (mut calls, mut kicks, mut miscounts) = (0, 0, 0);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                kicker.kick();
+                thread::sleep(Duration::from_micros(1));
+            }
+        });
+        while kicks < 2000 {
+            match vcpu.run(&mut registers) {
+                Trap::Kicked => kicks += 1,
+                trap => {
+                    miscounts += u32::from((trap, registers.r8) != (Trap::Syscall, calls));
+                    calls += 1;
+                }
+            }
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(miscounts, 0, "in {calls} calls");
+}
