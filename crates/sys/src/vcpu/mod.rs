@@ -22,6 +22,7 @@ pub use xsave::InvalidVectorState;
 use xsave::Layout;
 
 const TRAP_FLAG: u64 = 1 << 8;
+const RESUME_FLAG: u64 = 1 << 16;
 const DEBUG_VECTOR: u64 = 1;
 const GENERAL_PROTECTION_VECTOR: u64 = 13;
 
@@ -175,7 +176,7 @@ impl Vcpu {
             return Trap::Exception(refusal(libc::SIGILL));
         }
         if direct::is_on_threshold(registers.rip) {
-            registers.rip = registers.rcx;
+            (registers.rip, registers.rflags) = (registers.rcx, registers.rflags & !RESUME_FLAG);
             if signal != libc::SIGTRAP {
                 return Trap::Kicked;
             }
@@ -252,7 +253,6 @@ fn refusal(signal: i32) -> Exception {
 
 /// Done by hand, because the CPU would push our trap flag where the guest could see it.
 fn push_flags(window: &Window, registers: &mut Registers, len: u64, width: usize) -> Trap {
-    const RESUME_FLAG: u64 = 1 << 16;
     let top = Addr(registers.rsp) - width as u64;
     if let Err(copy) =
         window.try_write(top, &(registers.rflags & !RESUME_FLAG).to_le_bytes()[..width])
