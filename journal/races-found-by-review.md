@@ -68,8 +68,9 @@ that the launcher was given is not watched in this way.
 **Tried, and found sound:**
 
 - The wrappers, with C++ built as PIE, not PIE, `-fno-plt`, static, `-lmcheck` and `-fsanitize=undefined`; under `dlmopen` and
-  `RTLD_DEEPBIND`; with jemalloc, mimalloc and `libc_malloc_debug` preloaded. Only glibc 2.36 was tried. `dladdr` finds no
-  library for `malloc`. The address and leak sanitizers stop at their start, since they need addresses that we do not offer.
+  `RTLD_DEEPBIND`; with jemalloc, mimalloc and `libc_malloc_debug` preloaded. That was glibc 2.36; a threaded test of every way
+  to allocate and free also passes on 2.31, 2.41 and 2.43. `dladdr` finds no library for `malloc`. The address and leak
+  sanitizers stop at their start, since they need addresses that we do not offer.
 - Every guest with `--placement restless --delegation random` and a deep tree, with checkpoints and then with kills.
 - One throwaway guest that mixes hot words, a large mapped file, growing heaps, `mremap`, `munmap` from another node, new threads
   and forks, in nine mixtures of those options with small budgets. Three of the runs lost 41 workers between them.
