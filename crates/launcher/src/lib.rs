@@ -33,7 +33,6 @@ pub use options::{Nodes, Recipe, Site};
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
 pub use signals::{STOPPED, Stopped};
-pub use tessellate_linux::loader::Relink;
 pub use watch::Watching;
 
 /// The release, and a hash of the sources. Only the same one can share a job.

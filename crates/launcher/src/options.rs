@@ -6,10 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_hosts::Venue;
-use tessellate_linux::loader::Relink;
 use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
+use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,14 +25,8 @@ pub struct Recipe {
     pub placement: Placement,
     pub shortcuts: Shortcuts,
     pub consistency: Consistency,
-    pub read_ahead: bool,
-    /// Whether a node may read ahead in a file, and write behind.
-    pub file_loans: bool,
     pub fan_out: FanOut,
     pub limits: Limits,
-    pub long_holds: bool,
-    pub delegating: Delegating,
-    pub relink: Relink,
     pub migrate_every: Option<Duration>,
     pub checkpoint_every: Option<Duration>,
     /// It is safe to run a child process again after a rollback.

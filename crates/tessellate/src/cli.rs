@@ -5,10 +5,11 @@ use std::num::{NonZeroU16, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Parser, ValueEnum};
+use clap::{Arg, Args, Parser};
 use clap_complete::Shell;
 use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
+use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 use crate::doctor::DoctorArguments;
 use crate::watching::{ReportArguments, WatchingArguments};
@@ -118,180 +119,121 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
     Worker,
 }
 
+/// Only `--help` shows these, and not `-h`.
+const MEASURING: &str = "For measuring and testing";
+
+fn hide_if_for_measuring(argument: Arg) -> Arg {
+    let is_for_measuring = argument.get_help_heading() == Some(MEASURING);
+    argument.hide_short_help(is_for_measuring)
+}
+
 #[derive(Args)]
+#[command(mut_args = hide_if_for_measuring)]
 pub struct RunArguments {
+    /// The program and its arguments
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    pub command: Vec<OsString>,
+    /// This is one such run
+    #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
+    pub inside: Vec<OsString>,
     /// Start N nodes on this host, each standing in for a machine [default: the Slurm allocation's nodes, or 1]
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
+    #[arg(help_heading = "Machines")]
     pub nodes: Option<NonZeroU16>,
     /// Pin each of them to C cores of its own, shared in turn if too few [default: an even share]
     #[arg(long, value_name = "C", conflicts_with_all = ["hosts", "hostfile"])]
+    #[arg(help_heading = "Machines")]
     pub cores_per_node: Option<NonZeroUsize>,
-    /// Add this to every round trip between them
-    #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "hosts")]
-    pub link_delay: Option<Duration>,
-    /// Cap the bytes a second that each sends, and that each receives (200M is 200,000,000)
-    #[arg(long, value_name = "RATE", value_parser = values::rate, conflicts_with = "hosts")]
-    pub link_rate: Option<NonZeroU64>,
     /// Use running nodes
     #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "key")]
     #[arg(value_parser = values::address)]
+    #[arg(help_heading = "Machines")]
     pub hosts: Vec<String>,
     /// Running nodes that take the place of lost ones
     #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "hosts")]
     #[arg(value_parser = values::address)]
+    #[arg(help_heading = "Machines")]
     pub spare: Vec<String>,
     /// The key that those nodes hold
     #[arg(long, value_name = "FILE", requires = "hosts")]
+    #[arg(help_heading = "Machines")]
     pub key: Option<PathBuf>,
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = "Machines")]
     pub launching: Launching,
-    #[command(flatten)]
-    pub stopping: Stopping,
-    /// PROGRAM is a script: run it natively, and spread each run of this binary. `*` matches anything
-    #[arg(long, value_name = "NAME")]
-    pub binary: Vec<String>,
-    /// This is one such run
-    #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
-    pub inside: Vec<OsString>,
     /// The most guest memory that a node may hold [default: its share of 85% of what is free]
     #[arg(long, value_name = "SIZE", value_parser = values::memory_budget)]
+    #[arg(help_heading = "Machines")]
     pub memory_per_node: Option<u64>,
+    /// PROGRAM is a script: run it natively, and spread each run of this binary. `*` matches anything
+    #[arg(long, value_name = "NAME")]
+    #[arg(help_heading = "The program")]
+    pub binary: Vec<String>,
+    /// Where threads run
     #[arg(long, value_enum, default_value = "auto")]
+    #[arg(help_heading = "The program")]
     pub placement: Placement,
+    /// What threads on one node see of each other's stores
+    #[arg(long, value_enum, default_value = "native")]
+    #[arg(help_heading = "The program")]
+    pub consistency: Consistency,
+    /// Keep the job's record and control socket here [default under Slurm or ssh: in ./.tessellate]
+    #[arg(long, value_name = "DIR")]
+    #[arg(help_heading = "Checkpoints")]
+    pub job_dir: Option<PathBuf>,
+    /// Take a checkpoint this often, or "never" [default: 1m on several nodes]
+    #[arg(long, value_name = "TIME", value_parser = values::schedule)]
+    #[arg(help_heading = "Checkpoints")]
+    pub checkpoint_every: Option<values::Schedule>,
+    /// Keep the job's record in etcd, so that a standby can take over
+    #[arg(long, value_name = "etcd://H[:PORT],.../KEY", requires = "job_dir")]
+    #[arg(help_heading = "Checkpoints")]
+    pub record: Option<String>,
+    /// Allow a recovery to run again the child processes that ran since the last checkpoint
+    #[arg(long)]
+    #[arg(help_heading = "Checkpoints")]
+    pub rerun_children: bool,
+    /// Give a silent node this long before going on without it [default and least: 8s]
+    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    #[arg(help_heading = "Checkpoints")]
+    pub patience: Option<Duration>,
+    #[command(flatten, next_help_heading = "Checkpoints")]
+    pub stopping: Stopping,
+    /// Write statistics as JSON at exit
+    #[arg(long, value_name = "FILE")]
+    #[arg(help_heading = "Following the job")]
+    pub stats: Option<PathBuf>,
+    #[command(flatten)]
+    pub watching: WatchingArguments,
+    /// Add this to every round trip between them
+    #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "hosts")]
+    #[arg(help_heading = MEASURING)]
+    pub link_delay: Option<Duration>,
+    /// Cap the bytes a second that each sends, and that each receives (200M is 200,000,000)
+    #[arg(long, value_name = "RATE", value_parser = values::rate, conflicts_with = "hosts")]
+    #[arg(help_heading = MEASURING)]
+    pub link_rate: Option<NonZeroU64>,
     /// For testing: move a random thread to a random node this often
     #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    #[arg(help_heading = MEASURING)]
     pub migrate_every: Option<Duration>,
-    #[arg(long, value_enum, default_value = "native")]
-    pub consistency: Consistency,
-    /// Make the program trap to read the clock, to measure what its vDSO gains
-    #[arg(long)]
-    pub no_vdso: bool,
-    /// Keep all memory in 4 KiB frames, to measure what huge ones gain
-    #[arg(long)]
-    pub no_huge_pages: bool,
-    /// Give huge frames only to memory that is full already, and never at its first touch
-    #[arg(long)]
-    pub no_huge_first: bool,
-    /// Never use idle cores to wait for messages, which is faster but costs CPU time
-    #[arg(long)]
-    pub no_polling: bool,
-    /// Send each message by itself, from the thread that made it, to measure what batching gains
-    #[arg(long)]
-    pub no_batching: bool,
-    /// Copy long runs of pages on the threads that receive, to measure what porters gain
-    #[arg(long)]
-    pub no_porters: bool,
-    /// Let messages pile up for this long on a node that is flooded with them
-    #[arg(long, value_name = "TIME", value_parser = values::time, default_value = "100us")]
-    pub flood_nap: Duration,
-    /// Run the program's threads this much nicer than those that serve pages
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    pub guest_nice: u8,
-    /// Let a writer's read-ahead run on into the next block, though others are reading it
-    #[arg(long)]
-    pub no_spare_tables: bool,
-    /// Let a mutex's page leave in the middle of a critical section
-    #[arg(long)]
-    pub no_lock_holds: bool,
-    /// Wake a hot mutex's waiters strictly one at a time
-    #[arg(long)]
-    pub no_rousing: bool,
-    /// Pack mappings that mremap has moved with the rest, to measure what keeping them apart gains
-    #[arg(long)]
-    pub no_room_to_grow: bool,
-    /// Change the host's protection each time that a heap grows, to measure what doing it ahead gains
-    #[arg(long)]
-    pub no_open_ahead: bool,
-    /// Leave glibc's code as it is, so that each of its system calls is a signal
-    #[arg(long)]
-    pub no_direct_calls: bool,
-    /// Compress neither large checkpoints nor input that waits for the network
-    #[arg(long)]
-    pub no_compression: bool,
-    /// Leave the directory on all nodes while threads are gathered, to measure what moving it gains
-    #[arg(long)]
-    pub no_custody: bool,
-    /// Wait for each step of munmap and mprotect in turn, to measure what overlapping them gains
-    #[arg(long)]
-    pub no_pipelined_mappings: bool,
-    /// Try spreading with all threads at once, to measure what sending a few ahead gains
-    #[arg(long)]
-    pub no_scouts: bool,
-    /// Evict the extents that have gone longest without a fault, whatever they are worth
-    #[arg(long)]
-    pub no_ranked_eviction: bool,
-    /// Send calls over TCP even from a node on this machine, to measure what shared memory gains
-    #[arg(long)]
-    pub no_lines: bool,
-    /// Start a host thread for each thread that reaches a node, to measure what reusing them gains
-    #[arg(long)]
-    pub no_spare_threads: bool,
-    /// Fetch only the page that was touched, to measure what read-ahead gains
-    #[arg(long)]
-    pub no_read_ahead: bool,
-    /// Never fetch what a table of pointers leads to, to measure what that gains
-    #[arg(long)]
-    pub no_follow_pointers: bool,
-    /// Copy a table that is read at random bit by bit, to measure what whole extents gain
-    #[arg(long)]
-    pub no_copy_tables: bool,
-    /// Wake polling threads on time, even if they keep taking pages from busy ones
-    #[arg(long)]
-    pub no_oversleep: bool,
-    /// Make every read, write and seek wait for the launching machine
-    #[arg(long)]
-    pub no_file_loans: bool,
     /// Reach more nodes than this over a tree, to invalidate or to give orders; 0 never uses one
     #[arg(long, value_name = "N", default_value_t = FanOut::default().recalls)]
+    #[arg(help_heading = MEASURING)]
     pub fan_out: u16,
     /// Let a page's sharers serve readers, each about this many pages at once; 0 leaves it to the owner
     #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
+    #[arg(help_heading = MEASURING)]
     pub supply_pages: u32,
     /// Close idle connections when a node has more than this
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections)]
+    #[arg(help_heading = MEASURING)]
     pub connections: u16,
     /// Put off serving runs of pages while this much is on its way from a node [default: 8M]
     #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(help_heading = MEASURING)]
     pub send_queue: Option<u64>,
-    /// Give a silent node this long before going on without it [default and least: 8s]
-    #[arg(long, value_name = "TIME", value_parser = values::interval)]
-    pub patience: Option<Duration>,
-    /// Give up every page as soon as its thread has run, however often it comes back
-    #[arg(long)]
-    pub no_long_holds: bool,
-    /// When to send an access to its page instead of fetching the page
-    #[arg(long = "delegation", value_name = "WHEN", value_enum, default_value = "auto")]
-    #[arg(overrides_with = "delegating")]
-    pub delegating: Delegating,
-    /// Leave the program's table of library calls beside its global variables
-    #[arg(long)]
-    pub no_jump_slot_move: bool,
-    /// Do not leave a page on each side of the program's large allocations
-    #[arg(long)]
-    pub no_padding: bool,
-    /// Never look at what threads are doing, to measure what reports and metrics cost
-    #[arg(long)]
-    pub no_sampling: bool,
-    /// Keep the job's record and control socket here [default under Slurm or ssh: in ./.tessellate]
-    #[arg(long, value_name = "DIR")]
-    pub job_dir: Option<PathBuf>,
-    /// Keep the job's record in etcd, so that a standby can take over
-    #[arg(long, value_name = "etcd://H[:PORT],.../KEY", requires = "job_dir")]
-    pub record: Option<String>,
-    /// Take a checkpoint this often, or "never" [default: 1m on several nodes]
-    #[arg(long, value_name = "TIME", value_parser = values::schedule)]
-    pub checkpoint_every: Option<values::Schedule>,
-    /// Allow a recovery to run again the child processes that ran since the last checkpoint
-    #[arg(long)]
-    pub rerun_children: bool,
-    /// Write statistics as JSON at exit
-    #[arg(long, value_name = "FILE")]
-    pub stats: Option<PathBuf>,
-    /// The program and its arguments
-    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
-    pub command: Vec<OsString>,
-    #[command(flatten)]
-    pub watching: WatchingArguments,
+    #[command(flatten, next_help_heading = MEASURING)]
+    pub shortcuts: Shortcuts,
 }
 
 #[derive(Args)]
@@ -371,33 +313,4 @@ pub struct Stopping {
     /// Standard output is only a log: after a stop, a new one need not have what the old one got
     #[arg(long)]
     pub stdout_is_log: bool,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum Placement {
-    /// Let Tessellate choose where threads run
-    Auto,
-    /// Deal threads round the nodes and leave them there
-    Spread,
-    /// For testing: gather and spread them several times a second
-    Restless,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum Consistency {
-    /// Threads that share a node see x86-TSO, as they do natively
-    Native,
-    /// Confine each node to one core, so that all threads see one order
-    Sequential,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum Delegating {
-    /// For pages that keep bouncing, while it pays; a thread's own words are lent to its node
-    Auto,
-    /// The same, but every access is made by the page's owner
-    AtOwner,
-    Never,
-    /// For testing: whenever chance says so
-    Random,
 }

@@ -7,15 +7,12 @@ use std::time::Duration;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result};
-use tessellate_launcher::{
-    Nodes, OWN_FAILURE, Recipe, Relink, Resumption, Site, Source, tell_user,
-};
+use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
-use tessellate_wire::{Consistency, Delegating, Placement, Shortcuts};
 
-use crate::cli::{self, ResumeArguments, RunArguments};
+use crate::cli::{ResumeArguments, RunArguments};
 use crate::{credentials, key_file, venue, wrapper};
 
 const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -131,58 +128,12 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
         rerun_children: arguments.rerun_children,
-        shortcuts: Shortcuts {
-            vdso: !arguments.no_vdso,
-            huge_pages: !arguments.no_huge_pages,
-            huge_first: !arguments.no_huge_pages && !arguments.no_huge_first,
-            polling: !arguments.no_polling,
-            batching: !arguments.no_batching,
-            porters: !arguments.no_porters,
-            nap: arguments.flood_nap,
-            guest_nice: arguments.guest_nice,
-            spare_tables: !arguments.no_spare_tables,
-            lock_holds: !arguments.no_lock_holds,
-            rousing: !arguments.no_rousing,
-            room_to_grow: !arguments.no_room_to_grow,
-            open_ahead: !arguments.no_open_ahead,
-            direct_calls: !arguments.no_direct_calls,
-            compression: !arguments.no_compression,
-            custody: !arguments.no_custody,
-            pipelined_mappings: !arguments.no_pipelined_mappings,
-            scouts: !arguments.no_scouts,
-            follow_pointers: !arguments.no_follow_pointers,
-            copy_tables: !arguments.no_copy_tables,
-            oversleep: !arguments.no_oversleep,
-            ranked_eviction: !arguments.no_ranked_eviction,
-            sampling: !arguments.no_sampling,
-            lines: !arguments.no_lines,
-            spare_threads: !arguments.no_spare_threads,
-        },
+        shortcuts: arguments.shortcuts,
         memory_per_node: arguments.memory_per_node,
-        placement: match arguments.placement {
-            cli::Placement::Auto => Placement::Auto,
-            cli::Placement::Spread => Placement::Spread,
-            cli::Placement::Restless => Placement::Restless,
-        },
-        file_loans: !arguments.no_file_loans,
-        read_ahead: !arguments.no_read_ahead,
+        placement: arguments.placement,
         fan_out,
         limits,
-        long_holds: !arguments.no_long_holds,
-        delegating: match arguments.delegating {
-            cli::Delegating::Auto => Delegating::Auto,
-            cli::Delegating::AtOwner => Delegating::AtOwner,
-            cli::Delegating::Never => Delegating::Never,
-            cli::Delegating::Random => Delegating::Random,
-        },
-        relink: Relink {
-            move_jump_slots: !arguments.no_jump_slot_move,
-            pad_allocations: !arguments.no_padding,
-        },
-        consistency: match arguments.consistency {
-            cli::Consistency::Native => Consistency::Native,
-            cli::Consistency::Sequential => Consistency::Sequential,
-        },
+        consistency: arguments.consistency,
         migrate_every: arguments.migrate_every,
     })
 }

@@ -7,12 +7,14 @@
 //! Then node 0 is told to `Launch` the program.
 
 mod checkpoint;
+mod shortcuts;
 pub mod tree;
 
 use std::time::Duration;
 
 pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
 use serde::{Deserialize, Serialize};
+pub use shortcuts::{Consistency, Delegating, Placement, Shortcuts};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
@@ -92,12 +94,7 @@ pub struct Plan {
     pub placement: Placement,
     pub shortcuts: Shortcuts,
     pub consistency: Consistency,
-    /// Whether a fault may ask for more pages than it needs.
-    pub read_ahead: bool,
     pub fan_out: FanOut,
-    /// Whether a page that keeps coming back may be kept for longer.
-    pub long_holds: bool,
-    pub delegating: Delegating,
 }
 
 impl Plan {
@@ -106,89 +103,6 @@ impl Plan {
         let first_cpu = self.capacities[..node.index()].iter().map(|it| it.cores).sum();
         Plan { first_cpu, memory_budget_bytes: self.capacities[node.index()].memory_bytes, ..self }
     }
-}
-
-/// Ways to save time, which can be turned off to measure them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Shortcuts {
-    /// The guest reads the clock without a trap.
-    pub vdso: bool,
-    /// Memory that has settled on a node is given huge frames.
-    pub huge_pages: bool,
-    /// So is a large mapping at its first touch. Only with `huge_pages`.
-    pub huge_first: bool,
-    /// While there are idle cores, threads that expect a message look for it before they sleep.
-    pub polling: bool,
-    /// Messages share system calls, and on a crowded node guest threads leave the sending to another.
-    pub batching: bool,
-    /// Long runs of pages are copied by threads of their own.
-    pub porters: bool,
-    /// How long a flooded node lets messages pile up.
-    pub nap: Duration,
-    /// Guest threads are this much nicer than those that serve messages.
-    pub guest_nice: u8,
-    /// A writer's read-ahead stops short of shared copies of the next block.
-    pub spare_tables: bool,
-    /// A mutex's page waits for the end of a critical section before it leaves.
-    pub lock_holds: bool,
-    /// All of a hot mutex's waiters are woken when it was a page that held them up.
-    pub rousing: bool,
-    /// A mapping that had to move in order to grow goes where it can grow again.
-    pub room_to_grow: bool,
-    /// The host's protection is opened ahead of a heap that grows by `mprotect`.
-    pub open_ahead: bool,
-    /// glibc's system calls reach the runtime without a signal.
-    pub direct_calls: bool,
-    /// Large checkpoints are compressed, and so are files that are read faster than the link goes.
-    pub compression: bool,
-    /// While threads are gathered on one node, the whole directory is kept there too.
-    pub custody: bool,
-    /// If node 0 is on the launcher's machine, its calls go through shared memory.
-    pub lines: bool,
-    /// A host thread whose guest has left waits for another.
-    pub spare_threads: bool,
-    /// `munmap` returns before distant pages are dropped, and `mprotect` brings rights and room to grow.
-    pub pipelined_mappings: bool,
-    /// A few threads try another node before all are spread.
-    pub scouts: bool,
-    /// A loop over a table of pointers has their targets fetched ahead of it.
-    pub follow_pointers: bool,
-    /// A table that is read at random is copied a whole extent at a time.
-    pub copy_tables: bool,
-    /// A thread whose polling takes pages from other nodes sleeps longer than it asks to.
-    pub oversleep: bool,
-    /// Pages that come straight back after an eviction are kept in preference to others.
-    pub ranked_eviction: bool,
-    /// Threads are looked at for reports. This one costs time rather than saving it.
-    pub sampling: bool,
-}
-
-/// When an access goes to its page, rather than the page to the access.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Delegating {
-    /// Where it pays.
-    Auto,
-    /// The same, but no word is ever lent.
-    AtOwner,
-    Never,
-    /// For testing.
-    Random,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Placement {
-    Auto,
-    Spread,
-    /// For testing: gathers and spreads in quick succession.
-    Restless,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Consistency {
-    /// Threads that share a node see x86-TSO.
-    Native,
-    /// A node's threads share one core, so no thread can see another's store buffer.
-    Sequential,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

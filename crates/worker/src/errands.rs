@@ -103,7 +103,7 @@ impl Errands {
         self.run(node);
         let is_flooded = self.flood.note(mem::take(&mut self.sent), node.now());
         if is_flooded && node.is_crowded() && node.plan.shortcuts.batching {
-            thread::sleep(node.plan.shortcuts.nap);
+            thread::sleep(node.plan.shortcuts.flood_nap);
         }
     }
 

@@ -44,7 +44,10 @@ pub fn make(
         Consistency::Sequential => 1,
     };
     let present = Cluster {
-        relink: if reports.len() > 1 { recipe.relink } else { Relink::default() },
+        relink: Relink {
+            move_jump_slots: reports.len() > 1 && recipe.shortcuts.jump_slot_move,
+            pad_allocations: reports.len() > 1 && recipe.shortcuts.padding,
+        },
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
@@ -66,10 +69,7 @@ pub fn make(
         placement: recipe.placement,
         shortcuts: recipe.shortcuts,
         consistency: recipe.consistency,
-        read_ahead: recipe.read_ahead,
         fan_out: recipe.fan_out,
-        long_holds: recipe.long_holds,
-        delegating: recipe.delegating,
     })
 }
 

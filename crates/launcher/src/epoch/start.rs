@@ -50,7 +50,7 @@ pub fn start(
         }
     };
     let pid = job.origin.get_or_init(|| origin).pid();
-    if driver.recipe.file_loans {
+    if driver.recipe.shortcuts.file_loans {
         job.lend_files();
     }
     let mut damaged = source.0.damaged();

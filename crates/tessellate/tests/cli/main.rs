@@ -7,6 +7,7 @@ mod control;
 mod doctor;
 mod failures;
 mod file_loans;
+mod help;
 mod hosts;
 mod hot_pages;
 mod launching;

@@ -29,7 +29,7 @@ impl Guest {
     /// For a fault of the guest's own instruction.
     pub fn plan_fault(&mut self, registers: &Registers, fault: PageFault, region: Region) -> Plan {
         let (instruction, page) = (Addr(registers.rip), fault.addr.page());
-        if !self.node.plan.read_ahead {
+        if !self.node.plan.shortcuts.read_ahead {
             return self.plan_access(fault, region, page.span());
         }
         let is_squeezed = self.node.is_squeezed(page.extent(), region);
@@ -110,7 +110,7 @@ impl Guest {
                 && region.span.start < span.start
                 && region.span.end == span.end
         };
-        let may_be_growth = self.node.plan.read_ahead
+        let may_be_growth = self.node.plan.shortcuts.read_ahead
             && prot == Prot::READ_WRITE
             && span.len() <= Extent::SIZE
             && self.node.view.region(span.start - 1).is_some();
@@ -166,7 +166,7 @@ impl Guest {
         let (goal, want) = (fault.access.into(), extent.pages_in(span));
 
         let is_new = || node.shard(extent).holdings(extent).held.is_empty();
-        let may_claim = node.plan.read_ahead && region.mapping.backing == Backing::Zeroes;
+        let may_claim = node.plan.shortcuts.read_ahead && region.mapping.backing == Backing::Zeroes;
         let claims = match may_claim && goal == Goal::Write && is_new() && !node.keeps_directory() {
             true => self.read_ahead.on_first_touch(extent).collect(),
             false => Vec::new(),

@@ -12,7 +12,7 @@ impl Node {
     /// Asks for the top of the stack and the thread's own variables at once. Faults would fetch
     /// them one after another, each after asking for rights.
     pub fn fetch_belongings(&'static self, registers: &Registers) {
-        if !self.plan.read_ahead || self.plan.nodes == 1 {
+        if !self.plan.shortcuts.read_ahead || self.plan.nodes == 1 {
             return;
         }
         let around = |at: u64| Span::at(Addr(at.saturating_sub(REACH)), 2 * REACH);

@@ -35,7 +35,8 @@ impl Guest {
     /// Returns false, with nothing changed, if the thread must have the page after all.
     pub fn run_delegations(&mut self, registers: &mut Registers, fault: PageFault) -> bool {
         let (node, page, text) = (self.node, fault.addr.page(), Addr(registers.rip).page());
-        let is_hot = node.plan.delegating == Delegating::Random || node.memory.hot.might_have(page);
+        let is_hot = node.plan.shortcuts.delegating == Delegating::Random
+            || node.memory.hot.might_have(page);
         // A forked child's stores must go through its undo log.
         let is_plain = fault.cause == Cause::Absent && !fault.fetch && self.undo.is_none();
         // Code that is in the page itself might be changed by it.
@@ -106,14 +107,14 @@ impl Guest {
             hot.account.on_bill(bill, ended);
             hot.account.is_trying(ended)
         });
-        if goes_on || (node.plan.delegating == Delegating::Random && by_chance(1)) {
+        if goes_on || (node.plan.shortcuts.delegating == Delegating::Random && by_chance(1)) {
             tab.open(page);
         }
     }
 
     fn sends(&self, page: Page, update: Update) -> bool {
         let node = self.node;
-        let wants = match node.plan.delegating {
+        let wants = match node.plan.shortcuts.delegating {
             Delegating::Random => by_chance(6),
             _ => (node.memory.hot.get(page))
                 .is_some_and(|mut hot| hot.account.on_access(update.change, node.now())),
@@ -124,7 +125,7 @@ impl Guest {
 
     fn send(&mut self, addr: Addr, update: Update, waited: &mut Duration) -> Option<u64> {
         let (node, ticket) = (self.node, self.mailbox.ticket());
-        let borrow = match node.plan.delegating {
+        let borrow = match node.plan.shortcuts.delegating {
             Delegating::Random => by_chance(4),
             Delegating::AtOwner => false,
             _ => self.experience.habits.is_own(addr),
@@ -170,7 +171,7 @@ impl Guest {
         let (node, now) = (self.node, self.node.now());
         let is_trying =
             node.memory.hot.get(word.page()).is_some_and(|mut hot| hot.account.is_trying(now));
-        let goes = is_trying || node.plan.delegating == Delegating::Random;
+        let goes = is_trying || node.plan.shortcuts.delegating == Delegating::Random;
         if goes {
             self.visit(ticket, word, op);
         }
@@ -180,7 +181,7 @@ impl Guest {
     /// Returns whether anything was sent to another node.
     fn visit(&self, ticket: Ticket, addr: Addr, op: Op) -> bool {
         let (node, page, extent) = (self.node, addr.page(), addr.page().extent());
-        let guess = match node.plan.delegating {
+        let guess = match node.plan.shortcuts.delegating {
             Delegating::Random => {
                 by_chance(4).then(|| NodeId(node.now().0 as u16 % node.plan.nodes))
             }
@@ -208,7 +209,7 @@ impl Guest {
     pub fn book_fetch(&self, page: Page, began: JobTime) {
         let (node, extent) = (self.node, page.extent());
         if node.plan.nodes == 1
-            || !matches!(node.plan.delegating, Delegating::Auto | Delegating::AtOwner)
+            || !matches!(node.plan.shortcuts.delegating, Delegating::Auto | Delegating::AtOwner)
         {
             return;
         }

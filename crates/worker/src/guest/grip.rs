@@ -139,6 +139,6 @@ impl Guest {
     }
 
     fn has_long_holds(&self) -> bool {
-        self.node.plan.long_holds && self.node.plan.nodes > 1
+        self.node.plan.shortcuts.long_holds && self.node.plan.nodes > 1
     }
 }

@@ -31,7 +31,7 @@ impl Node {
         let (block, memory) = (block_of(touched), &self.memory);
         let extents = || Extent::covering(block);
         let is_untouched = |extent| self.shard(extent).holdings(extent).resident.is_empty();
-        let is_wise = self.plan.shortcuts.huge_first
+        let is_wise = self.plan.shortcuts.huge_pages && self.plan.shortcuts.huge_first
             && region.span.covers(block)
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             // Otherwise the block may well be meant for threads on several nodes.

@@ -92,7 +92,7 @@ pub fn by_chance(times: u64) -> bool {
 impl Node {
     pub(super) fn may_split(&self, page: Page) -> bool {
         let joins = |mut hot: MappedMutexGuard<HotPage>| hot.account.on_asked_to_split(self.now());
-        match self.plan.delegating {
+        match self.plan.shortcuts.delegating {
             Delegating::Random => by_chance(7),
             _ => self.memory.hot.get(page).is_some_and(joins),
         }
@@ -105,7 +105,7 @@ impl Node {
         if !convoy.is_empty() {
             return convoy.append(&mut visits);
         }
-        let linger = match self.plan.delegating {
+        let linger = match self.plan.shortcuts.delegating {
             Delegating::Random => by_chance(1).then_some(Duration::from_micros(50)),
             _ => hot.get(page).and_then(|page| page.convoy.linger(now)),
         };

@@ -1,0 +1,136 @@
+//! The user's choices of how a job runs, which go unchanged from the command line to every worker.
+//! The comments on the fields are their help.
+
+use std::time::Duration;
+
+use clap::ArgAction::SetFalse;
+use clap::{Args, ValueEnum};
+use serde::{Deserialize, Serialize};
+
+/// Ways to save time. Each field is true unless its switch is given, and says what that switch does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Args)]
+pub struct Shortcuts {
+    /// Make the program trap to read the clock
+    #[arg(long = "no-vdso", action = SetFalse)]
+    pub vdso: bool,
+    /// Keep all memory in 4 KiB frames
+    #[arg(long = "no-huge-pages", action = SetFalse)]
+    pub huge_pages: bool,
+    /// Give huge frames only to memory that is full already, and never at its first touch
+    #[arg(long = "no-huge-first", action = SetFalse)]
+    pub huge_first: bool,
+    /// Never use idle cores to wait for messages, which is faster but costs CPU time
+    #[arg(long = "no-polling", action = SetFalse)]
+    pub polling: bool,
+    /// Send each message by itself, from the thread that made it
+    #[arg(long = "no-batching", action = SetFalse)]
+    pub batching: bool,
+    /// Copy long runs of pages on the threads that receive
+    #[arg(long = "no-porters", action = SetFalse)]
+    pub porters: bool,
+    /// Let a writer's read-ahead run on into the next block, though others are reading it
+    #[arg(long = "no-spare-tables", action = SetFalse)]
+    pub spare_tables: bool,
+    /// Let a mutex's page leave in the middle of a critical section
+    #[arg(long = "no-lock-holds", action = SetFalse)]
+    pub lock_holds: bool,
+    /// Wake a hot mutex's waiters strictly one at a time
+    #[arg(long = "no-rousing", action = SetFalse)]
+    pub rousing: bool,
+    /// Pack mappings that mremap has moved with the rest
+    #[arg(long = "no-room-to-grow", action = SetFalse)]
+    pub room_to_grow: bool,
+    /// Change the host's protection each time that a heap grows
+    #[arg(long = "no-open-ahead", action = SetFalse)]
+    pub open_ahead: bool,
+    /// Leave glibc's code as it is, so that each of its system calls is a signal
+    #[arg(long = "no-direct-calls", action = SetFalse)]
+    pub direct_calls: bool,
+    /// Compress neither large checkpoints nor input that waits for the network
+    #[arg(long = "no-compression", action = SetFalse)]
+    pub compression: bool,
+    /// Leave the directory on all nodes while threads are gathered
+    #[arg(long = "no-custody", action = SetFalse)]
+    pub custody: bool,
+    /// Wait for each step of munmap and mprotect in turn
+    #[arg(long = "no-pipelined-mappings", action = SetFalse)]
+    pub pipelined_mappings: bool,
+    /// Try spreading with all threads at once
+    #[arg(long = "no-scouts", action = SetFalse)]
+    pub scouts: bool,
+    /// Evict the extents that have gone longest without a fault, whatever they are worth
+    #[arg(long = "no-ranked-eviction", action = SetFalse)]
+    pub ranked_eviction: bool,
+    /// Send calls over TCP even from a node on this machine
+    #[arg(long = "no-lines", action = SetFalse)]
+    pub lines: bool,
+    /// Start a host thread for each thread that reaches a node
+    #[arg(long = "no-spare-threads", action = SetFalse)]
+    pub spare_threads: bool,
+    /// Fetch only the page that was touched
+    #[arg(long = "no-read-ahead", action = SetFalse)]
+    pub read_ahead: bool,
+    /// Never fetch what a table of pointers leads to
+    #[arg(long = "no-follow-pointers", action = SetFalse)]
+    pub follow_pointers: bool,
+    /// Copy a table that is read at random bit by bit
+    #[arg(long = "no-copy-tables", action = SetFalse)]
+    pub copy_tables: bool,
+    /// Wake polling threads on time, even if they keep taking pages from busy ones
+    #[arg(long = "no-oversleep", action = SetFalse)]
+    pub oversleep: bool,
+    /// Make every read, write and seek wait for the launching machine
+    #[arg(long = "no-file-loans", action = SetFalse)]
+    pub file_loans: bool,
+    /// Give up every page as soon as its thread has run, however often it comes back
+    #[arg(long = "no-long-holds", action = SetFalse)]
+    pub long_holds: bool,
+    /// Leave the program's table of library calls beside its global variables
+    #[arg(long = "no-jump-slot-move", action = SetFalse)]
+    pub jump_slot_move: bool,
+    /// Do not leave a page on each side of the program's large allocations
+    #[arg(long = "no-padding", action = SetFalse)]
+    pub padding: bool,
+    /// Never look at what threads are doing
+    #[arg(long = "no-sampling", action = SetFalse)]
+    pub sampling: bool,
+    /// Let messages pile up for this long on a node that is flooded with them
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "100us")]
+    pub flood_nap: Duration,
+    /// Run the program's threads this much nicer than those that serve pages
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub guest_nice: u8,
+    /// When to send an access to its page instead of fetching the page
+    #[arg(long = "delegation", value_name = "WHEN", value_enum, default_value = "auto")]
+    #[arg(overrides_with = "delegating")]
+    pub delegating: Delegating,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Delegating {
+    /// For pages that keep bouncing, while it pays; a thread's own words are lent to its node
+    Auto,
+    /// The same, but every access is made by the page's owner
+    AtOwner,
+    Never,
+    /// For testing: whenever chance says so
+    Random,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Placement {
+    /// Let Tessellate choose where threads run
+    Auto,
+    /// Deal threads round the nodes and leave them there
+    Spread,
+    /// For testing: gather and spread them several times a second
+    Restless,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum Consistency {
+    /// Threads that share a node see x86-TSO, as they do natively
+    Native,
+    /// Confine each node to one core, so that all threads see one order
+    Sequential,
+}
