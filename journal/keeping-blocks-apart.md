@@ -43,3 +43,13 @@ exact, and needs no state and no message. It costs a scan of at most the pages t
 Nothing marks a block's end, so a store's guess no longer takes shared copies *below* it at all. I did not measure what that
 costs programs that write at random over a table which others have read. A program with another allocator has no tags, and
 gets only that half. `--no-spare-tables` turns it off.
+
+## 3. Too few arenas, and a table too small to pad
+
+On 8 machines the same job kept the cores under half busy, though on 16 and 32 it was fine. For a long time we blamed the 16 threads
+for each core. A trace showed 178,000 traps on one node in a minute, all at the 8 KiB table of the graph's shards. glibc makes at most eight
+arenas for each CPU: 2,048 on 32 machines, but 512 on 8. So workers shared the main thread's arena, and wrote its records beside that table.
+
+Now the wrapper of `pthread_create` raises the limit to 4,096. A thread's first 32 blocks of a page or more are padded too, which costs
+it 256 KiB at most. That second change is only reasoned: it guards the same kind of table when the limit cannot be raised (before glibc 2.34),
+or when the main thread writes its neighbour. I made both at once.

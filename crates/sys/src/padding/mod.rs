@@ -19,7 +19,7 @@ pub fn has_tag(page: &[u8]) -> bool {
 }
 
 /// It runs at any address. It starts with room for the addresses of `malloc`, `calloc`, `realloc`,
-/// `free`, `malloc_usable_size` and `pthread_create`, which are followed by the offsets of their
+/// `free`, `malloc_usable_size`, `mallopt` and `pthread_create`, which are followed by the offsets of their
 /// wrappers.
 pub fn code() -> &'static [u8] {
     let (start, end) = (&raw const tessellate_padding, &raw const tessellate_padding_end);

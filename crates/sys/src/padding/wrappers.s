@@ -12,10 +12,15 @@
 .set .Lmost_set_apart, 256
 .set .Lsizes, 64
 .set .Lcredit_per_child, 2
+.set .Lmost_middling, 32
+.set .Larena_max, -8
+.set .Lmost_arenas, 4096
 # Parts of the thread's control block that glibc reserves and never uses. Any content is safe.
 .set .Lcountdown, 0x38
 .set .Lset_apart, 0x40
 .set .Lcredits, 0x280
+.set .Lmiddling, 0x44
+.set .Lhas_set_arenas, 0x45
 
 .pushsection .rodata
 .globl tessellate_padding, tessellate_padding_end
@@ -23,11 +28,11 @@
 tessellate_padding:
 .Lstart:
 
-.irp function, malloc, calloc, realloc, free, usable_size, pthread_create
+.irp function, malloc, calloc, realloc, free, usable_size, mallopt, pthread_create
 .Lreal_\function:
     .quad 0
 .endr
-.irp function, malloc, calloc, realloc, free, usable_size, pthread_create
+.irp function, malloc, calloc, realloc, free, usable_size, mallopt, pthread_create
     .quad .Lwrap_\function - .Lstart
 .endr
 
@@ -49,6 +54,7 @@ tessellate_padding:
 
 .Lwrap_malloc:
     tessellate_unless_large rdi, .Lsmall_malloc
+.Lpadded_malloc:
     add rdi, 2 * .Lpage
     mov rax, [rip + .Lreal_malloc]
 # Calls the function in rax, and returns the padded block inside its result.
@@ -65,7 +71,7 @@ tessellate_padding:
 .Lsmall_malloc:
     # Before rounding, which would make the largest sizes look small.
     cmp rdi, 16 * .Lsizes - 7
-    jae .Lcount_malloc
+    jae .Lmiddling_malloc
     lea rax, [rdi + 7]
     shr rax, 4
     cmp byte ptr fs:[rax + .Lcredits], 0
@@ -75,6 +81,19 @@ tessellate_padding:
     js .Lflush
 .Lplain_malloc:
     jmp [rip + .Lreal_malloc]
+
+# A thread's first few blocks of a page or more are the likeliest to be tables that all will read.
+.macro tessellate_unless_early size, otherwise
+    lea r11, [\size - .Lpage]
+    cmp r11, .Lsmallest
+    jae \otherwise
+    cmp byte ptr fs:[.Lmiddling], .Lmost_middling
+    jae \otherwise
+    inc byte ptr fs:[.Lmiddling]
+.endm
+.Lmiddling_malloc:
+    tessellate_unless_early rdi, .Lcount_malloc
+    jmp .Lpadded_malloc
 
 # A parent tends to make a record for each of its workers, one after another, and they would share a
 # page. So for each thread that it has made, it may follow a few blocks of each size with a spare page.
@@ -90,7 +109,27 @@ tessellate_padding:
     inc eax
     cmp eax, .Lsizes
     jb 1b
-    jmp [rip + .Lreal_pthread_create]
+    # Past eight threads for each CPU, glibc would share its arenas between threads on different nodes.
+    # `mallopt` locks the main arena, so it is called only once.
+    cmp byte ptr fs:[.Lhas_set_arenas], 0
+    jne 2f
+    inc byte ptr fs:[.Lhas_set_arenas]
+    push rdi
+    push rsi
+    push rdx
+    push rcx
+    push rcx
+    mov edi, .Larena_max
+    mov esi, .Lmost_arenas
+    call .Lwrap_mallopt
+    pop rcx
+    pop rcx
+    pop rdx
+    pop rsi
+    pop rdi
+2:  jmp [rip + .Lreal_pthread_create]
+.Lwrap_mallopt:
+    jmp [rip + .Lreal_mallopt]
 
 # A block that one thread allocates and another frees joins the second one's cache, and is used for
 # its temporaries ever after, in a page that belongs to the first. So now and then the cache for the
@@ -98,8 +137,8 @@ tessellate_padding:
 # that it had go back to their own arenas.
 .Lflush:
     mov qword ptr fs:[.Lcountdown], .Lbetween_flushes
-    sub qword ptr fs:[.Lset_apart], 1
-    adc qword ptr fs:[.Lset_apart], 0
+    sub dword ptr fs:[.Lset_apart], 1
+    adc dword ptr fs:[.Lset_apart], 0
     cmp rdi, .Llargest_cached
     ja .Lplain_malloc
     push rbx
@@ -131,17 +170,22 @@ tessellate_padding:
     jo .Lplain_calloc
     cmp rax, .Llargest_cached
     jbe .Lsmall_calloc
-    tessellate_unless_large rax, .Lplain_calloc
+    tessellate_unless_large rax, .Lmiddling_calloc
+.Lpadded_calloc:
     mov edi, 1
     lea rsi, [rax + 2 * .Lpage]
     mov rax, [rip + .Lreal_calloc]
     jmp .Lcall_and_tag
+
+.Lmiddling_calloc:
+    tessellate_unless_early rax, .Lplain_calloc
+    jmp .Lpadded_calloc
 # Records for workers are often zeroed, and made before any of them. So every thread may set its first
 # few zeroed blocks apart, and one more for each flush.
 .Lsmall_calloc:
-    cmp qword ptr fs:[.Lset_apart], .Lmost_set_apart
+    cmp dword ptr fs:[.Lset_apart], .Lmost_set_apart
     jae .Lplain_calloc
-    inc qword ptr fs:[.Lset_apart]
+    inc dword ptr fs:[.Lset_apart]
     mov edi, 1
     lea rsi, [rax + .Lpage]
 .Lplain_calloc:

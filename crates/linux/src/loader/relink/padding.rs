@@ -18,16 +18,17 @@ use super::{Edit, WORD, overwrite};
 use crate::{Errno, Machine, Place};
 
 /// In the wrappers' order. What takes a block is wrapped under each name that it may have.
-const FUNCTIONS: [&[&str]; 6] = [
+const FUNCTIONS: [&[&str]; 7] = [
     &["malloc"],
     &["calloc"],
     &["realloc", "__libc_realloc"],
     &["free", "__libc_free", "cfree", "free_sized", "free_aligned_sized"],
     &["malloc_usable_size"],
+    &["mallopt"],
     &["pthread_create"],
 ];
 /// Before version 2.34, the rest were in another library.
-const REQUIRED: usize = 5;
+const REQUIRED: usize = 6;
 /// The versions of one name are in one short chain of the hash table.
 const LONGEST_CHAIN: usize = 32;
 /// Of the tables of symbols and names.
