@@ -70,11 +70,10 @@ fn parallelism(run: &Run) -> Option<String> {
     })
 }
 
-/// The share of `doing` in the time of threads that had a core or did not need one.
+/// The share of `doing` in the time of threads that had work. While they queue for cores, it is small.
 fn notable(run: &Run, doing: Doing) -> Option<String> {
     let totals = run.totals();
-    let (part, whole) =
-        (totals.seconds(&[doing]), totals.seconds(&BUSY) - totals.seconds(&[Doing::Core]));
+    let (part, whole) = (totals.seconds(&[doing]), totals.seconds(&BUSY));
     (ratio(part, whole) >= NOTABLE).then(|| percent(part, whole))
 }
 

@@ -75,9 +75,10 @@ pub fn top(live: &Live, width: usize, height: usize) -> String {
             live.recoveries
         ),
         progress_line(live, usize::MAX),
-        String::new(),
-        format!("{:27}---------- threads ----------", ""),
-        "node address               all  run core page lock idle    memory faults/s pages/s".into(),
+        // The end of a stall's reason, for which the line above has no room.
+        live.stall.as_ref().and_then(|it| it.split_once("; ")).map_or("", |it| it.1).into(),
+        format!("{:24}---------- threads ----------", ""),
+        "node address            all  run core page lock idle    memory faults/s pages/s".into(),
     ];
     let (mut nodes, room) = (Vec::from_iter(live.nodes.iter().enumerate()), height.max(8) - 7);
     if nodes.len() > room {
@@ -98,7 +99,7 @@ fn is_silent(node: &Node) -> bool {
 }
 
 fn row(index: usize, node: &Node) -> String {
-    let head = format!("{index:>4} {:<20} {:>4}", fit(&node.address, 20), node.threads);
+    let head = format!("{index:>4} {:<17} {:>4}", fit(&node.address, 17), node.threads);
     if is_silent(node) {
         return format!("{head}  silent for {}", time(node.silent_s));
     }

@@ -70,7 +70,7 @@ fn placements(run: &Run) -> Vec<String> {
     let events = Vec::from_iter(run.events.iter().filter(|it| kinds.contains(&it.kind)));
     let shown = events.iter().take(ROWS).map(|it| format!("  {:>12}  {}", time(it.at_s), it.text));
     let rest = (events.len() > ROWS).then(|| format!("  and {} more", events.len() - ROWS));
-    titled("Spreading and gathering", shown.chain(rest).map(|line| fit(&line, WIDTH)))
+    titled("Spreading, gathering and stalls", shown.chain(rest).map(|line| fit(&line, WIDTH)))
 }
 
 pub fn table(title: &str, rows: &[HotRow], with_data: bool) -> Vec<String> {

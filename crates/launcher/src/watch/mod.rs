@@ -92,7 +92,9 @@ impl Watchers {
         let wall_s = board.watch.history.lock().wall_s();
         log("end", json!({ "state": state, "exit_status": exit_status, "wall_s": wall_s }));
         let Some(mut file) = self.report else { return };
-        let run = Run { state: state.to_string(), ..board.report() };
+        let status =
+            if exit_status == 0 { String::new() } else { format!(" with status {exit_status}") };
+        let run = Run { state: format!("{state}{status}"), ..board.report() };
         let machines = Machines::like(&run);
         if let Err(error) = file.write_all(tessellate_report::page(&run, machines).as_bytes()) {
             tell_user(format_args!("warning: cannot write the report: {error}"));

@@ -33,8 +33,10 @@ fn describe(board: &Board, wait: &LongWait) -> String {
     board.job().inspect(|job| watch.note_files(job));
     let LongWait { node, thread, doing, waited, data } = wait;
     let (files, _) = watch.history.lock().files_and_first_slice();
+    // Instructions tell where the program was loaded, which a variable alone may not.
+    let hot = watch.history.lock().recently_hot();
     let mut symbols = watch.symbols.lock();
-    symbols.learn(&files, [*data].into_iter());
+    symbols.learn(&files, hot.places().chain([*data]));
     let (location, waited) = (symbols.locate(*data), time(waited.as_secs_f64()));
     let what = match doing {
         Doing::Lock => format!("the lock at {location}, and no thread is running"),

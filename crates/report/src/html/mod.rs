@@ -38,6 +38,7 @@ pub fn page(run: &Run, machines: Machines) -> String {
                 (charts::timeline(run))
                 (events(run))
                 h2 { "Nodes, and traffic between them" }
+                @if run.count(EventKind::Epoch) > 1 { p.note { "The table counts from the start of the last epoch." } }
                 .beside { (nodes(run)) (charts::traffic(run)) }
                 (hot_tables(run))
                 p.note { "Made by Tessellate " (run.version) ". It holds times, addresses and the program's symbols, and none of its data." }

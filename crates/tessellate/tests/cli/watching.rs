@@ -4,14 +4,14 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::live::{LiveJob, WORKER, signal};
-use crate::support::{TESSELLATE, assert_refused, eventually, guest, tessellate};
+use crate::support::{Owned, TESSELLATE, assert_refused, eventually, guest, tessellate};
 
 /// `guests/crowd.c` keeps this beside its hot variable, and on its stacks.
 const SECRET: &str = "GATTACA";
@@ -131,17 +131,20 @@ fn a_stalled_job_says_which_node_and_page_it_waits_for() {
     await_metric("tessellate_thread_seconds_total{node=\"2\",doing=\"lock\"}");
     await_metric("tessellate_stalled 0");
 
-    // The job may be caught with its hot pages elsewhere, and then only the node is waited for.
+    // If the node is caught without a hot page, it alone is waited for, and must be caught again.
     let stall = || job.status()["stall"].as_str().map(str::to_owned);
+    let has_been_silent =
+        |seconds| report(&job.job_dir)["nodes"][1]["silent_s"].as_f64() > Some(seconds);
+    let names_page = |why: &str| why.contains("for page 0x") && why.contains("in crowd");
     eventually("a page to be waited for", || {
         signal(job.pids[1][WORKER], Signal::STOP);
         let why =
-            eventually("a stall", || stall().filter(|it| it.contains("waiting for node 1 (")));
+            eventually("a stall", || stall().filter(|it| names_page(it) || has_been_silent(10.0)));
+        assert!(why.contains("waiting for node 1 ("), "{why}");
         await_metric("tessellate_stalled 1");
-        let why = stall().unwrap_or(why);
         signal(job.pids[1][WORKER], Signal::CONT);
         eventually("the stall to end", || stall().is_none().then_some(()));
-        (why.contains("for page 0x") && why.contains("in crowd")).then_some(())
+        names_page(&why).then_some(())
     });
     job.assert_finishes();
     assert!(
@@ -149,6 +152,28 @@ fn a_stalled_job_says_which_node_and_page_it_waits_for() {
             .iter()
             .all(|kind| events(&log).iter().any(|it| it["event"] == *kind))
     );
+}
+
+#[test]
+fn a_deadlocked_program_is_told_which_lock() {
+    let job = LiveJob::of("deadlock", &[]);
+    let why = eventually("a stall", || job.status()["stall"].as_str().map(str::to_owned));
+    assert!(why.contains("the lock at knot in deadlock"), "{why}");
+}
+
+#[test]
+fn a_report_says_when_threads_were_spread_and_gathered() {
+    let scratch = TempDir::new().unwrap();
+    let job_dir = path(&scratch, "job");
+    let mut command = Command::new(TESSELLATE);
+    command.args(["run", "--nodes", "2", "--placement", "restless", "--job-dir", &job_dir]);
+    command.arg(guest("crowd")).stdin(Stdio::piped()).stdout(Stdio::null());
+    let _launcher = Owned(command.spawn().unwrap());
+    eventually("both to be reported", || {
+        let text = tessellate(["report", &job_dir]).stdout;
+        (text.contains("spread on 2 node(s): ") && text.contains("gathered on 1 node(s): "))
+            .then_some(())
+    });
 }
 
 /// What a terminal is sent while `command` runs in a shell.

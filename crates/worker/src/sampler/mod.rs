@@ -29,7 +29,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const TRAFFIC_PERIOD: Duration = Duration::from_millis(500);
 /// In one look, this many waits of a kind are examined, and stand for the rest.
 const EXAMINED: usize = 8;
-const LONG_WAIT: Duration = Duration::from_secs(2);
+/// On an overloaded node, a thread that is only unlucky can wait three seconds for a page.
+const LONG_WAIT: Duration = Duration::from_secs(5);
 /// Of each subject, between two heartbeats.
 const SPOTS: usize = 256;
 
