@@ -93,7 +93,9 @@ impl Object {
     /// Two segments can share a page of the file, so only an offset that is in one says anything.
     fn note(&mut self, addr: u64, offset: u64) {
         let holds = |it: &&ProgramHeader| offset.wrapping_sub(it.p_offset) < it.p_filesz;
-        if let Some(segment) = self.segments.iter().find(holds) {
+        // Variables that start as zeroes begin in the last page that is mapped from the file.
+        let last = self.segments.last().filter(|it| offset.wrapping_sub(it.p_offset) < it.p_memsz);
+        if let Some(segment) = self.segments.iter().find(holds).or(last) {
             let bias = addr.wrapping_sub(segment.p_vaddr.wrapping_add(offset - segment.p_offset));
             self.bias = Some(bias).filter(|it| it % PAGE_SIZE == 0).or(self.bias);
         }

@@ -30,9 +30,13 @@ pub fn caller(node: &Node, code: Place, stack: Addr) -> Option<Place> {
         return None;
     }
     let mut bytes = [0; STACK_BYTES as usize];
-    let bytes = &mut bytes[..STACK_BYTES.min(PAGE_SIZE - stack.offset_in_page()) as usize];
+    let (near, far) =
+        bytes.split_at_mut(STACK_BYTES.min(PAGE_SIZE - stack.offset_in_page()) as usize);
     node.view.region(stack)?;
-    node.window.try_read(stack, bytes).ok()?;
+    node.window.try_read(stack, near).ok()?;
+    // The next page may be on another node, or beyond the stack's end.
+    let next = stack + near.len() as u64;
+    let _ = node.view.region(next).map(|_| node.window.try_read(next, far));
     let words = bytes.as_chunks().0.iter().map(|&word| Addr(u64::from_ne_bytes(word)));
     let returns = words.filter(|&word| PROGRAM_AREA.contains(word) && follows_call(node, word));
     returns.map(|word| place(node, word - 1, stack)).find(|&it| is_in_program(it))
