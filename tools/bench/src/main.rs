@@ -35,7 +35,7 @@ fn benchmark() -> Result<ExitCode> {
 
     let trials = run_all(&workloads, &options);
     let summaries: Vec<_> = trials.iter().filter_map(Summary::of).collect();
-    report::print(&summaries, &options.cluster.tessellate);
+    report::print(&summaries, &options.cluster.contenders());
     println!("\n{} of {} workloads right; seed {}.", summaries.len(), trials.len(), options.seed);
     for Trial { workload, failure, .. } in &trials {
         failure.iter().for_each(|failure| println!("FAILED {workload}: {failure}"));

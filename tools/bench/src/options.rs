@@ -17,6 +17,8 @@ pub enum Size {
     Small,
     /// The sizes in workloads/README.md
     Listed,
+    /// Enough for a native run on eight cores to take a minute or more
+    Minute,
 }
 
 /// Runs programs on newly simulated reads, natively and under Tessellate in turn, checks every
@@ -105,6 +107,9 @@ pub struct Cluster {
     /// A 1 ms round trip between local nodes, and 200 MB/s for each
     #[arg(long, conflicts_with = "hosts")]
     slow_link: bool,
+    /// Options of `tessellate run`. Give several sets, one perhaps empty, to compare them in turn
+    #[arg(long, value_name = "OPTIONS", default_value = "", allow_hyphen_values = true)]
+    variant: Vec<String>,
     /// Further options of `tessellate run`
     #[arg(last = true, value_name = "RUN_OPTIONS")]
     extra: Vec<String>,
@@ -131,6 +136,7 @@ impl Options {
         match (&self.genome, self.size) {
             (Some(genome), _) => Input { genome: genome.clone(), ..workload.listed.clone() },
             (None, Size::Listed) => workload.listed.clone(),
+            (None, Size::Minute) => workload.minute.clone(),
             (None, Size::Small) => workload.small.clone(),
         }
     }
@@ -146,6 +152,18 @@ fn make_absolute(path: &mut PathBuf) -> io::Result<()> {
 }
 
 impl Cluster {
+    /// How each of the commands that are compared begins: every binary, with every variant.
+    pub fn contenders(&self) -> Vec<Vec<String>> {
+        let with_variants = |binary: &PathBuf| {
+            let binary = binary.display().to_string();
+            self.variant.iter().map(move |variant| {
+                let words = [binary.as_str(), "run"].into_iter().chain(variant.split_whitespace());
+                words.map(String::from).collect()
+            })
+        };
+        self.tessellate.iter().flat_map(with_variants).collect()
+    }
+
     /// The options of `tessellate run`.
     pub fn run_options(&self) -> Vec<String> {
         let key = self.key.as_ref().map(|key| key.to_string_lossy());

@@ -1,7 +1,5 @@
 //! Reduces trials to the figures that are quoted, and lays them out.
 
-use std::path::Path;
-
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
 use tessellate_harness::Stats;
@@ -101,7 +99,7 @@ pub struct Summary {
     workload: String,
     genome: String,
     native: NativeFigures,
-    /// One for each binary.
+    /// One for each contender.
     tessellate: Vec<ClusterFigures>,
 }
 
@@ -161,18 +159,18 @@ fn table<'a, T: 'a>(
     table
 }
 
-/// Prints Markdown tables: one of the native runs, and one for each binary.
-pub fn print(summaries: &[Summary], binaries: &[impl AsRef<Path>]) {
+/// Prints Markdown tables: one of the native runs, and one for each contender.
+pub fn print(summaries: &[Summary], contenders: &[Vec<String>]) {
     if summaries.is_empty() {
         return;
     }
     let native = table(NATIVE_COLUMNS, summaries.iter().map(|row| (&row.workload, row)));
     println!("\nNatively; median (range):\n\n{native}");
-    for (index, binary) in binaries.iter().enumerate() {
+    for (index, contender) in contenders.iter().enumerate() {
         let rows = summaries.iter().map(|row| (&row.workload, &row.tessellate[index]));
         let logs: f64 = rows.clone().map(|(_, figures)| figures.ratio.median.ln()).sum();
         let mean = (logs / summaries.len() as f64).exp();
-        println!("\nUnder {}:\n\n{}", binary.as_ref().display(), table(CLUSTER_COLUMNS, rows));
+        println!("\nUnder {}:\n\n{}", contender.join(" "), table(CLUSTER_COLUMNS, rows));
         println!("\nGeometric mean of these {}: {mean:.2} times the native time.", summaries.len());
     }
 }

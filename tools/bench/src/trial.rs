@@ -24,7 +24,7 @@ pub struct Trial {
     pub genome: String,
     pub native_answers: Vec<Answer>,
     pub native: Vec<Usage>,
-    /// A list for each binary; run `i` of it followed native run `i`.
+    /// A list for each contender; run `i` of it followed native run `i`.
     pub tessellate: Vec<Vec<ClusterRun>>,
     pub failure: Option<String>,
 }
@@ -45,7 +45,7 @@ pub fn run(workload: &Workload, options: &Options) -> Trial {
     let mut trial = Trial {
         workload: workload.name.clone(),
         genome: input.genome.clone(),
-        tessellate: options.cluster.tessellate.iter().map(|_| Vec::new()).collect(),
+        tessellate: options.cluster.contenders().iter().map(|_| Vec::new()).collect(),
         ..Trial::default()
     };
     if let Err(error) = run_in_scratch(workload, input, options, &mut trial) {
@@ -86,9 +86,9 @@ impl Bench<'_> {
         for repeat in 1..=repeats.get() {
             let known = if apart { &mut answers_apart } else { &mut trial.native_answers };
             trial.native.push(self.native(&format!("native-{repeat}"), threads, known)?);
-            for (index, binary) in cluster.tessellate.iter().enumerate() {
+            for (index, contender) in cluster.contenders().into_iter().enumerate() {
                 let name = format!("tessellate{}-{repeat}", index + 1);
-                let run = self.on_cluster(&name, binary, &mut trial.native_answers)?;
+                let run = self.on_cluster(&name, contender, &mut trial.native_answers)?;
                 trial.tessellate[index].push(run);
             }
         }
@@ -120,8 +120,12 @@ impl Bench<'_> {
         })
     }
 
-    fn on_cluster(&self, name: &str, binary: &Path, known: &mut Vec<Answer>) -> Result<ClusterRun> {
-        let mut words = vec![binary.display().to_string(), "run".into()];
+    fn on_cluster(
+        &self,
+        name: &str,
+        mut words: Vec<String>,
+        known: &mut Vec<Answer>,
+    ) -> Result<ClusterRun> {
         words.extend(self.options.cluster.run_options());
         words.extend(["--stats", STATS_FILE, "--"].map(String::from));
         words.extend(self.command(self.options.threads));

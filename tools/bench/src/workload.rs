@@ -16,6 +16,7 @@ pub struct Workload {
     /// Options of `simreads`.
     pub reads: String,
     pub listed: Input,
+    pub minute: Input,
     pub small: Input,
     /// A script that makes further input from the reads. It runs natively, untimed.
     #[serde(default)]
