@@ -76,3 +76,7 @@ that the launcher was given is not watched in this way.
   and forks, in nine mixtures of those options with small budgets. Three of the runs lost 41 workers between them.
 
 Waking a whole convoy is visible only as a spurious wake, which futex(2) tells every caller to expect.
+
+**A test that killed too soon.** `lost_copies_are_made_again_before_the_next_loss` failed in 5 of 205 runs under load, each time
+with an honest halt: it waited for new copies of the nodes' parts, and killed the next node before the job's files had theirs.
+It now requires two copies of every segment, and passed 349 runs in 349.

@@ -77,12 +77,15 @@ fn before_the_first_checkpoint_the_program_starts_again() {
 fn lost_copies_are_made_again_before_the_next_loss() {
     let mut bank = on_nodes(4);
     bank.order("checkpoint");
-    let count_parts = |bank: &Bank, first| {
-        let is_part = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().contains("node");
-        (first..4).flat_map(|node| segments(&store(bank, node))).filter(is_part).count()
+    // The job's files and its manifest are copied beside the nodes' parts, and may be the last.
+    let is_mended = |bank: &Bank, first| {
+        let kept = (first..4).flat_map(|node| segments(&store(bank, node)));
+        let names = Vec::from_iter(kept.map(|it| it.file_name().unwrap().display().to_string()));
+        names.iter().filter(|name| name.contains("node")).count() == 8
+            && names.iter().all(|name| names.iter().filter(|other| *other == name).count() >= 2)
     };
     for lost in 0..3 {
-        bank.await_that("two copies of four parts", |bank| count_parts(bank, lost) == 8);
+        bank.await_that("two copies of everything", |bank| is_mended(bank, lost));
         signal(bank.pid(0, DAEMON), Signal::KILL);
         fs::remove_dir_all(store(&bank, lost)).unwrap();
         bank.await_recoveries(lost as u64 + 1);
