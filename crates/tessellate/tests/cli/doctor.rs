@@ -9,6 +9,7 @@ use std::{fs, io, thread};
 use tempfile::TempDir;
 use tessellate_harness::{Outcome, Run, Status};
 
+use crate::live::LiveJob;
 use crate::support::{Daemon, KeyFile, TESSELLATE, guest, tessellate};
 
 fn doctor(key: &KeyFile, addresses: &[&str], options: &[&str]) -> Outcome {
@@ -103,4 +104,17 @@ fn a_node_that_only_the_launcher_can_reach_is_a_fault() {
     let wall = bad_link(&walled.address, 1);
     let outcome = doctor(&key, &[&open.address, &wall], &[]);
     assert_finds(&outcome, &[&format!("fault: {}: cannot reach {wall}", open.address), "firewall"]);
+}
+
+#[test]
+fn a_running_job_is_not_disturbed() {
+    let key = KeyFile::generate();
+    let daemons = [(); 3].map(|()| Daemon::start(&key));
+    let hosts = daemons.each_ref().map(|daemon| &*daemon.address);
+    let options = ["--hosts", &hosts.join(","), "--key", &key.path, "--migrate-every", "5ms"];
+    let mut job = LiveJob::start(&options);
+    let outcome = doctor(&key, &hosts, &[]);
+    assert!(outcome.succeeded(), "{outcome}");
+    assert_eq!(job.status()["epoch"], 0, "the job had to be recovered");
+    job.assert_finishes();
 }
