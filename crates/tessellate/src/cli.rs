@@ -224,6 +224,9 @@ pub struct RunArguments {
     #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
     #[arg(help_heading = MEASURING)]
     pub supply_pages: u32,
+    /// Let this many nodes that queue for a page pass it straight on; 0 has its home start each turn
+    #[arg(long, value_name = "N", default_value_t = FanOut::default().heirs)]
+    pub heirs: u8,
     /// Close idle connections when a node has more than this
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections)]
     #[arg(help_heading = MEASURING)]

@@ -140,7 +140,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
 
 fn fan_out(arguments: &RunArguments) -> FanOut {
     let recalls = if arguments.fan_out == 0 { FanOut::FLAT.recalls } else { arguments.fan_out };
-    FanOut { recalls, supplied_pages: arguments.supply_pages }
+    FanOut { recalls, supplied_pages: arguments.supply_pages, heirs: arguments.heirs }
 }
 
 fn limits(arguments: &RunArguments) -> Limits {

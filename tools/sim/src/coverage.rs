@@ -31,6 +31,8 @@ pub enum Mark {
     TreeRecalled500Copies,
     SharerSupplied,
     SupplierHadDroppedCopy,
+    BequestCameFirst,
+    BequestCameSecond,
     NoRoomToAcquire,
     NoRoomToFill,
     SpareDropped,

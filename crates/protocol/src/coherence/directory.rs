@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
+use super::heirs::{self, Heir, Heirs};
 use super::holders::Holders;
 use super::message::{Body, Done, Goal, Grant, Part, Recall, Request};
 use super::supply::Supply;
@@ -25,6 +26,8 @@ pub(super) struct Entry {
     awaited: Awaited,
     /// Futex operations on pages that are between owners.
     visits: Vec<Visit>,
+    /// Most entries never have any.
+    heirs: Option<Box<Heirs>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,6 +70,9 @@ impl Entry {
     }
 
     pub fn on_done(&mut self, from: NodeId, done: Done) {
+        if self.heirs.as_mut().is_some_and(|heirs| heirs.keep(from, done)) {
+            return;
+        }
         let index = self.find(from, done.need).expect("done with a transfer that was not granted");
         let Turn { grant, supply, .. } = self.active.remove(index);
         assert!(grant.pages.covers(done.gained) && done.gained.covers(grant.need | done.sole));
@@ -76,6 +82,12 @@ impl Entry {
         }
         self.moving -= grant.pages;
         self.holders.record(from, grant.goal, done);
+
+        if let Some(heir) = self.heirs.as_mut().and_then(|heirs| heirs.take_next(done.need)) {
+            let Heir { grant, done } = heir;
+            self.activate(Turn { grant, lacks: grant.pages, supply: None });
+            done.into_iter().for_each(|done| self.on_done(grant.requester, done));
+        }
     }
 
     pub fn route_visits<H: Host>(&mut self, site: &mut Site<H>) {
@@ -84,6 +96,11 @@ impl Entry {
                 Some((owner, _)) => site.send(owner, Body::Visit(visit)),
                 None => visit.answer_untouched(site),
             }
+        }
+        if !self.visits.is_empty() || self.heirs.is_some() {
+            let waiting = self.visits.iter().map(|visit| PageSet::single(visit.slot())).collect();
+            let busy = self.moving | self.awaited.all();
+            self.heirs.get_or_insert_default().note_visits(waiting, busy);
         }
     }
 
@@ -99,6 +116,10 @@ impl Entry {
                 self.start(site, turn);
                 continue;
             }
+            if !passed.all().overlaps(request.need) && self.name_heir(site, index) {
+                self.queued.remove(index);
+                continue;
+            }
             passed.add(request);
             index += 1;
             // A crowd behind one page is not looked through again at every message.
@@ -107,6 +128,19 @@ impl Entry {
             }
         }
         self.awaited = passed;
+    }
+
+    /// Returns whether the queued request has been put in line behind a write of its page.
+    fn name_heir<H: Host>(&mut self, site: &mut Site<H>, index: usize) -> bool {
+        let (node, request) = self.queued[index];
+        if request.need.count() > 1 || !self.moving.covers(request.need) {
+            return false;
+        }
+        let writes = |it: &&Turn| (it.grant.goal, it.grant.need) == (Goal::Write, request.need);
+        let Some(writer) = self.active.iter().find(writes) else { return false };
+        let owner = self.holders.owner_of(request.need).map(|(owner, _)| owner);
+        heirs::suits(request, self.queued.range(index + 1..).map(|(_, request)| request))
+            && self.heirs.get_or_insert_default().name(site, node, writer.grant, owner)
     }
 
     /// Chooses the goal and the pages, or returns `None` if the request has to wait. Wanted pages
@@ -171,11 +205,7 @@ impl Entry {
         let parts = owners.len() + branches.len();
         grant.parts = parts.max(1).try_into().expect("a node holds an extent once");
 
-        let index = self.find(grant.requester, grant.need).expect_err("a page was granted twice");
-        self.active.insert(index, Turn { grant, ..turn });
-        if grant.goal != Goal::Read {
-            self.moving |= grant.pages;
-        }
+        self.activate(Turn { grant, ..turn });
         if let Some(supply) = supply {
             *self.holders.load_mut(supply.supplier) += supply.weight();
         }
@@ -192,6 +222,15 @@ impl Entry {
             }
         }
         branches.for_each(|branch| site.send_branch(grant, None, branch));
+    }
+
+    fn activate(&mut self, turn: Turn) {
+        let grant = turn.grant;
+        let index = self.find(grant.requester, grant.need).expect_err("a page was granted twice");
+        self.active.insert(index, turn);
+        if grant.goal != Goal::Read {
+            self.moving |= grant.pages;
+        }
     }
 
     /// The nodes that own some of the pages to be recalled from them, and the rest. Notes the
@@ -241,7 +280,7 @@ impl Entry {
     /// Most entries are used a few times and then only kept.
     pub fn shrink(&mut self) {
         if self.is_settled() {
-            (self.active, self.queued, self.visits) = Default::default();
+            (self.active, self.queued, self.visits, self.heirs) = Default::default();
         }
     }
 

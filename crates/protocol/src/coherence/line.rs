@@ -73,6 +73,8 @@ pub(super) struct Line<C> {
     pub transfers: Vec<Transfer<C>>,
     /// Held up by a pin.
     pub recalls: Vec<Recall>,
+    /// Recalls of pages that have yet to come.
+    pub bequests: Vec<Recall>,
     pub relays: Vec<Relay>,
     pub last_cut: LastCut,
     pub parts: Parts<C>,
@@ -87,6 +89,7 @@ impl<C> Default for Line<C> {
             waiting: Vec::new(),
             transfers: Vec::new(),
             recalls: Vec::new(),
+            bequests: Vec::new(),
             relays: Vec::new(),
             last_cut: LastCut::default(),
             parts: Parts::default(),
@@ -203,6 +206,7 @@ impl<C> Line<C> {
         self.waiting.is_empty()
             && self.transfers.is_empty()
             && self.recalls.is_empty()
+            && self.bequests.is_empty()
             && self.relays.is_empty()
             && !self.parts.holds_visits()
     }
@@ -218,6 +222,7 @@ impl<C> Line<C> {
             waiting: _,
             transfers: _,
             recalls: _,
+            bequests: _,
             relays: _,
             parts,
         } = self;

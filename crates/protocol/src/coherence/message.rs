@@ -50,6 +50,8 @@ pub enum Body<C> {
     Request(Request),
     /// Home to holder.
     Recall(Recall),
+    /// Home to a requester: a recall of the page that it is waiting for, or has just been given.
+    Bequest(Recall),
     /// Home to a sharer, for a read: answer in the owner's place, or else pass the recall on to it.
     Supply {
         owner: NodeId,

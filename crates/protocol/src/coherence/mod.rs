@@ -27,6 +27,8 @@
 //! No node deals with every sharer of a widely read page: they are recalled over a `tree`, and they
 //! `supply` further readers. [`FanOut`] sets the limits.
 //!
+//! Writers that queue for a page pass it straight on to their `heirs`.
+//!
 //! A job that runs on one node has that node do every home's work: see `custody`.
 //! An access can also go to the page, which its owner may then `split` into words.
 //!
@@ -39,6 +41,7 @@
 mod custody;
 mod cut;
 mod directory;
+mod heirs;
 mod holder;
 mod holders;
 mod host;
@@ -226,6 +229,10 @@ impl<C> Shard<C> {
             Body::Recall(recall) => {
                 self.with_line(host, extent, |line, _| line.recalls.push(recall))
             }
+            Body::Bequest(recall) => self.with_line(host, extent, |line, _| {
+                line.bequests.push(recall);
+                line.honour_bequests();
+            }),
             Body::Supply { owner, recall } => {
                 self.with_line(host, extent, |line, site| line.on_supply(site, owner, recall));
             }

@@ -163,6 +163,7 @@ impl<C> Line<C> {
         }
         // The waiters go first: they can run while `Done` is being sent.
         self.serve_waiters(site);
+        self.honour_bequests();
         site.send(site.home, Body::Done(Done { need: grant.need, gained, sole }));
     }
 }

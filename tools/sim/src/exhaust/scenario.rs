@@ -70,7 +70,7 @@ impl Scenario {
     }
 
     pub(super) fn fan_out(mut self, recalls: u16, supplied_pages: u32) -> Scenario {
-        self.plan.fan_out = FanOut { recalls, supplied_pages };
+        self.plan.fan_out = FanOut { recalls, supplied_pages, ..self.plan.fan_out };
         self
     }
 

@@ -306,6 +306,10 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(!has.held.covers(recall.pages), Mark::RecallOfDroppedCopy);
             driver.note_if(has.blank().overlaps(recall.send), Mark::BlankPageSent);
         }
+        Body::Bequest(recall) => {
+            let has_page = has.owned.covers(recall.pages);
+            driver.note(if has_page { Mark::BequestCameSecond } else { Mark::BequestCameFirst });
+        }
         Body::Supply { recall, .. } => {
             let has_copy = has.held.covers(recall.send);
             driver.note(if has_copy { Mark::SharerSupplied } else { Mark::SupplierHadDroppedCopy });

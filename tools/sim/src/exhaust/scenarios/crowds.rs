@@ -6,6 +6,7 @@ use super::{P, P_AND_Q, Q, Scenario, drop_spare, shared};
 use crate::coverage::Mark::*;
 use crate::model::Fate;
 use crate::model::program::Op::{Change, Increment, Load};
+use crate::model::program::{wait, wake};
 
 pub fn all() -> Vec<Scenario> {
     let written =
@@ -60,6 +61,26 @@ pub fn all() -> Vec<Scenario> {
             .thread(3, [Load(P), Load(Q)])
             .total(Q, 2)
             .reaching([SharerSupplied, SupplierHadDroppedCopy]),
+        // The owner comes back for the page, so it may be in line while its old copy is recalled.
+        written("heirs", 4)
+            .thread(0, [Increment(P)])
+            .thread(1, [Increment(P), Increment(P)])
+            .thread(2, [Load(P), Increment(P)])
+            .thread(3, [Increment(P)])
+            .total(P, 6)
+            .reaching([BequestCameFirst, BequestCameSecond]),
+        written("heirs-and-a-waiter", 3)
+            .thread(0, [wait(P, 1)])
+            .thread(1, [Increment(P), wake(P, 1)])
+            .thread(2, [Increment(P)])
+            .total(P, 3)
+            .reaching([BequestCameFirst, Woken, WaitersMovedWithPage]),
+        written("cut-among-heirs", 3)
+            .rounds([Fate::Committed])
+            .thread(1, [Increment(P)])
+            .thread(2, [Increment(P)])
+            .total(P, 3)
+            .reaching([BequestCameFirst, StoppedInFault]),
         shared("cut-in-a-tree", 3)
             .fan_out(1, 1)
             .rounds([Fate::Committed])
