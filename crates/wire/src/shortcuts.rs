@@ -76,6 +76,9 @@ pub struct Shortcuts {
     /// Copy a table that is read at random bit by bit
     #[arg(long = "no-copy-tables", action = SetFalse)]
     pub copy_tables: bool,
+    /// Fetch neighbouring pages as readily where nodes keep taking pages from each other
+    #[arg(long = "no-long-grudges", action = SetFalse)]
+    pub long_grudges: bool,
     /// Wake polling threads on time, even if they keep taking pages from busy ones
     #[arg(long = "no-oversleep", action = SetFalse)]
     pub oversleep: bool,
