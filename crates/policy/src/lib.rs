@@ -6,26 +6,18 @@
 
 pub mod delegation;
 mod eviction;
+mod fetching;
 mod flood;
 mod heat;
-mod hold;
+mod holding;
 mod huge;
-pub mod locks;
-mod lookups;
 pub mod placement;
 mod poller;
-mod read_ahead;
-mod sites;
-mod updates;
-mod walk;
 
 pub use eviction::{Lap, Watermarks, Worth};
+pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
 pub use flood::Flood;
 pub use heat::Heat;
-pub use hold::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD};
+pub use holding::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD, locks};
 pub use huge::HugeBets;
-pub use lookups::{Lookups, Visit};
 pub use poller::Poller;
-pub use read_ahead::ReadAhead;
-pub use updates::Updates;
-pub use walk::Walks;

@@ -20,8 +20,8 @@ use tessellate_types::{NodeId, Segment, Tid, Usage};
 use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
 use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, Step, ToLauncher, ToWorker};
 
-use super::bulk::BulkSender;
 use super::leases::Leases;
+use super::origin::bulk::BulkSender;
 use super::roster::Roster;
 use crate::board::Order;
 use crate::control::NodeStatus;

@@ -1,16 +1,11 @@
 //! One epoch: a fixed set of fresh workers, from their start to their end.
 
-mod bulk;
-mod deal;
 mod fleet;
 mod job;
 mod leases;
-mod lines;
-mod origin_events;
-mod plan;
+mod origin;
 mod roster;
 mod rounds;
-mod silence;
 mod start;
 mod supervisor;
 
@@ -91,7 +86,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     }
     job.mesh
         .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
-    let _switchboard = driver.recipe.shortcuts.lines.then(|| lines::take_lines(&job));
+    let _switchboard = driver.recipe.shortcuts.lines.then(|| origin::lines::take_lines(&job));
     show(driver, &members, &fleet);
 
     let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());

@@ -9,7 +9,7 @@ use tessellate_origin::Events;
 use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
 
-use super::job::{Event, Job};
+use crate::epoch::job::{Event, Job};
 
 pub struct OriginEvents {
     /// Weak, since the job owns the origin, and both must go when their epoch does.

@@ -8,7 +8,7 @@ use tessellate_sys::idle;
 use tessellate_types::NodeId;
 use tessellate_wire::CallId;
 
-use super::job::Job;
+use crate::epoch::job::Job;
 
 /// Threads are gathered there. Other local nodes stand in for other machines, so they get none.
 const NEAR_NODE: NodeId = NodeId(0);

@@ -5,7 +5,7 @@
 
 use tessellate_types::Addr;
 
-use crate::sites::Sites;
+use super::sites::Sites;
 
 const TRUSTED: u8 = 32;
 const MOST_EVIDENCE: u8 = 128;

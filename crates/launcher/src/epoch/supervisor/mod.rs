@@ -1,5 +1,7 @@
 //! Waits for an epoch's next step, and meanwhile watches for the loss of a node.
 
+mod silence;
+
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -8,10 +10,10 @@ use tessellate_net::Loss;
 use tessellate_types::NodeId;
 use tessellate_wire::{HEARTBEAT, NodeStats, Order};
 
+use self::silence::Silences;
 use super::Mishap;
 use super::fleet::Fleet;
 use super::job::{Event, Job, Trouble};
-use super::silence::Silences;
 
 /// The least patience where a loss would halt the job, and with a worker that is starting.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);

@@ -1,6 +1,6 @@
 use tessellate_types::Addr;
 
-use crate::sites::Sites;
+use super::sites::Sites;
 
 /// A load that is believed to lead to a store is served as a load this often, to find out again.
 const DOUBT_EVERY: u8 = 32;

@@ -1,5 +1,8 @@
 //! Takes fresh workers to where threads run: from the program's start, or from a checkpoint.
 
+mod deal;
+mod plan;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -16,12 +19,12 @@ use tessellate_store::{Catalog, Reader};
 use tessellate_types::{NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
-use super::deal::{Hand, deal};
+use self::deal::{Hand, deal};
+use super::Mishap;
 use super::job::{Event, Job};
-use super::origin_events::OriginEvents;
+use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
-use super::{Mishap, plan};
 use crate::Recipe;
 use crate::commit::{Manifest, Opened, Stored};
 use crate::driver::Driver;

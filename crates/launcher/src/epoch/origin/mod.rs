@@ -1,0 +1,5 @@
+//! What joins the origin to one epoch's workers.
+
+pub mod bulk;
+pub mod events;
+pub mod lines;
