@@ -78,7 +78,7 @@ within what single runs vary by here.
 
 ## One page, nothing else
 
-`workloads/hot-page`, 32 threads on four machines of 8 cores, against natively on one of them, before change 4:
+`workloads/hot-page.c`, 32 threads on four machines of 8 cores, against natively on one of them, before change 4:
 
 | | Native | Tessellate | `--no-long-holds` |
 |---|--:|--:|--:|

@@ -44,7 +44,7 @@ These choices were reasoned about, not measured:
 
 All on 8 cores of a machine that was **heavily shared** (load 30 to 40 on 32 cores), in three rounds of every variant in turn.
 Single calls varied up to tenfold between rounds, so trust the counts above and the large ratios only. Medians from
-`workloads/filecalls`, with and without `--no-file-loans`:
+`workloads/filecalls.c`, with and without `--no-file-loans`:
 
 | | Native | One node: off | on | Slow link: off | on |
 |---|--:|--:|--:|--:|--:|

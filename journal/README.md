@@ -1,0 +1,85 @@
+# The journal
+
+One page for each design decision: the problem, the options with their figures, the choice, and the wrong guesses.
+A page describes the system as it was when the decision was made. [The architecture](../docs/architecture.md) describes it now.
+
+To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-pages.md) and [placement](placement.md).
+
+## Memory
+
+- [coherence-protocol](coherence-protocol.md): one writer or many readers, in runs of pages, whatever order messages come in
+- [futex-queues](futex-queues.md): why a queue of waiters travels with its page
+- [mappings](mappings.md): `mmap` and `mprotect` that seldom need a message
+- [eviction](eviction.md): which pages to give up, when their use cannot be seen
+
+## Linux
+
+- [traps-as-returns](traps-as-returns.md): serving faults and calls outside the signal handler
+- [loading-and-mapping](loading-and-mapping.md): doing the work of the kernel's loader
+- [cpu-features](cpu-features.md): one CPU for a cluster of different ones
+- [process-state](process-state.md): where signals, timers and the list of threads live
+- [descriptor-table](descriptor-table.md): one table of descriptors, on the launching machine
+- [fork-without-forking](fork-without-forking.md): `popen` and `system` in a process that cannot be copied
+
+## Connections and processes
+
+- [transport](transport.md): encrypted lanes that add no wake-up to a fault
+- [reconnection](reconnection.md): a broken connection as a delay, and not a rollback
+- [launcher-and-daemon](launcher-and-daemon.md): one port, no strays, and one line that names the cause
+
+## Surviving failures
+
+- [checkpoint-cost](checkpoint-cost.md): a short stop, and a save that runs beside the program
+- [checkpoint-store](checkpoint-store.md): two copies, written without stalling a fault
+- [job-record](job-record.md): compare-and-swap in a directory, and in etcd
+- [commit-and-salvage](commit-and-salvage.md): what the stores alone can say if the record is lost
+- [recovery](recovery.md): one path for recovery, takeover, `drain` and `join`
+- [file-rollback](file-rollback.md): returning files to the checkpoint along with memory
+
+## Speed on one node
+
+- [baseline](baseline.md): the figures that later work is measured against
+- [one-node-costs](one-node-costs.md): clocks, polling and huge frames
+- [near-calls-and-fresh-frames](near-calls-and-fresh-frames.md): calls through shared memory, spare threads, and huge frames at the first touch
+- [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
+
+## Speed on several
+
+- [fault-path](fault-path.md): where a fault's milliseconds went on busy nodes
+- [reading-ahead](reading-ahead.md): what to fetch with a fault
+- [hot-pages](hot-pages.md): the few pages that stopped a whole job, and holds
+- [keeping-blocks-apart](keeping-blocks-apart.md): a table that all read must share no page with a writer
+- [lock-convoys](lock-convoys.md): one mutex among 32 machines
+- [delegation](delegation.md): bringing the access to the page, and owning a page in parts
+- [placement](placement.md): finding out by trial whether a phase gains from being spread
+- [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
+- [programs-that-gain](programs-that-gain.md): what stops real programs from gaining
+
+## Scale
+
+- [stand-in](stand-in.md): an assembler of the right shape, and how answers are checked
+- [main-job](main-job.md): 1,024 threads on 32 machines
+- [capacity](capacity.md): a 240 GB heap
+- [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
+- [many-nodes](many-nodes.md): the launcher's tree, connections and back-pressure
+
+## Operating it
+
+- [launching](launching.md): Slurm, ssh, time limits, and scripts around a binary
+- [installing](installing.md): one binary for old systems, and the doctor
+- [reports](reports.md): finding out what threads wait for, and estimating a speed-up
+
+## Proof
+
+- [checking-the-protocols](checking-the-protocols.md): the simulator, the model checker and seeded bugs
+- [litmus-racing](litmus-racing.md): making litmus threads really overlap
+- [memory-tester](memory-tester.md): knowing what a load should return, from inside the memory under test
+- [long-memory-run](long-memory-run.md): those two at length, on separate machines
+- [linux-as-specification](linux-as-specification.md): comparing each guest with its native run
+- [third-party-findings](third-party-findings.md): what tests that we did not write found
+- [fuzzing](fuzzing.md): bytes from the network, and program files
+- [fault-campaign](fault-campaign.md): judging a job from outside while its machines fail
+- [faults-on-separate-machines](faults-on-separate-machines.md): the same on eight machines
+- [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
+- [restores-under-review](restores-under-review.md): state that a restore forgot
+- [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug
