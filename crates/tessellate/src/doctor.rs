@@ -11,8 +11,8 @@ use tessellate_launcher::Nodes;
 use tessellate_net::Key;
 use tessellate_node::LocalDaemon;
 
-use crate::cli::Launching;
-use crate::{credentials, key_file, show, values};
+use crate::cli::{Launching, values};
+use crate::{credentials, key_file, show};
 
 #[derive(Args)]
 pub struct DoctorArguments {

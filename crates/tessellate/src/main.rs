@@ -5,7 +5,6 @@ mod doctor;
 mod key_file;
 mod manual;
 mod run;
-mod values;
 mod venue;
 mod watching;
 mod wrapper;

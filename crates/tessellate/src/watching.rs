@@ -12,7 +12,8 @@ use rustix::termios::tcgetwinsize;
 use tessellate_launcher::Watching;
 use tessellate_report::{Machines, Run, estimate};
 
-use crate::{show, values};
+use crate::cli::values;
+use crate::show;
 
 #[derive(Args)]
 #[command(next_help_heading = "Following the job")]

@@ -19,8 +19,10 @@ pub(crate) mod inbox;
 mod limits;
 mod line;
 mod loss;
+mod membership;
 mod outbox;
 mod poller;
+mod routes;
 mod slow_link;
 mod stream;
 mod upkeep;
@@ -33,7 +35,7 @@ use std::{io, thread};
 use antidote::{Mutex, MutexGuard};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Epoch, JobId, JobTime, NodeId, Tree};
+use tessellate_types::{JobTime, NodeId, Tree};
 
 pub use batch::Batch;
 pub use clock::monotonic_now;
@@ -41,9 +43,10 @@ pub use connect::Introduction;
 pub use limits::Limits;
 pub use line::{HungUp, Knock, Line, Switchboard};
 pub use loss::Loss;
+pub use membership::{Membership, Seat};
 pub use slow_link::SlowLink;
 
-use crate::{Credentials, Error, Hatch, Session, encoded_size};
+use crate::{Credentials, Error, Hatch, encoded_size};
 use backlog::Backlog;
 use clock::Clock;
 use header::Kind;
@@ -91,36 +94,6 @@ pub struct IoThreads {
 impl Default for IoThreads {
     fn default() -> IoThreads {
         IoThreads { urgent: 1, on_start: Arc::new(|_| ()), linger: |_| false }
-    }
-}
-
-/// Who is in a job during one epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Membership {
-    pub job: JobId,
-    pub epoch: Epoch,
-    /// Each node's `HOST:PORT`.
-    pub addresses: Vec<String>,
-    /// Only for nodes on the launcher's machine: it relies on their clocks being one.
-    pub slow_link: Option<SlowLink>,
-    pub limits: Limits,
-}
-
-/// Names one worker, among all that a node may run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seat {
-    pub job: JobId,
-    pub epoch: Epoch,
-    pub node: NodeId,
-}
-
-impl Membership {
-    pub fn tree(&self) -> Tree {
-        Tree::new(self.addresses.len() as u16, self.limits.fan_out)
-    }
-
-    pub fn seat(&self, node: NodeId) -> Seat {
-        Seat { job: self.job, epoch: self.epoch, node }
     }
 }
 
@@ -308,110 +281,5 @@ impl Mesh {
         // Both fail only if this is the second time.
         let _ = shared.to_dial.send(None);
         let _ = shared.hatch.as_ref().map(|hatch| shutdown(&hatch.0, Shutdown::Both));
-    }
-}
-
-impl Shared {
-    fn new(
-        id: NodeId,
-        membership: Membership,
-        credentials: Credentials,
-        clock: Clock,
-        hatch: Option<Hatch>,
-    ) -> Shared {
-        let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
-        let backlog = Arc::new(Backlog::new(membership.limits.queued_bytes));
-        let outbox = |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| backlog.clone())));
-        let channels = NodeId::all(nodes)
-            .chain([NodeId::LAUNCHER])
-            .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
-            .map(|route| Channel { route, outbox: outbox(route.lane), tally: Tally::default() })
-            .collect();
-        let (to_dial, dial_queue) = mpsc::channel();
-        Shared {
-            id,
-            shaper: membership.slow_link.map(Shaper::new),
-            tree: membership.tree(),
-            membership,
-            credentials,
-            clock,
-            channels,
-            newly_used: Mutex::default(),
-            backlog,
-            pollers: Mutex::default(),
-            closed: AtomicBool::new(false),
-            hatch,
-            to_dial,
-            dial_queue: Mutex::new(Some(dial_queue)),
-        }
-    }
-
-    fn nodes(&self) -> u16 {
-        self.membership.addresses.len() as u16
-    }
-
-    fn is_closed(&self) -> bool {
-        self.closed.load(Ordering::Acquire)
-    }
-
-    fn is_member(&self, peer: NodeId) -> bool {
-        peer == NodeId::LAUNCHER || peer.0 < self.nodes()
-    }
-
-    fn is_neighbour(&self, peer: NodeId) -> bool {
-        self.tree.are_neighbours(self.id, peer)
-    }
-
-    fn index(&self, Route { peer, lane }: Route) -> usize {
-        assert!(self.is_member(peer), "{peer} is not in this job");
-        peer.index().min(self.nodes().into()) * Lane::ALL.len() + lane as usize
-    }
-
-    fn channel(&self, route: Route) -> &Channel {
-        &self.channels[self.index(route)]
-    }
-
-    /// The launcher counts as being on node 0's machine.
-    fn shaper_for(&self, peer: NodeId) -> Option<&Shaper> {
-        let machine = |node| if node == NodeId::LAUNCHER { NodeId(0) } else { node };
-        self.shaper.as_ref().filter(|_| machine(peer) != machine(self.id))
-    }
-
-    fn signal(&self, route: Route, kind: Kind) {
-        let Channel { outbox, tally, .. } = self.channel(route);
-        let mut outbox = outbox.lock();
-        outbox.signal(tally, kind);
-        self.demand(route, &mut outbox);
-    }
-
-    fn note_use(&self, route: Route, outbox: &mut Outbox) {
-        if !std::mem::replace(&mut outbox.is_in_use, true) {
-            self.newly_used.lock().push(self.index(route));
-        }
-    }
-
-    /// Has the route dialled, if that is needed and not under way.
-    fn demand(&self, route: Route, outbox: &mut Outbox) {
-        self.note_use(route, outbox);
-        if outbox.needs_connection() && !outbox.dial.is_under_way {
-            outbox.dial.is_under_way = true;
-            // The dialling thread ends only when the mesh is closed.
-            let _ = self.to_dial.send(Some(route));
-        }
-    }
-
-    /// Makes `session` the route's connection.
-    fn attach(&self, route: Route, outbox: &mut Outbox, session: Session) {
-        if !outbox.is_closed {
-            self.note_use(route, outbox);
-            outbox.connect(&self.channel(route).tally, session);
-            self.watch(route, outbox);
-        }
-    }
-
-    fn watch(&self, route: Route, outbox: &mut Outbox) {
-        if let Some(pollers) = &*self.pollers.lock() {
-            outbox.watch(|connection| pollers.watch_for(route, self.index(route), connection));
-        }
     }
 }

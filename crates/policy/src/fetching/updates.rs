@@ -1,3 +1,5 @@
+//! Loads that are followed by a store to the same page.
+
 use tessellate_types::Addr;
 
 use super::sites::Sites;

@@ -1,3 +1,5 @@
+//! The authority's side: the true mappings of its zones, and who has cached rights to them.
+
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;

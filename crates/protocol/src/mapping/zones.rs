@@ -1,3 +1,5 @@
+//! Which node answers for which addresses.
+
 use tessellate_types::{Addr, NodeId, Span, WINDOW};
 
 /// The lower half of the window, where programs are loaded and very large mappings go.

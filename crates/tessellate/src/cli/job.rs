@@ -1,123 +1,17 @@
-//! The command line. Pipelines script against it: add freely, but rename nothing.
+//! The options of `run` and `resume`.
 
 use std::ffi::OsString;
 use std::num::{NonZeroU16, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Arg, Args, Parser};
-use clap_complete::Shell;
+use clap::{Arg, Args};
 use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
 
-use crate::doctor::DoctorArguments;
-use crate::watching::{ReportArguments, WatchingArguments};
-use crate::{VERSION, values};
-
-/// Runs an unmodified Linux program with its threads spread over many machines.
-#[derive(Parser)]
-#[command(name = "tessellate", version = VERSION)]
-pub enum Command {
-    /// Run a program on a cluster
-    #[command(after_help = "\
-Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
-
-The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
-126 means that the program cannot be executed, and 127 that it was not found.
-143 follows a stop by SIGTERM or a scheduler's warning: the same command then goes on from there.")]
-    Run(Box<RunArguments>),
-    /// Finish a job whose launcher is gone, from its last committed checkpoint
-    Resume(Box<ResumeArguments>),
-    /// Serve as a node, for whoever holds the key
-    Node {
-        #[arg(long, value_name = "ADDR:PORT", value_parser = values::address)]
-        listen: String,
-        /// The cluster's key, from `tessellate keygen`
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
-        /// Keep checkpoints in this private directory
-        #[arg(long, value_name = "DIR")]
-        store: Option<PathBuf>,
-        /// Count as this machine. A checkpoint is kept on two [default: the kernel's boot id]
-        #[arg(long, value_name = "NAME", requires = "store")]
-        machine: Option<String>,
-    },
-    /// Show a job's state, its nodes and where its threads are
-    Status {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-        #[arg(long)]
-        json: bool,
-    },
-    /// Watch a running job: each node's threads, and what they are waiting for
-    Top {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-        /// Print it once, as when the output is not a terminal
-        #[arg(long)]
-        once: bool,
-    },
-    /// Show where a run's time went, and estimate its speed-up on other machines
-    Report(ReportArguments),
-    /// Move a running thread to another node, and wait until it is there
-    Migrate {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-        /// The thread's id, as `tessellate status` shows it
-        tid: i32,
-        /// The node's number, from 0
-        node: u16,
-    },
-    /// Take a checkpoint, and wait until it is committed
-    Checkpoint {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-    },
-    /// Take a node out of a job, and wait until nothing on it is needed
-    Drain {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-        /// The node's number, from 0. Those after it move down by one
-        node: u16,
-    },
-    /// Add a node to a running job
-    Join {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
-        /// A running node. Leave it out if the job was started with --nodes
-        #[arg(value_name = "H[:PORT]", value_parser = values::address)]
-        host: Option<String>,
-    },
-    /// Check that a job could run on these machines, and say how to fix what would stop it
-    #[command(after_help = "The exit status is 1 if it finds a fault, and 0 if only warnings.")]
-    Doctor(Box<DoctorArguments>),
-    /// Print a script that completes these commands in a shell
-    Completions { shell: Shell },
-    /// Write the manual pages into a directory
-    Manual { directory: PathBuf },
-    /// Write a new key, to be copied to every node
-    Keygen { file: PathBuf },
-    #[command(hide = true)]
-    LocalNode,
-    #[command(hide = true)]
-    HiredNode,
-    #[command(hide = true)]
-    TryKernel,
-    #[command(hide = true)]
-    AwaitTracer {
-        #[arg(required = true)]
-        script: Vec<OsString>,
-    },
-    #[command(hide = true)]
-    Worker,
-}
+use super::values;
+use crate::watching::WatchingArguments;
 
 /// Only `--help` shows these, and not `-h`.
 const MEASURING: &str = "For measuring and testing";
@@ -133,7 +27,7 @@ pub struct RunArguments {
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
-    /// This is one such run
+    /// This is one run of a `--binary`, started from inside its script
     #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
     pub inside: Vec<OsString>,
     /// Start N nodes on this host, each standing in for a machine [default: the Slurm allocation's nodes, or 1]

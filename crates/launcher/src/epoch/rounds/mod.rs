@@ -3,22 +3,23 @@
 //! It may be stuck on a silent store when its epoch ends, and nobody waits for it. Whatever it does
 //! afterwards is refused by the record or by a fence.
 
+mod take;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Error, Result};
 use tessellate_linux::Cluster;
-use tessellate_origin::{Cut, NotNow};
-use tessellate_types::{Checkpoint, Epoch, JobTime, NodeId, Segment};
-use tessellate_wire::{NodeImage, Part, Progress, Step};
+use tessellate_origin::NotNow;
+use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
+use tessellate_wire::{Part, Progress};
 
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
-use crate::commit::{Manifest, SavedNode, Scribe, Stage, is_refusal};
-use crate::pool::Member;
+use crate::commit::{Scribe, is_refusal};
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -44,14 +45,6 @@ pub struct Rounds {
     attempt: Checkpoint,
     /// The last checkpoint that was committed in this epoch.
     base: Option<Checkpoint>,
-}
-
-/// The job at one moment, while its pages are being saved.
-struct Snapshot {
-    origin: Cut,
-    signals: usize,
-    time: JobTime,
-    images: Vec<NodeImage>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -216,105 +209,5 @@ impl Rounds {
                 Err(RecvTimeoutError::Disconnected) => return Err(Over),
             }
         }
-    }
-
-    /// For a change of members the threads stay stopped, so that no work is done twice.
-    fn take(&mut self, wish: &Wish) -> Result<()> {
-        let has_two_machines = self.scribe.check_machines()?;
-        // A job that is down to one machine can only gain by a second, even if it must go back.
-        if !has_two_machines && matches!(wish, Wish::Join(_)) {
-            return Ok(());
-        }
-        ensure!(has_two_machines, "all of the job's nodes are on one machine");
-        self.attempt.0 += 1;
-        let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
-        let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
-        let started = Instant::now();
-        let snapshot = self.cut(&replicas);
-        let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
-        if !is_held {
-            self.tell_all(Step::Resume);
-            self.board.tally.lock().pauses.push(started.elapsed());
-        }
-        let saved = self.save(snapshot?).and_then(|manifest| self.check_room(wish, &manifest));
-        if is_held && saved.is_err() {
-            self.tell_all(Step::Resume);
-        }
-        saved
-    }
-
-    fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
-        self.tell_all(Step::Stop(self.attempt));
-        let sent = self.gather(|progress| match progress {
-            Progress::Stopped { sent } => Some(sent),
-            _ => None,
-        })?;
-        let arrivals = |node: NodeId| sent.iter().filter_map(|sent| sent.get(node.index())).sum();
-        let settled = |progress| matches!(progress, Progress::Settled).then_some(());
-        self.job.tell_each(self.job.nodes().map(|node| Step::Settle { arrivals: arrivals(node) }));
-        self.gather(settled)?;
-
-        self.job.origin().recall_loans().map_err(|_| Over)?;
-        let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
-        let origin = origin.map_err(Delayed)?;
-        let cut = |node: NodeId| {
-            let Member { name, address, .. } = replicas[node.index()];
-            let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
-            let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
-            Step::Cut { replica: address.clone(), partner, base: self.base }
-        };
-        self.job.tell_each(self.job.nodes().map(cut));
-        let images = self.gather(|progress| match progress {
-            Progress::Cut(image) => Some(image),
-            _ => None,
-        })?;
-        Ok(Snapshot { origin, signals, time: self.job.mesh.now(), images })
-    }
-
-    fn save(&mut self, snapshot: Snapshot) -> Result<Manifest> {
-        let Snapshot { origin, signals, time, images } = snapshot;
-        let files = self.scribe.store_bulk(self.attempt, |sink| origin.save(sink));
-        // Even if that failed: one round must end before the next begins.
-        let parts = super::gather(&self.job, || Ok(Some(self.parts.recv().map_err(|_| Over)?)))?;
-
-        let nodes =
-            self.scribe.members.iter().zip(images).zip(parts).map(|((member, image), part)| {
-                Ok(SavedNode {
-                    name: member.name.clone(),
-                    image,
-                    part: part.map_err(|why| anyhow!(why))?,
-                })
-            });
-        let (nodes, cluster) = (nodes.collect::<Result<_>>()?, self.cluster.clone());
-        let manifest = Manifest { cluster, time, origin: files?, nodes };
-        self.board.check_bystanders(self.job.origin())?;
-        self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
-
-        self.base = Some(self.attempt);
-        self.board.forget_signals(signals);
-        self.board.tally.lock().note_commit(&manifest);
-        self.job.if_current(|| self.job.origin().committed(&manifest.origin));
-        self.job.report(Event::Committed);
-        Ok(manifest)
-    }
-
-    fn check_room(&self, wish: &Wish, manifest: &Manifest) -> Result<()> {
-        if let Wish::Drain(name) = wish {
-            let others = self.scribe.members.iter().zip(&self.budgets);
-            let room: u64 = others.filter(|(it, _)| it.name != *name).map(|(_, bytes)| bytes).sum();
-            ensure!(manifest.resident_bytes() <= room, "the other nodes have too little memory");
-        }
-        Ok(())
-    }
-
-    fn tell_all(&self, step: Step) {
-        self.job.tell_all(tessellate_wire::Order::Checkpoint(step));
-    }
-
-    fn gather<T>(&self, answer: impl Fn(Progress) -> Option<T>) -> Result<Vec<T>> {
-        super::gather(&self.job, || {
-            let (node, progress) = self.answers.iter().flatten().next().ok_or(Over)?;
-            Ok(answer(progress).map(|value| (node, value)))
-        })
     }
 }

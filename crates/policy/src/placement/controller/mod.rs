@@ -1,3 +1,9 @@
+//! Decides, tick by tick, whether the job is gathered, scouting or spread.
+//!
+//! Times are in seconds, and speeds are multiples of what the job would do if gathered.
+
+mod estimates;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -10,15 +16,11 @@ use super::regret::Regret;
 use super::scouts::{Finding, Scouts, Sighting};
 use super::trial::{Trial, WORTHWHILE};
 use super::{Layout, Move, Orders, Sample, Spot};
-use crate::Watermarks;
 
 /// Spreading is not tried unless this many threads want each core.
 const CROWDED: f64 = 1.15;
 /// It is tried once a perfect spread would have won this much.
 const TEMPTATION: f64 = 0.25;
-/// A phase must also have lasted this long for each node of a large cluster. A shorter one is over
-/// before its data could have reached them.
-const DWELL: f64 = 0.03;
 
 /// Below this speed, with threads enough stalled to fill the first node, a job is not in a mere lull.
 const SWAMPED: f64 = 0.5;
@@ -26,20 +28,12 @@ const SWAMPED: f64 = 0.5;
 /// With useful threads on this many times the first node's cores, a job cannot be losing.
 const WELL_MANNED: f64 = 1.5;
 
-/// For the price of gathering: pages come back at about this many bytes a second, and a thread's
-/// journey there and back takes about this long.
-const GATHER_RATE: f64 = 5e8;
-const JOURNEY: f64 = 0.0003;
 /// Stalls are put down to a gathering for at least this long.
 const AFTERMATH: f64 = 0.5;
 
 /// How far back the pace of a job that is paging is averaged, and the least that is believed.
 const PACE_MEMORY: f64 = 0.5;
 const SLOWEST_PACE: f64 = 0.05;
-
-/// With this many times the memory that the first node has, a job is spread whatever else is seen:
-/// gathered, all its pages would have to pass through that node's one link.
-const FAR_TOO_LARGE: u64 = 2;
 
 pub struct Controller {
     /// Threads are gathered on the first, which is the nearest to the launcher.
@@ -285,12 +279,6 @@ impl Controller {
         (self.credit.balance() + lost).max(0.0) + self.regret.stake()
     }
 
-    /// What gathering would cost, if all threads were away.
-    fn price(&self, tick: &Tick) -> f64 {
-        let returning_bytes = self.home_room().min(tick.away.owned_bytes);
-        returning_bytes as f64 / GATHER_RATE + f64::from(tick.all.movable) * JOURNEY
-    }
-
     fn gather(
         &mut self,
         suspects: &BTreeSet<Spot>,
@@ -309,46 +297,5 @@ impl Controller {
             all.repeat_share() * 100.0,
         );
         (Mode::Gathered(Crowd::default()), Some(reason))
-    }
-
-    /// The job's speed, where one is what it would do if gathered.
-    fn speed(&self, all: &Sample) -> f64 {
-        let pace = match self.overflows(all) {
-            true => self.paging_pace.unwrap_or(self.home_room() as f64 / all.owned_bytes as f64),
-            false => 1.0,
-        };
-        self.efficiency(all) / pace.max(SLOWEST_PACE)
-    }
-
-    /// The same, if the first node had memory enough.
-    fn efficiency(&self, all: &Sample) -> f64 {
-        let possible = (all.cpu() + all.stalled).min(self.home_cores());
-        if possible > 0.0 { all.useful / possible } else { 1.0 }
-    }
-
-    /// How many times faster this many threads might run if spread.
-    fn potential(&self, threads: f64) -> f64 {
-        let cores: f64 = self.nodes.iter().map(|node| f64::from(node.cores)).sum();
-        threads.min(cores) / self.home_cores()
-    }
-
-    fn overflows(&self, all: &Sample) -> bool {
-        all.owned_bytes > self.home_room()
-    }
-
-    fn is_far_too_large(&self, all: &Sample) -> bool {
-        all.owned_bytes / FAR_TOO_LARGE > self.home_room()
-    }
-
-    fn dwell(&self) -> f64 {
-        excess(self.potential(f64::INFINITY)) * DWELL
-    }
-
-    fn home_cores(&self) -> f64 {
-        self.nodes[0].cores.into()
-    }
-
-    fn home_room(&self) -> u64 {
-        Watermarks { budget: self.nodes[0].memory_bytes }.low()
     }
 }
