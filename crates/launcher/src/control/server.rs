@@ -153,20 +153,18 @@ impl Control {
         Ok(Wish::Join(host))
     }
 
-    /// A request is ignored if the thread has just left, so it is repeated wherever it turns up.
+    /// A request is ignored if the thread has just left or has yet to start, so it is repeated.
     fn migrate(&self, thread: Tid, to: NodeId) -> Result<()> {
         let job = self.board.job().context("the job is not running just now")?;
         check_exists(to, job.mesh.nodes().into())?;
-        let (started, mut asked) = (Instant::now(), None);
+        let started = Instant::now();
         while started.elapsed() < MIGRATION_PATIENCE && job.is_current() {
             let place = job.roster.lock().node_of(thread);
             let place = place.with_context(|| format!("there is no {thread}"))?;
             if place == to {
                 return Ok(());
             }
-            if asked.replace(place) != Some(place) {
-                job.tell(place, ToWorker::Migrate(thread, to));
-            }
+            job.tell(place, ToWorker::Migrate(thread, to));
             thread::sleep(Duration::from_millis(1));
         }
         bail!("{thread} has not moved after {:.0?}", started.elapsed())

@@ -261,7 +261,7 @@ impl Job {
 
     /// A poke may have missed the thread on its way. The roster is updated before the origin is
     /// asked, so a signal that comes meanwhile is caught by one or the other.
-    fn on_arrival(&self, node: NodeId, thread: Tid, moves: u64) {
+    pub fn on_arrival(&self, node: NodeId, thread: Tid, moves: u64) {
         self.roster.lock().arrived(thread, node, moves);
         if self.origin().has_pending(thread) {
             self.tell(node, ToWorker::Poke(thread));

@@ -30,3 +30,13 @@ pub enum Reply {
     File(FileReply),
     Process(ProcessReply),
 }
+
+impl Reply {
+    /// The thread that the call has made, if any.
+    pub fn new_thread(&self) -> Option<Tid> {
+        match self {
+            Reply::Process(ProcessReply::NewThread(new)) => Some(new.tid),
+            _ => None,
+        }
+    }
+}

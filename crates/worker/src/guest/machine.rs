@@ -166,6 +166,10 @@ impl Machine for Guest {
             placed_by_hand: false,
         };
         let to = self.node.place(ordinal);
+        let announced = self.announced.take().filter(|&(tid, _)| tid == traveller.thread.tid);
+        if let Some((tid, missed_pokes)) = announced.filter(|_| to == self.node.id) {
+            self.node.roster.note_announced(tid, missed_pokes);
+        }
         self.node.roster.note_sent(to);
         self.node.tell(to, Peer::Thread(Box::new(traveller)));
     }

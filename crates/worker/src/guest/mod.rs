@@ -22,6 +22,7 @@ mod profile;
 mod stall;
 mod walk;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -72,6 +73,9 @@ struct Guest {
     is_spinning: bool,
     stall: Stall,
     experience: Experience,
+    /// The last thread that this one made over a line, which the launcher takes to start here, and
+    /// how many pokes the node had missed before that.
+    announced: Cell<Option<(Tid, u64)>>,
     /// Present while this thread stands in for a forked child.
     undo: Option<UndoLog>,
 }
@@ -145,6 +149,7 @@ impl Guest {
             is_spinning: false,
             stall: Stall::default(),
             experience: Experience::default(),
+            announced: Cell::new(None),
             undo: None,
         }
     }
@@ -167,7 +172,9 @@ impl Guest {
 
     fn run(&mut self, mut thread: Thread) {
         let node = self.node;
-        node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
+        if node.roster.must_report(self.tid()) {
+            node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
+        }
         self.check_lease();
         loop {
             if self.attention.must_stop() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_net::Line;
 use tessellate_protocol::loan::Attempt;
 use tessellate_sys::idle;
@@ -41,10 +41,15 @@ impl Guest {
         self.node.stats.origin_calls.add(1);
         let id = CallId(self.mailbox.ticket().0);
         if let Some(mut line) = self.node.lines.take() {
+            let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
+            let missed_pokes = makes_thread.then(|| self.node.roster.missed_pokes());
             line.send(&(id, caller, call));
             if let Some(answer) = self.await_answer(&mut line, id, patience) {
                 self.node.lines.put_back(line);
                 self.node.stats.calls_on_lines.add(1);
+                if let Some(tid) = answer.as_ref().ok().and_then(Reply::new_thread) {
+                    self.announced.set(missed_pokes.map(|missed| (tid, missed)));
+                }
                 return answer;
             }
             // The launcher has gone or the epoch is over, and nothing will come by mail either.

@@ -38,6 +38,9 @@ struct State {
     arrivals: u64,
     /// Host threads that have yet to join.
     starting: usize,
+    /// New threads that the launcher already takes to be here, with `missed_pokes` from before it did.
+    announced: FxHashMap<Tid, u64>,
+    missed_pokes: u64,
     /// For a checkpoint, or because the job has ended.
     halted: bool,
     fork: Option<Fork>,
@@ -154,9 +157,27 @@ impl Roster {
     }
 
     pub fn poke(&self, tid: Tid) {
-        if let Some(thread) = self.state.lock().threads.get(&tid) {
-            thread.raise(&thread.poked);
+        let mut state = self.state.lock();
+        match state.threads.get(&tid) {
+            Some(thread) => thread.raise(&thread.poked),
+            None => state.missed_pokes += 1,
         }
+    }
+
+    /// How many pokes have found no thread.
+    pub fn missed_pokes(&self) -> u64 {
+        self.state.lock().missed_pokes
+    }
+
+    /// The thread is about to start here.
+    pub fn note_announced(&self, tid: Tid, missed_pokes: u64) {
+        self.state.lock().announced.insert(tid, missed_pokes);
+    }
+
+    /// Whether a thread that has joined must tell the launcher, which will repeat any poke for it.
+    pub fn must_report(&self, tid: Tid) -> bool {
+        let mut state = self.state.lock();
+        state.announced.remove(&tid) != Some(state.missed_pokes)
     }
 
     /// At the user's word.

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use tessellate_linux::calls::Reply;
 use tessellate_net::{Line, Switchboard};
 use tessellate_origin::CallKey;
 use tessellate_sys::idle;
@@ -29,6 +30,11 @@ fn serve(job: &Weak<Job>, line: &mut Line) -> Option<()> {
     let job = job.upgrade()?;
     // We may have been paused, and replaced, since the call was made.
     job.keeper.await_lease();
-    line.send(&job.origin().serve(CallKey(NEAR_NODE, id), caller, call));
+    let answer = job.origin().serve(CallKey(NEAR_NODE, id), caller, call);
+    // If it starts elsewhere it says so. Word from here would hold up the creator's next call.
+    if let Some(thread) = answer.as_ref().ok().and_then(Reply::new_thread) {
+        job.on_arrival(NEAR_NODE, thread, 0);
+    }
+    line.send(&answer);
     Some(())
 }
