@@ -1,6 +1,7 @@
 # Calls through shared memory, spare threads and fresh huge frames
 
-This follows [one-node-costs.md](one-node-costs.md). Unless a figure says otherwise it comes from a **heavily shared**
+This follows [one-node-costs.md](one-node-costs.md), and is followed by [direct-calls-and-open-heaps.md](direct-calls-and-open-heaps.md).
+Unless a figure says otherwise it comes from a **heavily shared**
 Intel machine (load 50 to 400 on 32 cores), where only counts and large ratios mean anything.
 
 ## The problem
