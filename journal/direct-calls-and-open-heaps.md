@@ -91,6 +91,9 @@ Wall time in seconds, 8 threads on one node of 8 cores, in alternated runs. Ever
 
 The runs of minimap2 and bwa are from before the change to arrivals. The kernel CPU time of abyss and bwa fell by about a third to a half in every run.
 
+Gathered on the first of four nodes that shared those cores, with default options, one run each gave (native, before, after): minimap2
+6.1, 9.0, 7.3; abyss 8.4, 12.4, 8.0; bwa 7.4, 8.4, 8.6. They were too short to commit a checkpoint.
+
 **The target, a mean of 1.05 with none over 1.15, has not been shown to be met**, and skesa, minia and bcalm very likely still miss it on
 inputs this small. It needs measuring on a quiet machine.
 
