@@ -15,11 +15,9 @@ from matplotlib.ticker import NullLocator, StrMethodFormatter
 COLOURS = ["#1f6fb2", "#e08a1e", "#3a9457", "#8d5bb0"]
 GREY = "#8a9099"
 
-# Text stays text, and the same figures give the same file.
+# Letters are drawn as outlines, so that no font is needed; the same figures give the same file.
 matplotlib.rcParams.update({
-    "svg.fonttype": "none",
     "svg.hashsalt": "tessellate",
-    "font.family": ["DejaVu Sans", "Verdana", "sans-serif"],
     "axes.spines.top": False,
     "axes.spines.right": False,
     "axes.axisbelow": True,

@@ -24,7 +24,8 @@ def run(command, cores, **settings):
     words = ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)]
     done = subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True, **settings)
     if done.returncode:
-        raise Failed(f"{Path(words[3]).name} gave {done.returncode}: {(done.stdout + done.stderr)[-300:].strip()}")
+        said = " ".join((done.stdout + done.stderr).split())
+        raise Failed(f"{Path(words[3]).name} gave {done.returncode}: {said[-300:]}")
     return done.stdout
 
 
