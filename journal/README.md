@@ -41,6 +41,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [baseline](baseline.md): the figures that later work is measured against
 - [one-node-costs](one-node-costs.md): clocks, polling and huge frames
 - [near-calls-and-fresh-frames](near-calls-and-fresh-frames.md): calls through shared memory, spare threads, and huge frames at the first touch
+- [direct-calls-and-open-heaps](direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
 - [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
 
 ## Speed on several

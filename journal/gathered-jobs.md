@@ -82,7 +82,7 @@ machine have differed by 15%. Where marked, the output's checksum was the same i
 | Stand-in, `lean` (same) | 6.1 | 5.7 | 7.9 | 0.94, **1.30** |
 | Stand-in, `larkspur` at depth 60 (same) | 12.7 | 9.8 | 10.2 | Spread from 1 s to the end of its correction |
 
-So 1.15 is still **missed** by three of these, and the other eight real commands were not timed on the quiet box.
+So 1.15 is still **missed** by three of these, and the other eight real commands were not timed on the quiet machine.
 
 - `lean` on the slow link moved 227,000 pages. A trial is charged for pages that it takes away only when they come back, and
   their price assumes 500 MB/s. The next idea is to measure the link, and book that debt as the pages leave.

@@ -6,7 +6,7 @@ With threads dealt round the nodes, most real assemblers ran tens to hundreds of
 few phases ran faster. Nothing about a program says which is which, and one program has both kinds. So the runtime has to
 find out by trying, and the trying must be cheap.
 
-"Quiet box" below is a 32-core AMD EPYC virtual machine, as four nodes of 8 cores. "Small" is four nodes of 2 cores and
+"Quiet machine" below is a 32-core AMD EPYC virtual machine, as four nodes of 8 cores. "Small" is four nodes of 2 cores and
 8 threads, on a Xeon that was heavily shared. Every figure is from one run.
 
 ## What to measure
@@ -58,7 +58,7 @@ the 8 cores that the last threads need. On one node it sees 8 and sleeps instead
 | `megahit_core assemble` | One node | Yield when a tick finds a `PAUSE` (`bce439c`) | **And then look every 50 us** |
 |---|--:|--:|--:|
 | Small | 3.1 s | 14.0 s | 3.5 s |
-| Quiet box, 32 threads | 11.2 s, beside three other jobs | 21.1 s | 5.8 s |
+| Quiet machine, 32 threads | 11.2 s, beside three other jobs | 21.1 s | 5.8 s |
 
 ## A heap that does not fit one node
 
@@ -75,7 +75,7 @@ The weak case is a heap many times one node's memory that is written at random, 
 
 ## Where it stood before scouts
 
-Quiet box, 32 threads, seconds, just before that last fix about first ticks. The one-node runs of real programs ran four
+Quiet machine, 32 threads, seconds, just before that last fix about first ticks. The one-node runs of real programs ran four
 at a time, each on its own 8 cores.
 
 | | One node | `auto` | `auto`, slow link | `spread` | What it did |

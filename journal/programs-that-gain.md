@@ -22,7 +22,7 @@ to 250, where times mean little. Times are from a quiet 32-core AMD EPYC machine
 |---|---|
 | Fetch what the pointers in each arriving page point to | Reasoned only. The stand-in reads a slice from deep inside each array, so this fetches the wrong pages |
 | Run ahead in an interpreter, with missing data poisoned | Reasoned only. General, but the next miss is some ten thousand instructions away, behind branches on the missing data |
-| **Find the register that creeps along the table** | Kept: `crates/policy/src/walk.rs`, `--no-follow-pointers` |
+| **Find the register that creeps along the table** | Kept: `crates/policy/src/fetching/walk.rs`, `--no-follow-pointers` |
 
 With 256 threads on 16 nodes, the counting loop's faults fell from 98,730 to 6,006. It misses a cursor that lives on the
 stack, and linked lists.
