@@ -162,7 +162,7 @@ impl Board {
     }
 
     /// Makes `job` the one that runs, and repeats the signals that it has missed.
-    pub fn raise_curtain(&self, job: &Arc<Job>) {
+    pub fn begin_running(&self, job: &Arc<Job>) {
         let signals = self.signals.lock();
         let mut scene = self.scene.lock();
         (scene.state, scene.job) = (State::Running, Some(job.clone()));

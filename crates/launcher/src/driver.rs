@@ -85,7 +85,7 @@ impl Driver {
                 Err(error) if error.is::<Deposed>() => Err(error),
                 _ if self.board.is_stopping() => return Err(self.step_down()),
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
-                Err(error) => self.weather(error, &members),
+                Err(error) => self.bear_failure(error, &members),
             };
             let next = goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool));
             opened = next.map_err(|error| match self.outage.take() {
@@ -100,7 +100,7 @@ impl Driver {
     }
 
     /// For when an epoch's threads are about to run.
-    pub fn raise_curtain(&mut self, job: &Arc<Job>) -> Result<()> {
+    pub fn begin_running(&mut self, job: &Arc<Job>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
             signals::listen(self.board.clone(), self.stop_rule.clone())?;
         }
@@ -116,12 +116,12 @@ impl Driver {
                 job.mesh.nodes()
             ));
         }
-        self.board.raise_curtain(job);
+        self.board.begin_running(job);
         self.control.iter().for_each(|control| control.note());
         Ok(())
     }
 
-    pub fn lower_curtain(&mut self, has_exited: bool) {
+    pub fn end_running(&mut self, has_exited: bool) {
         self.stopped_at = Instant::now();
         if !has_exited {
             let mut scene = self.board.scene.lock();
@@ -156,8 +156,8 @@ impl Driver {
         self.stop_rule.as_ref().expect("it has been applied").verdict(&self.board).into()
     }
 
-    /// Fails if another epoch would do no better.
-    fn weather(&mut self, error: Error, members: &[Member]) -> Result<()> {
+    /// Blames whoever ended the epoch. Fails if another epoch would do no better.
+    fn bear_failure(&mut self, error: Error, members: &[Member]) -> Result<()> {
         self.fruitless_epochs += 1;
         self.false_starts += 1;
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;

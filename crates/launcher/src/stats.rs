@@ -22,7 +22,7 @@ pub struct Tally {
     pub pauses: Vec<Duration>,
     /// From giving an epoch up until the next one's threads are started.
     pub recoveries: Vec<Duration>,
-    /// Or else when the launcher started.
+    /// Before the first commit, this is when the launcher started.
     pub last_commit: Instant,
     checkpoint_bytes: u64,
 }

@@ -80,12 +80,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     );
     let job =
         Arc::new(Job::new(mesh, driver.board.keeper.clone(), driver.board.watch.clone(), events));
-    let urgent = members.len().div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
-    if driver.recipe.shortcuts.polling {
-        idle::allow_polling()?;
-    }
-    job.mesh
-        .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
+    listen(&job, driver.recipe.shortcuts.polling)?;
     let _switchboard = driver.recipe.shortcuts.lines.then(|| origin::lines::take_lines(&job));
     show(driver, &members, &fleet);
 
@@ -105,7 +100,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
         let figures = supervisor.finish(if has_exited { FIGURES_PATIENCE } else { FIGURES_HASTE });
         driver.board.tally.lock().add(members.iter().map(|member| &member.name).zip(figures));
     }
-    driver.lower_curtain(has_exited);
+    driver.end_running(has_exited);
     if !has_exited && driver.can_recover() && !end.as_ref().is_err_and(|it| it.is::<Deposed>()) {
         job.origin.get().inspect(|origin| origin.retire());
         let silent = fleet.put_down(&job.end_leases());
@@ -118,6 +113,18 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     end
 }
 
+/// Has the job handle what its workers send.
+fn listen(job: &Arc<Job>, polls: bool) -> Result<()> {
+    let urgent = usize::from(job.mesh.nodes()).div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
+    if polls {
+        idle::allow_polling()?;
+    }
+    job.mesh
+        .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
+    Ok(())
+}
+
+/// Puts the new members on the board.
 fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
     let nodes = members.iter().zip(&fleet.workers).map(|(member, worker)| NodeStatus {
         address: member.address.clone(),

@@ -20,8 +20,7 @@ const FRESH: Duration = HEARTBEAT.saturating_mul(2);
 
 pub struct History {
     started: Instant,
-    /// The job clock at `started`.
-    origin: Option<JobTime>,
+    clock_at_start: Option<JobTime>,
     timeline: Vec<Totals>,
     /// How many of the nodes' slices make one of ours.
     joined: u64,
@@ -29,16 +28,22 @@ pub struct History {
     /// How many events there have been, kept or not.
     pub event_count: usize,
     hot: Hot,
-    /// The present period's, and the one before.
-    lately: (Instant, Hot, Hot),
+    lately: Lately,
     earlier_cpu_s: f64,
     /// By id.
     pub files: Vec<PathBuf>,
-    /// The rest is of the present epoch. Each node is with when it was last heard.
+    /// The rest is of the present epoch. With each node is when it was last heard.
     nodes: Vec<(Node, Instant)>,
     traffic: BTreeMap<(u16, u16), u64>,
     waits: VecDeque<(Instant, LongWait)>,
     width: u16,
+}
+
+/// What has been hot in the present period, and in the one before.
+struct Lately {
+    began: Instant,
+    present: Hot,
+    before: Hot,
 }
 
 pub fn seconds(slices: u64) -> f64 {
@@ -47,30 +52,27 @@ pub fn seconds(slices: u64) -> f64 {
 
 impl History {
     pub fn new(started: Instant) -> History {
-        let (timeline, events, hot, files, nodes, traffic, waits) = Default::default();
-        let lately = (started, Hot::default(), Hot::default());
-        let (origin, joined, event_count, earlier_cpu_s, width) = (None, 1, 0, 0.0, 1);
         History {
             started,
-            origin,
-            timeline,
-            joined,
-            events,
-            event_count,
-            hot,
-            lately,
-            earlier_cpu_s,
-            files,
-            nodes,
-            traffic,
-            waits,
-            width,
+            clock_at_start: None,
+            timeline: Vec::new(),
+            joined: 1,
+            events: VecDeque::new(),
+            event_count: 0,
+            hot: Hot::default(),
+            lately: Lately { began: started, present: Hot::default(), before: Hot::default() },
+            earlier_cpu_s: 0.0,
+            files: Vec::new(),
+            nodes: Vec::new(),
+            traffic: BTreeMap::new(),
+            waits: VecDeque::new(),
+            width: 1,
         }
     }
 
     pub fn begin_epoch(&mut self, now: JobTime, addresses: &[String], capacities: &[Capacity]) {
         let since = self.started.elapsed().as_nanos() as u64;
-        self.origin.get_or_insert(JobTime(now.0.saturating_sub(since)));
+        self.clock_at_start.get_or_insert(JobTime(now.0.saturating_sub(since)));
         self.earlier_cpu_s = self.cpu_s();
         let node = |(address, capacity): (&String, &Capacity)| {
             let node = Node { address: address.clone(), cores: capacity.cores, ..Node::default() };
@@ -94,9 +96,9 @@ impl History {
     }
 
     pub fn add(&mut self, figures: Figures) {
-        let (Some(origin), now) = (self.origin, Instant::now()) else { return };
+        let (Some(start), now) = (self.clock_at_start, Instant::now()) else { return };
         for (slice, totals) in figures.slices {
-            *self.slice(slice.saturating_sub(slice_at(origin))) += totals;
+            *self.slice(slice.saturating_sub(slice_at(start))) += totals;
         }
         for (node, totals) in figures.nodes {
             if let Some((node, _)) = self.nodes.get_mut(node.index()) {
@@ -114,11 +116,11 @@ impl History {
                 false => (EventKind::Gather, "gathered"),
             };
             let text = format!("{verb} on {} node(s): {}", layout.nodes, layout.reason);
-            self.keep(Event { at_s: layout.at.since(origin).as_secs_f64(), kind, text });
+            self.keep(Event { at_s: layout.at.since(start).as_secs_f64(), kind, text });
         }
         self.waits.retain(|(heard, _)| now - *heard < FRESH);
         self.waits.extend(figures.waits.into_iter().map(|wait| (now, wait)));
-        let (began, present, before) = &mut self.lately;
+        let Lately { began, present, before } = &mut self.lately;
         if now - *began >= FRESH {
             (*began, *before) = (now, mem::take(present));
         }
@@ -168,7 +170,7 @@ impl History {
     }
 
     pub fn files_and_first_slice(&self) -> (Vec<PathBuf>, u64) {
-        (self.files.clone(), self.origin.map_or(0, slice_at))
+        (self.files.clone(), self.clock_at_start.map_or(0, slice_at))
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -188,8 +190,8 @@ impl History {
     }
 
     pub fn recently_hot(&self) -> Hot {
-        let mut hot = self.lately.1.clone();
-        hot.merge(self.lately.2.clone(), MOST_SPOTS);
+        let mut hot = self.lately.present.clone();
+        hot.merge(self.lately.before.clone(), MOST_SPOTS);
         hot
     }
 

@@ -64,10 +64,9 @@ pub use line::Holdings;
 use line::{Line, Standing};
 pub use message::{Body, Goal, Message, Need, Request};
 pub use split::{Delegation, Ran, SplitMessage};
-use tessellate_types::{Addr, Extent, FanOut, NodeId, PageSet};
+use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
-use crate::futex::{Op, Requeue, Visit, Waiter};
 
 /// One node's side of the protocol for some of the extents.
 ///
@@ -163,7 +162,8 @@ impl<C> Shard<C> {
     }
 
     /// Of the `pages` that nobody here is using, drops those that another node owns, makes clean
-    /// ones blank again, and returns both. To be rid of any other page, a node has another one prefetch it with [`Goal::Adopt`].
+    /// ones blank again, and returns both. To be rid of any other page, a node has another one
+    /// prefetch it with [`Goal::Adopt`].
     pub fn drop_spares(
         &mut self,
         host: &mut impl Host<Content = C>,
@@ -171,38 +171,6 @@ impl<C> Shard<C> {
         pages: PageSet,
     ) -> PageSet {
         self.with_line(host, extent, |line, site| line.drop_spares(site, pages))
-    }
-
-    /// Runs a futex operation at the owner of the word's page, which stays where it is.
-    /// Answers come through the host's `answer`.
-    pub fn futex(&mut self, host: &mut impl Host<Content = C>, ticket: Ticket, word: Addr, op: Op) {
-        let visit = Visit { node: self.me, ticket, word, op };
-        self.with_line(host, word.page().extent(), |line, site| line.visit(site, visit));
-    }
-
-    /// The first half of a requeue: wakes some waiters and takes others out. Returns how many it
-    /// woke and whom it took, or `None` if the word differs from what was expected.
-    ///
-    /// Both pages must be pinned for writing and this one not blank, and nothing else may happen
-    /// to either extent until [`Shard::finish_requeue`].
-    pub fn begin_requeue(
-        &mut self,
-        host: &mut impl Host<Content = C>,
-        requeue: Requeue,
-    ) -> Option<(u32, Vec<Waiter>)> {
-        let extent = requeue.from.page().extent();
-        self.with_line(host, extent, |line, site| line.begin_requeue(site, requeue))
-    }
-
-    pub fn finish_requeue(
-        &mut self,
-        host: &mut impl Host<Content = C>,
-        to: Addr,
-        waiters: Vec<Waiter>,
-    ) {
-        self.with_line(host, to.page().extent(), |line, site| {
-            line.finish_requeue(site, to, waiters);
-        });
     }
 
     pub fn receive(

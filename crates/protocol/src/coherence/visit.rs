@@ -7,9 +7,43 @@ use tessellate_types::{Addr, Change, NodeId, Update, Word};
 
 use super::line::Line;
 use super::message::Body;
-use super::{Host, Ran, Site};
+use super::{Host, Ran, Shard, Site};
 use crate::Ticket;
 use crate::futex::{ANY_BITSET, Answer, Op, Requeue, Visit, Waiter};
+
+impl<C> Shard<C> {
+    /// Runs a futex operation at the owner of the word's page, which stays where it is.
+    /// Answers come through the host's `answer`.
+    pub fn futex(&mut self, host: &mut impl Host<Content = C>, ticket: Ticket, word: Addr, op: Op) {
+        let visit = Visit { node: self.me, ticket, word, op };
+        self.with_line(host, word.page().extent(), |line, site| line.visit(site, visit));
+    }
+
+    /// The first half of a requeue: wakes some waiters and takes others out. Returns how many it
+    /// woke and whom it took, or `None` if the word differs from what was expected.
+    ///
+    /// Both pages must be pinned for writing and this one not blank, and nothing else may happen
+    /// to either extent until [`Shard::finish_requeue`].
+    pub fn begin_requeue(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        requeue: Requeue,
+    ) -> Option<(u32, Vec<Waiter>)> {
+        let extent = requeue.from.page().extent();
+        self.with_line(host, extent, |line, site| line.begin_requeue(site, requeue))
+    }
+
+    pub fn finish_requeue(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        to: Addr,
+        waiters: Vec<Waiter>,
+    ) {
+        self.with_line(host, to.page().extent(), |line, site| {
+            line.finish_requeue(site, to, waiters);
+        });
+    }
+}
 
 impl<C> Line<C> {
     pub fn visit<H: Host<Content = C>>(&mut self, site: &mut Site<H>, visit: Visit) {

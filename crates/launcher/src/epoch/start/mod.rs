@@ -69,7 +69,7 @@ pub fn start(
         EventKind::Epoch,
         format!("{} began on {} node(s)", scribe.client.epoch, addresses.len()),
     );
-    driver.raise_curtain(job)?;
+    driver.begin_running(job)?;
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &driver.recipe))),
         Some(hands) => job.tell_each(hands.into_iter().map(|hand| Step::Start(hand.threads))),
