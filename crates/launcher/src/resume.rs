@@ -52,7 +52,7 @@ struct Claim {
 #[error("{0:#}")]
 pub(crate) struct Unrestorable(pub Error);
 
-/// Like [`run`](crate::run), it returns the program's exit status.
+/// Like [`run`](crate::run()), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
     let outlets = Outlets::open(site, JobDir::enter)?;
     loop {

@@ -1,9 +1,9 @@
 //! Explains a job to its user. Everything here turns plain data into text, and talks to no job.
 //!
-//! - A [`Run`] is the whole story so far. It becomes a [`summary`] or a [`page`], each with
-//!   advice and an [`estimate`] for other machines.
+//! - A [`Run`] is the whole story so far. It becomes a [`summary()`] or a [`page`], each with
+//!   advice and an [`estimate()`] for other machines.
 //! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`top`], or
-//!   [`metrics`].
+//!   [`metrics()`].
 
 mod advice;
 mod estimate;

@@ -1,5 +1,5 @@
 //! Three parts that know little of each other: [`record`] runs a job and writes a [`history`],
-//! [`inject`] breaks machines meanwhile, and [`check`] holds the history against the promises.
+//! [`inject`] breaks machines meanwhile, and [`mod@check`] holds the history against the promises.
 
 mod campaign;
 mod check;

@@ -55,7 +55,7 @@ pub struct Vcpu {
 
 impl Vcpu {
     /// Starts with [`VectorState::initial`]. Panics if the thread has a `Vcpu` already, or the
-    /// kernel lacks something that [`self_test`](crate::self_test) would have reported.
+    /// kernel lacks something that [`self_test`](crate::self_test()) would have reported.
     pub fn new(model: &CpuModel) -> Vcpu {
         Vcpu::try_new(model, host::has_fsgsbase()).unwrap_or_else(|reason| panic!("{reason}"))
     }

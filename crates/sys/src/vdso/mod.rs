@@ -1,6 +1,6 @@
 //! A vDSO for the guest, which reads the job clock without a trap.
 //!
-//! The [`image`] is ordinary guest memory: it moves, and is saved, like any other code. All that
+//! The [`image()`] is ordinary guest memory: it moves, and is saved, like any other code. All that
 //! belongs to one node is in the *gate*, a page outside the window at the same address everywhere.
 //! The gate asks the host's own vDSO for the time, and adds the node's offset.
 //!
@@ -72,7 +72,7 @@ unsafe extern "C" {
     static tessellate_gate_end: u8;
 }
 
-/// Lets guests use the [`image`]. The job clock is `CLOCK_MONOTONIC` plus `offset_ns`.
+/// Lets guests use the [`image()`]. The job clock is `CLOCK_MONOTONIC` plus `offset_ns`.
 /// A process can do this once.
 pub fn open_gate(offset_ns: Arc<AtomicI64>, realtime_at_zero: Duration) -> io::Result<()> {
     const SYSCALL_LEN: usize = 2;
