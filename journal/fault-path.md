@@ -86,6 +86,8 @@ spare host threads, and the stack sent for by the receiver rather than by the th
 
 ## The directory
 
+[directory-rate.md](directory-rate.md) goes on from here.
+
 Four nodes of one core, 128 threads, Zipf 0.8, half of them stores, *shared*. Thousands of accesses in 3 s, alternated:
 
 | `--no-batching` | `--flood-nap 0us` | Default: a flooded, crowded node naps for 100 us between rounds |
