@@ -4,7 +4,7 @@
 //! - [`Window`] is the guest's memory on this node.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
 //! - [`vdso`] lets it read the clock without trapping.
-//! - [`cpu`] finds what the CPUs of a cluster have in common.
+//! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
 //!
@@ -21,6 +21,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 pub mod idle;
+pub mod memory;
 pub mod outsiders;
 pub mod padding;
 pub mod resolver;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tessellate_sys::memory::bytes_in;
 use tessellate_types::Overhead;
 
 /// `guest_bytes` is asked before and after, and the larger counts: the two are not read at once.
@@ -13,13 +14,4 @@ pub fn measure(guest_bytes: impl Fn() -> u64) -> Option<Overhead> {
         runtime_bytes: bytes_in(&status, "VmRSS:")?.saturating_sub(guest_bytes),
         page_table_bytes: bytes_in(&status, "VmPTE:")?,
     })
-}
-
-pub fn available_memory() -> Option<u64> {
-    bytes_in(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:")
-}
-
-fn bytes_in(text: &str, label: &str) -> Option<u64> {
-    let line = text.lines().find_map(|line| line.strip_prefix(label))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
 }

@@ -109,7 +109,8 @@ impl Diagnosis {
             let cure = format!("raise `ulimit -Hn` to {ENOUGH_DESCRIPTORS}");
             self.at(name, Warning, format!("a node may open only {limit} files: {cure}"));
         }
-        let assumed = share(needs.granted_bytes.unwrap_or(machine.available_bytes));
+        // A node minds its cgroup by itself, unless the scheduler has said what it may use.
+        let assumed = needs.granted_bytes.map_or(0, share);
         if let Some(limit) = machine.cgroup_bytes.filter(|&limit| limit < assumed) {
             let (limit, safe) = (size(limit), size(share(limit)));
             let text = format!("its cgroup is killed at {limit}: add --memory-per-node {safe}");
@@ -162,13 +163,8 @@ impl Diagnosis {
     fn memory(&mut self, rows: &[Row], needs: &Needs) {
         let budget = |Row { machine, .. }: &Row| {
             let neighbours = rows.iter().filter(|row| row.machine.boot_id == machine.boot_id);
-            let free = machine.available_bytes / neighbours.count() as u64;
-            share(
-                [machine.cgroup_bytes, needs.granted_bytes]
-                    .into_iter()
-                    .flatten()
-                    .fold(free, u64::min),
-            )
+            let usable = machine.available_bytes.min(machine.cgroup_bytes.unwrap_or(u64::MAX));
+            share((usable / neighbours.count() as u64).min(needs.granted_bytes.unwrap_or(u64::MAX)))
         };
         let total = rows.iter().map(budget).sum();
         let after_loss = total - rows.iter().map(budget).max().unwrap_or(0);

@@ -63,7 +63,10 @@ fn memory_must_outlast_a_node_and_respect_a_cgroup() {
     assert!(findings(heap(300), |_| ()).contains("too little if one is lost"));
     let confined = findings(heap(300), |machine| machine.cgroup_bytes = Some(20 * GIB));
     assert!(confined.starts_with("fault: the nodes' memory holds a heap of 272G"), "{confined}");
-    assert!(confined.contains("n2: its cgroup is killed at 20G: add --memory-per-node 17G"));
+    assert!(!confined.contains("cgroup"), "{confined}");
+    let granted = Needs { granted_bytes: Some(100 * GIB), ..Needs::default() };
+    let misled = findings(granted, |machine| machine.cgroup_bytes = Some(20 * GIB));
+    assert!(misled.contains("n2: its cgroup is killed at 20G: add --memory-per-node 17G"));
 }
 
 #[test]
