@@ -85,9 +85,9 @@ impl fmt::Display for Status {
             let (worker, mebibytes) = (pids.last().unwrap_or(&0), guest_bytes >> 20);
             write!(
                 f,
-                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {mebibytes:>7} MiB "
+                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {mebibytes:>7} MiB {:>8}",
+                threads.len()
             )?;
-            threads.iter().try_for_each(|thread| write!(f, " {}", thread.0))?;
         }
         Ok(())
     }

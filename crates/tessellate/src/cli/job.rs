@@ -120,6 +120,7 @@ pub struct RunArguments {
     pub supply_pages: u32,
     /// Let this many nodes that queue for a page pass it straight on; 0 has its home start each turn
     #[arg(long, value_name = "N", default_value_t = FanOut::default().heirs)]
+    #[arg(help_heading = MEASURING)]
     pub heirs: u8,
     /// Close idle connections when a node has more than this
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections)]
@@ -197,7 +198,7 @@ pub struct Launching {
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
     pub ssh: String,
-    /// Under Slurm or ssh, keep checkpoints here on each node's own disk [default: in the job's directory]
+    /// Under Slurm or ssh, keep checkpoints here on each node's own disk [default: as before, or in the job's directory]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
 }

@@ -42,11 +42,12 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         #[arg(long, value_name = "NAME", requires = "store")]
         machine: Option<String>,
     },
-    /// Show a job's state, its nodes and where its threads are
+    /// Show a job's state, its nodes and how many threads each has
     Status {
         /// The job's --job-dir
         #[arg(value_name = "DIR")]
         job_dir: PathBuf,
+        /// For scripts. It also lists each node's threads
         #[arg(long)]
         json: bool,
     },
@@ -66,7 +67,7 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
         /// The job's --job-dir
         #[arg(value_name = "DIR")]
         job_dir: PathBuf,
-        /// The thread's id, as `tessellate status` shows it
+        /// The thread's id, as `tessellate status --json` shows it
         tid: i32,
         /// The node's number, from 0
         node: u16,
