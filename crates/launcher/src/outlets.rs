@@ -56,20 +56,18 @@ impl Outlets {
             Driver::new(pool, board.clone(), host, control.clone(), stop_rule).drive(opened)
         });
 
-        let written = self
-            .stats
-            .filter(|_| outcome.is_ok())
-            .map(|it| it.write(self.started.elapsed(), &board));
-        // The program's work is done, so its status stands.
-        if let Some(Err(error)) = written {
-            tell_user(format_args!("warning: after the program ended: {error:#}"));
+        let state = State::after(outcome.as_ref().err());
+        let stats = self.stats.filter(|_| state != State::Halted);
+        // The program's work is done or saved, so the status stands.
+        if let Some(Err(error)) = stats.map(|it| it.write(self.started.elapsed(), &board)) {
+            tell_user(format_args!("warning: after the job {state}: {error:#}"));
         }
         let status = match &outcome {
             Ok(status) => *status,
             Err(error) if error.is::<Stopped>() => STOPPED,
             Err(_) => OWN_FAILURE,
         };
-        self.watchers.finish(&board, State::after(outcome.as_ref().err()), status);
+        self.watchers.finish(&board, state, status);
         if let Some(control) = control {
             control.close(status, outcome.as_ref().err());
         }

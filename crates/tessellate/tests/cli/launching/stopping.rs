@@ -1,6 +1,7 @@
 //! SIGTERM stops a job, and only the same command goes on with it.
 
 use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::Value;
 
 use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, WORKER, signal};
@@ -20,13 +21,15 @@ fn stop(desk: &Desk, line: &str, nodes: usize) {
 fn a_stopped_job_loses_no_work_and_a_finished_one_starts_afresh() {
     let desk = Desk::new();
     for nodes in [3, 2, 4] {
-        let launcher = desk.start(&format!("{RUN} -n {nodes} {ACCOUNTS} > out"));
+        let launcher = desk.start(&format!("{RUN} -n {nodes} --stats stats {ACCOUNTS} > out"));
         desk.await_progress(nodes);
         // As a workflow engine does it.
         desk.signal_every_process(Signal::TERM);
         desk.assert_ends(launcher, 143);
         assert!(desk.read("stderr").contains("run the same command"), "{}", desk.read("stderr"));
         assert_eq!(desk.status()["state"], "stopped");
+        let stats: Value = serde_json::from_str(&desk.read("stats")).unwrap();
+        assert_eq!(stats["nodes"].as_array().unwrap().len(), nodes);
         // As one does after that.
         desk.succeed("rm log");
     }
