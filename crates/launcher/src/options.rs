@@ -55,6 +55,16 @@ pub enum Nodes {
     Hired(Venue),
 }
 
+impl Nodes {
+    /// A checkpoint on the hosts' own disks is found only by looking there again.
+    pub(crate) fn with_store_of(mut self, former: &Nodes) -> Nodes {
+        if let (Nodes::Hired(venue), Nodes::Hired(former)) = (&mut self, former) {
+            venue.store = venue.store.take().or(former.store.clone());
+        }
+        self
+    }
+}
+
 /// What concerns only this launcher.
 #[derive(Clone)]
 pub struct Site {

@@ -126,7 +126,7 @@ impl Claim {
         // A record's copy may name a launcher that has had successors.
         let predecessor = Predecessor::new(is_gone && version != Version::NONE);
         let recipe = &mut record.recipe;
-        recipe.nodes = nodes;
+        recipe.nodes = nodes.with_store_of(&recipe.nodes);
         let directory = Path::new(&recipe.working_directory);
         env::set_current_dir(directory)
             .with_context(|| format!("cannot enter {}", directory.display()))?;

@@ -85,7 +85,8 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     let report = NodeReport {
         worker_pid: process::id(),
         cores: cores.len() as u32,
-        available_memory_bytes: tessellate_sys::memory::usable_bytes().ok_or("cannot read /proc/meminfo")?,
+        available_memory_bytes: tessellate_sys::memory::usable_bytes()
+            .ok_or("cannot read /proc/meminfo")?,
         cpu_model: sys::cpu::detect(),
     };
 

@@ -56,7 +56,8 @@ fn checkpoints_on_the_hosts_own_disks_need_those_hosts() {
     desk.write("hosts", "c machine=c\nd machine=d\n");
     desk.assert_refuses(&line, &["cannot resume"]);
     desk.write("hosts", "c machine=c\nb machine=b\n");
-    let launcher = desk.start(&line);
+    // The job remembers where its checkpoints are.
+    let launcher = desk.start(&line.replace("--store disk", ""));
     desk.await_progress(2);
     desk.close_accounts();
     desk.assert_ends(launcher, 0);
