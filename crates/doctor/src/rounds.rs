@@ -82,8 +82,7 @@ fn ask<T: DeserializeOwned>(
         session.receive()
     };
     attempt().map_err(|error| match error {
-        Error::WrongKey => format!("{error}: copy one key to every node"),
-        Error::Version { .. } => format!("{error}: install the same build everywhere"),
+        _ if error.is_deserted() || matches!(error, Error::Nameless) => error.to_string(),
         _ => format!("{error}: check that a node runs at {address}, and open that port"),
     })
 }

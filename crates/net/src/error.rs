@@ -3,12 +3,20 @@ use std::io::{self, ErrorKind};
 /// Why a connection could not be made or used. Each reads as the end of a line about the peer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("wrong key: it holds a different one")]
+    #[error(
+        "wrong key: it holds a different one; copy one key file to every machine, and restart the node"
+    )]
     WrongKey,
-    #[error("version mismatch: it runs {theirs} and this is {ours}")]
+    #[error(
+        "version mismatch: it runs {theirs} and this is {ours}; install one build on every machine, and restart the node"
+    )]
     Version { ours: String, theirs: String },
-    #[error("it is not a Tessellate node")]
+    #[error("it is not a Tessellate node; check the port")]
     Stranger,
+    #[error("the connection was refused; start `tessellate node` there")]
+    Vacant,
+    #[error("its name cannot be looked up; check the spelling, or give an address")]
+    Nameless,
     #[error("{0}")]
     Refused(String),
     #[error("it did not answer in time")]
@@ -26,10 +34,7 @@ pub enum Error {
 impl Error {
     /// Whether the address answered, and has no node of this cluster behind it.
     pub fn is_deserted(&self) -> bool {
-        match self {
-            Error::Io(error) => error.kind() == ErrorKind::ConnectionRefused,
-            _ => matches!(self, Error::WrongKey | Error::Version { .. } | Error::Stranger),
-        }
+        matches!(self, Error::Vacant | Error::WrongKey | Error::Version { .. } | Error::Stranger)
     }
 }
 
@@ -37,6 +42,7 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::TimedOut => Error::Silent,
+            ErrorKind::ConnectionRefused => Error::Vacant,
             ErrorKind::UnexpectedEof
             | ErrorKind::ConnectionReset
             | ErrorKind::ConnectionAborted

@@ -33,6 +33,11 @@ pub fn identify(
                 Err(error @ Error::At { cause: Cause::NoStore, .. }) => {
                     return Ok(Some(error.to_string()));
                 }
+                Err(Error::At { store, cause: cause @ Cause::Silent }) => {
+                    bail!(
+                        "cannot use node {node} ({store}): {cause}; check that it is up, and its port open"
+                    )
+                }
                 Err(Error::At { store, cause }) => {
                     bail!("cannot use node {node} ({store}): {cause}")
                 }

@@ -121,7 +121,7 @@ impl AsFd for Session {
 /// Tries each address that the name has.
 fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
     let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
-    for candidate in address.to_socket_addrs()? {
+    for candidate in address.to_socket_addrs().map_err(|_| Error::Nameless)? {
         match TcpStream::connect_timeout(&candidate, patience) {
             Ok(socket) => {
                 socket.set_nodelay(true)?;
