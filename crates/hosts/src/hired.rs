@@ -96,7 +96,12 @@ fn open_store(Orders { credentials, host, shelf, .. }: &Orders) -> Result<Option
             (path, Store::open(path.as_ref(), machine, credentials.clone()))
         }
     };
-    store.map(Some).with_context(|| format!("cannot keep checkpoints in {}", path.display()))
+    store.map(Some).with_context(|| {
+        format!(
+            "cannot keep checkpoints in {} (choose a --store that you may write in)",
+            path.display()
+        )
+    })
 }
 
 fn listen(host: &Host) -> Result<(TcpListener, String)> {

@@ -162,7 +162,8 @@ fn salvage(resumption: &Resumption, site: &Site, job: Option<JobId>) -> Result<J
 fn find_vacant(register: &Register) -> Result<(Version, JobRecord)> {
     let found = record::read(register)?
         .context("there is no job's record here. If it is lost, try --from-copies with --hosts")?;
-    record::await_vacancy(register, found)?.context("another launcher is still driving the job")
+    record::await_vacancy(register, found)?
+        .context("another launcher is still driving the job: stop that one first, or add --standby")
 }
 
 /// The record may not be there yet, and its keepers may be out of reach for a time.

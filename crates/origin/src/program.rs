@@ -32,11 +32,27 @@ pub fn resolve_program(name: &OsStr) -> Result<PathBuf, CannotRun> {
         status,
         message: format!("{}: {reason}", name.display()),
     };
-    let path = search(name).ok_or_else(|| fail(127, &"not found"))?;
+    let path =
+        search(name).ok_or_else(|| fail(127, &format!("not found: {}", how_to_find(name))))?;
     check_executable(&path)
         .and_then(|()| check_format(&path))
         .map_err(|error| fail(126, &error))?;
     Ok(path)
+}
+
+fn how_to_find(name: &OsStr) -> String {
+    let has = |byte| name.as_bytes().contains(&byte);
+    if has(b' ') {
+        "give the program and its arguments as separate words, without quotes".into()
+    } else if has(b'=') {
+        "set variables before `tessellate`, which passes them on".into()
+    } else if has(b'/') {
+        "check the path".into()
+    } else if Path::new(name).is_file() {
+        format!("for the file in this directory, write ./{}", name.display())
+    } else {
+        "give its path, or add its directory to PATH".into()
+    }
 }
 
 /// The first match that is executable, or else the first that exists.
@@ -59,5 +75,6 @@ fn check_executable(path: &Path) -> io::Result<()> {
     if !path.metadata()?.is_file() {
         return Err(io::Error::other("not a regular file"));
     }
-    Ok(rustix::fs::access(path, Access::EXEC_OK)?)
+    rustix::fs::access(path, Access::EXEC_OK)
+        .map_err(|errno| io::Error::other(format!("{errno}: if it is a program, `chmod +x` it")))
 }

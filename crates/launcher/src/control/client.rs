@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tessellate_report::{Live, Run};
 use tessellate_types::{NodeId, Tid};
@@ -20,7 +20,10 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     if let Some(status) = ask(job_dir, &Request::Status)? {
         return Ok(status);
     }
-    let record = fs::read(job_dir.join(LAST_STATUS)).with_context(|| no_job(job_dir))?;
+    let record = match fs::read(job_dir.join(LAST_STATUS)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => bail!(no_job(job_dir)),
+        record => record.context("cannot read the job's status")?,
+    };
     let mut status: Status = serde_json::from_slice(&record).context("the status is damaged")?;
     if status.exit_status.is_none() {
         status.state = State::Halted;
@@ -87,5 +90,9 @@ fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<
 }
 
 fn no_job(job_dir: &Path) -> String {
-    format!("no job is running in {}", job_dir.display())
+    let advice = match job_dir.join(LAST_STATUS).exists() {
+        true => " on this machine: `tessellate status` says how it was last seen",
+        false => ": name its --job-dir, or the directory inside ./.tessellate",
+    };
+    format!("no job is running in {}{advice}", job_dir.display())
 }

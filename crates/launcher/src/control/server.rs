@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use rustix::fs::{Access, access};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use tessellate_net::Credentials;
@@ -37,7 +38,10 @@ impl JobDir {
         let job_dir = JobDir::enter(path)?;
         // Where directories cannot be locked, the record still keeps two jobs apart.
         if let Err(TryLockError::WouldBlock) = job_dir.0.0.try_lock() {
-            bail!("cannot use {}: another job is running there", path.display());
+            bail!(
+                "cannot use {}: another job is running there; wait for it, or choose another --job-dir",
+                path.display()
+            );
         }
         Ok(job_dir)
     }
@@ -45,8 +49,9 @@ impl JobDir {
     /// For a job whose launcher may be paused, and so still hold the lock.
     pub fn enter(path: &Path) -> Result<JobDir> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-        let opened = made.and_then(|()| Directory::open(path));
-        opened.map(JobDir).with_context(|| format!("cannot use {}", path.display()))
+        let writable = made.and_then(|()| Ok(access(path, Access::WRITE_OK)?));
+        let opened = writable.and_then(|()| Directory::open(path)).map(JobDir);
+        opened.with_context(|| format!("cannot use {} (choose another --job-dir)", path.display()))
     }
 
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {

@@ -99,10 +99,16 @@ fn prepare(
     let addresses: Vec<_> = opened.scribe.members.iter().map(|it| it.address.clone()).collect();
     let former = opened.manifest.as_ref().map(|manifest| &manifest.cluster);
     let plan = plan::make(recipe, &addresses, &reports, job.mesh.now(), former)?;
+    if former.is_none() {
+        plan::warn_of_overreach(recipe, &addresses, &reports);
+    }
     if let Some(manifest) = &opened.manifest {
         let room = plan.capacities.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), room >> 20);
-        ensure!(needed <= room, "too little memory is left: {room} MiB, for {needed} MiB");
+        ensure!(
+            needed <= room,
+            "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or memory"
+        );
     }
     job.tell_all(Order::Plan(Box::new(plan.clone())));
     supervisor.gather(|event| match event {

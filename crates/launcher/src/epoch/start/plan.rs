@@ -9,7 +9,7 @@ use tessellate_sys::cpu;
 use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Plan};
 
-use crate::{Nodes, Recipe};
+use crate::{Nodes, Recipe, tell_user};
 
 /// By default the guest may fill this much of a machine's free memory. The rest is for the
 /// runtime, page tables and the page cache.
@@ -71,6 +71,19 @@ pub fn make(
         consistency: recipe.consistency,
         fan_out: recipe.fan_out,
     })
+}
+
+/// Such a node would be killed by its kernel before it began to evict.
+pub fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeReport]) {
+    let free = reports.iter().map(|report| report.available_memory_bytes);
+    if let Some((free, address)) = free.zip(addresses).min()
+        && recipe.memory_per_node.is_some_and(|budget| budget > free)
+    {
+        let free = free >> 20;
+        tell_user(format_args!(
+            "warning: {address} has only {free} MiB free: give a lower --memory-per-node, or none"
+        ));
+    }
 }
 
 /// Nodes with the same host name all report the same free memory.
