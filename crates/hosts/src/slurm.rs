@@ -30,6 +30,11 @@ pub fn is_in_allocation() -> bool {
     env::var_os("SLURM_JOB_ID").is_some() && env::var_os("SLURM_JOB_NODELIST").is_some()
 }
 
+pub fn has_several_nodes() -> bool {
+    let names = env::var("SLURM_JOB_NODELIST").ok().and_then(|list| hostlist::expand(&list));
+    is_in_allocation() && names.is_some_and(|names| names.len() > 1)
+}
+
 /// `None` outside Slurm.
 pub fn allocation() -> Result<Option<Venue>> {
     if !is_in_allocation() {

@@ -29,7 +29,7 @@ pub struct DoctorArguments {
     #[arg(long, value_name = "DIR", default_value = ".")]
     job_dir: PathBuf,
     /// Check that there is room for a program that uses this much memory
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     heap: Option<u64>,
 }
 

@@ -23,16 +23,16 @@ use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
 use tessellate_types::{NodeId, Tid};
 
-use crate::cli::Command;
+use crate::cli::{Command, usage};
 
 const VERSION: &str = tessellate_launcher::VERSION;
 
 fn main() -> ExitCode {
     let command = match Command::try_parse() {
         Ok(command) => command,
-        Err(usage) => {
-            let _ = usage.print();
-            return ExitCode::from(if usage.use_stderr() { OWN_FAILURE } else { 0 });
+        Err(error) => {
+            usage::explain(&error);
+            return ExitCode::from(if error.use_stderr() { OWN_FAILURE } else { 0 });
         }
     };
     raise_descriptor_limit();
@@ -84,11 +84,12 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
     let open = |path: &Path| {
         let machine = machine.map(Machine).map_or_else(Machine::this, Ok)?;
         Store::open(path, machine, credentials.clone())
-            .with_context(|| format!("cannot use {}", path.display()))
+            .with_context(|| format!("cannot use {} (choose another --store)", path.display()))
     };
     let store = store.map(open).transpose()?;
-    let listener =
-        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let listener = TcpListener::bind(address).with_context(|| {
+        format!("cannot listen on {address} (give --listen a free port here, like 0.0.0.0:7740)")
+    })?;
     tell_user(format_args!("listening on {}", listener.local_addr()?));
     match tessellate_node::serve(listener, credentials, store)? {}
 }

@@ -6,13 +6,13 @@ use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 use std::{env, io, panic, process};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
 
-use crate::cli::{ResumeArguments, RunArguments};
+use crate::cli::{ResumeArguments, RunArguments, usage};
 use crate::{credentials, key_file, venue, wrapper};
 
 const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -20,6 +20,10 @@ const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
     let binary = wrapper::enter(&mut arguments);
+    if binary.is_none() {
+        usage::warn_of_late_options(&arguments.command);
+        arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
+    }
     if binary.is_none() && !arguments.binary.is_empty() {
         return wrapper::run(&arguments);
     }
@@ -39,8 +43,11 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     let is_one_of_many = binary.is_some();
     let recipe = recipe(arguments, binary)?;
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
-    if is_hired {
+    if is_hired || has_several(&recipe.nodes) {
         wrapper::warn_if_script(recipe.program.as_ref());
+    }
+    if recipe.checkpoint_every.is_some() {
+        venue::warn_if_output_is_foreign();
     }
     let needs_own_dir = match site.job_dir {
         Some(_) => is_one_of_many,
@@ -56,6 +63,14 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
 
 pub fn resume(arguments: ResumeArguments) -> Result<u8> {
     report_panics();
+    ensure!(
+        arguments.job_dir.exists()
+            || arguments.from_copies
+            || arguments.standby
+            || arguments.record.is_some(),
+        "there is no {}: name the job's --job-dir. If that is lost, try --from-copies with --hosts",
+        arguments.job_dir.display()
+    );
     let site = Site {
         job_dir: absolute(&Some(arguments.job_dir))?,
         record: arguments.record,
@@ -112,12 +127,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
     let limits = limits(&arguments);
     let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
     let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
-    let has_several = match &nodes {
-        Nodes::Local { count, .. } => count.get() > 1,
-        Nodes::Hosts { addresses, .. } => addresses.len() > 1,
-        Nodes::Hired(venue) => venue.hosts.len() > 1,
-    };
-    let by_default = has_several.then_some(DEFAULT_CHECKPOINT_INTERVAL);
+    let by_default = has_several(&nodes).then_some(DEFAULT_CHECKPOINT_INTERVAL);
     Ok(Recipe {
         program: resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?.into(),
         args: arguments.command,
@@ -136,6 +146,14 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
         consistency: arguments.consistency,
         migrate_every: arguments.migrate_every,
     })
+}
+
+fn has_several(nodes: &Nodes) -> bool {
+    match nodes {
+        Nodes::Local { count, .. } => count.get() > 1,
+        Nodes::Hosts { addresses, .. } => addresses.len() > 1,
+        Nodes::Hired(venue) => venue.hosts.len() > 1,
+    }
 }
 
 fn fan_out(arguments: &RunArguments) -> FanOut {

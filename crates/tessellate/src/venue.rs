@@ -7,8 +7,9 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use libc::{SIGTERM, SIGUSR1, SIGUSR2};
+use rustix::fs::{Access, access};
 use tessellate_hosts::{slurm, ssh};
-use tessellate_launcher::{Nodes, Recipe};
+use tessellate_launcher::{Nodes, Recipe, tell_user};
 
 use crate::cli::{Launching, Stopping};
 
@@ -24,6 +25,11 @@ impl Launching {
         };
         let Some(mut venue) = venue else {
             ensure!(self.store.is_none(), "--store is only for --hostfile and Slurm: leave it out");
+            if matches!(named, Some(Nodes::Local { .. })) && slurm::has_several_nodes() {
+                tell_user(
+                    "warning: --nodes uses only this machine: leave it out to use the allocation",
+                );
+            }
             return Ok(named);
         };
         venue.store = self.store.as_ref().map(path::absolute).transpose()?.map(Into::into);
@@ -64,6 +70,16 @@ pub fn discard(job_dir: &Path) {
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
     let _ = fs::rename(job_dir, &doomed).and_then(|()| fs::remove_dir_all(&doomed));
     let _ = job_dir.parent().filter(|it| it.ends_with(DEFAULT_JOB_DIRS)).map(fs::remove_dir);
+}
+
+/// As after `sudo -u USER tessellate ... > FILE`. A rollback has to open the file again.
+pub fn warn_if_output_is_foreign() {
+    let output = Path::new("/proc/self/fd/1");
+    if output.is_file() && access(output, Access::READ_OK | Access::WRITE_OK).is_err() {
+        tell_user(
+            "warning: standard output is a file that you may not open, so a recovery would halt the job: use a file of your own",
+        );
+    }
 }
 
 /// The files that the shell has opened for us to read, as by `<`.

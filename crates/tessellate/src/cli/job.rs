@@ -55,7 +55,7 @@ pub struct RunArguments {
     #[command(flatten, next_help_heading = "Machines")]
     pub launching: Launching,
     /// The most guest memory that a node may hold [default: its share of 85% of what is free]
-    #[arg(long, value_name = "SIZE", value_parser = values::memory_budget)]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     #[arg(help_heading = "Machines")]
     pub memory_per_node: Option<u64>,
     /// PROGRAM is a script: run it natively, and spread each run of this binary. `*` matches anything
@@ -160,7 +160,7 @@ pub struct ResumeArguments {
     #[command(flatten)]
     pub stopping: Stopping,
     /// The most guest memory that a node may hold [default: as before]
-    #[arg(long, value_name = "SIZE", value_parser = values::size)]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     pub memory_per_node: Option<u64>,
     /// Where the job's record is, if DIR does not say
     #[arg(long, value_name = "etcd://H[:PORT],.../KEY")]

@@ -1,6 +1,7 @@
 //! The command line. Pipelines script against it: add freely, but rename nothing.
 
 mod job;
+pub mod usage;
 pub mod values;
 
 use std::ffi::OsString;

@@ -15,9 +15,11 @@ pub fn size(text: &str) -> Result<u64> {
     bytes.ok().filter(|&bytes| bytes > 0).context("expected a size like 512M or 8G")
 }
 
-/// A node needs room for the pages that its threads pin and for those that are being handed over.
-pub fn memory_budget(text: &str) -> Result<u64> {
-    Some(size(text)?).filter(|&bytes| bytes >= 1 << 20).context("a node needs at least 1M")
+/// Less is a forgotten unit. A node needs room for the pages that are pinned or being handed over.
+pub fn memory(text: &str) -> Result<u64> {
+    Some(size(text)?)
+        .filter(|&bytes| bytes >= 1 << 20)
+        .context("expected at least 1M, with its unit, like 64G")
 }
 
 /// In powers of 1,000, as networks are.
@@ -27,6 +29,7 @@ pub fn rate(text: &str) -> Result<NonZeroU64> {
 }
 
 pub fn time(text: &str) -> Result<Duration> {
+    ensure!(!text.contains('M'), "M would be months: write m for minutes");
     humantime::parse_duration(text).context("expected a time like 20ms, 5s or 10m")
 }
 
@@ -91,7 +94,7 @@ mod tests {
     fn times_have_units() {
         assert_eq!(time("10m").unwrap(), Duration::from_secs(600));
         assert_eq!(time("250us").unwrap(), Duration::from_micros(250));
-        assert!(time("20").is_err() && interval("0s").is_err());
+        assert!(time("20").is_err() && time("15M").is_err() && interval("0s").is_err());
     }
 
     #[test]

@@ -139,10 +139,48 @@ fn options_that_make_no_sense() {
         "--memory-per-node plenty",
         "--memory-per-node 512",
         "--migrate-every 20",
+        "--checkpoint-every 15M",
     ];
     for mistake in mistakes {
         let outcome = Run::tessellate(mistake.split(' '), "true").finish().unwrap();
-        assert_eq!(outcome.status, Status::Exited(125), "{outcome}");
-        assert!(outcome.stdout.is_empty() && outcome.stderr.contains("--help"), "{outcome}");
+        assert_refused(&outcome, 125, &["run --help"]);
     }
+}
+
+#[test]
+fn a_command_in_the_wrong_shape() {
+    let mistakes: [(&[&str], _, _); 7] = [
+        (&["skesa", "--cores", "4"], 125, "-- PROGRAM"),
+        (&["run", "-t", "4", "skesa"], 125, "-- PROGRAM"),
+        (&["run", "--node", "2", "true"], 125, "'--nodes'"),
+        (&["run", "--", "skesa --cores 4"], 127, "without quotes"),
+        (&["run", "--", "OMP_NUM_THREADS=4", "true"], 127, "set variables before"),
+        (&["run", "true", "--nodes", "2"], 0, "--nodes goes to the program"),
+        (&["run", "--memory-per-node", "6000G", "true"], 0, "lower --memory-per-node"),
+    ];
+    for (mistake, status, advice) in mistakes {
+        assert_refused(&tessellate(mistake), status, &[advice]);
+    }
+    assert_eq!(tessellate(["run", "--", "true", "--nodes", "2"]).stderr, "");
+}
+
+#[test]
+fn local_nodes_in_an_allocation() {
+    let command = ["SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=n[1-2]", TESSELLATE, "run", "-n2", "true"];
+    let outcome = Run::native("env").args(command).finish().unwrap();
+    assert_refused(&outcome, 0, &["only this machine", "leave it out"]);
+}
+
+#[test]
+fn a_script_in_place_of_its_binary() {
+    let outcome = run_spoiled(0o755, |bytes| *bytes = b"#!/bin/sh\n".into());
+    assert_refused(&outcome, 0, &["is a script", "--binary"]);
+}
+
+#[test]
+fn a_mistyped_job_directory_is_not_made() {
+    let directory = TempDir::new().unwrap();
+    let typo = format!("{}/jbo", directory.path().display());
+    assert_refused(&tessellate(["resume", &typo]), 125, &[&typo, "--job-dir"]);
+    assert!(!fs::exists(typo).unwrap());
 }
