@@ -166,3 +166,33 @@ borrower was frozen did not end, and finished rightly once that was killed.
 
 One claim was false. A store by another process through a shared mapping need not change the file's times, and a reader got the old
 byte 1.5 s later. That is now documented. [promises.md](../docs/promises.md) lists what else no kept test covers.
+
+## A pause was blamed for the rollback before it
+
+The bounded share failed once, on a very busy host, with "short-pause-launcher rolled the job back" (trial 1, seed 669354218).
+**The checker was wrong.** In seconds of that record:
+
+| | |
+|--:|---|
+| 3.0 to 3.6 | Epoch 0 writes lines 0 to 2, all after its only checkpoint |
+| 3.7 | `kill-launcher` |
+| 4.3 | Epoch 2 runs, from that checkpoint. At 5.4 the ledger is starting its pulse threads again, so the rollback has happened |
+| 6.8 to 7.7 | `short-pause-launcher` |
+| 8.0 | Line 0 again: the first line of epoch 2 |
+| 8.1 to 9.6 | Two checkpoints are confirmed and the job ends, all in epoch 2. Its four workers were each seen to run before and after the pause |
+
+The checker blamed a repeated line on whichever fault was the last before it was printed. Now (`check/rollback.rs`):
+
+- A slight fault is blamed for any new epoch before the next fault, unless it is a drain or a node joined. This is new: it needs no
+  repeated line, so it also covers the assemblers.
+- It is still blamed for every repeated line, but one: the first line since the recovery from an earlier, graver fault, and that
+  only if the epoch stays the same from the slight fault until the next.
+
+Epochs alone were rejected: a drain raises the epoch anyway, and a runtime that lost work within an epoch would pass.
+
+The record now passes. A launcher with a seeded bug, which gives up a node whenever it has itself overslept by 0.4 s, failed 6 of 6
+trials of `--kinds kill-launcher,short-pause-launcher`, each on both counts. Unit tests hold the record's shape, and eight
+near misses that must fail. The test's seed, timing, limits and workload are as they were.
+
+Two things remain. A drain is never excused, so one that comes before the first line after a recovery can still be blamed wrongly.
+And work lost with no new epoch, before that first line, cannot be told from the recovery's own loss.

@@ -2,6 +2,7 @@
 
 mod answer;
 mod ending;
+mod rollback;
 #[cfg(test)]
 mod tests;
 mod timing;

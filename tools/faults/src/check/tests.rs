@@ -123,3 +123,51 @@ fn a_silent_cut_off_may_take_longer_than_a_kill() {
     assert_eq!(after(Fault::Isolate, 9.0), []);
     assert_eq!(after(Fault::Isolate, 19.0), [RunsAgainSoon]);
 }
+
+/// Whether a slight fault is blamed for a rollback, in a history of these events, a second apart.
+fn blames(events: &[Event]) -> bool {
+    let entry = |(event, at): (&Event, i32)| Entry { at: at.into(), event: event.clone() };
+    let history: Vec<_> = events.iter().zip(0..).map(entry).collect();
+    super::check(&history).broken.iter().any(|it| it.0 == SlightFaultsOnlyStall)
+}
+
+fn line(number: usize) -> Event {
+    said(&format!("{number} chain"))
+}
+
+/// Lines 0 to 2 are written, `fault` is struck, epoch 2 runs, and then comes the rest.
+fn blames_after(fault: Fault, rest: &[Event]) -> bool {
+    blames(&[&[running(0), line(0), line(1), line(2), struck(fault), running(2)], rest].concat())
+}
+
+#[test]
+fn a_pause_is_not_blamed_for_the_late_first_line_after_a_kill() {
+    let pause = || struck(Fault::ShortPauseLauncher);
+    assert!(!blames_after(Fault::KillLauncher, &[pause(), line(0), line(1)]));
+    assert!(!blames_after(Fault::KillLauncher, &[pause(), pause(), line(0)]));
+}
+
+#[test]
+fn an_earlier_fault_excuses_nothing_more() {
+    let pause = || struck(Fault::ShortPauseLauncher);
+    for rest in [
+        [pause(), running(3), line(0)],
+        [pause(), line(0), running(3)],
+        [pause(), line(0), line(0)],
+        [line(0), pause(), line(0)],
+        [line(3), pause(), line(3)],
+        [struck(Fault::Drain), running(3), line(0)],
+    ] {
+        assert!(blames_after(Fault::KillLauncher, &rest), "{rest:?}");
+    }
+    assert!(blames_after(Fault::Drain, &[pause(), line(0)]));
+    assert!(blames(&[running(0), line(0), struck(Fault::SlowDisk), pause(), line(0)]));
+}
+
+#[test]
+fn a_new_epoch_is_a_rollback_though_no_line_repeats_unless_it_was_asked_for() {
+    let joined = Event::Status { state: "running".into(), epoch: 1, members: vec!["a".into()] };
+    assert!(blames(&[running(0), struck(Fault::ShortPause), running(1)]));
+    assert!(!blames(&[running(0), struck(Fault::Drain), running(1)]));
+    assert!(!blames(&[running(0), struck(Fault::ShortPause), joined]));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Blow, Mark, Promise, Report};
+use super::{Blow, Mark, Promise, Report, rollback};
 use crate::fault::Fault;
 use crate::history::{Entry, Event};
 
@@ -26,8 +26,9 @@ pub fn check(history: &[Entry], marks: &[Mark], report: &mut Report) {
         let is_alone = !is_second && !next_is_second;
         let stall_s = longest_silence(marks, at, until).filter(|_| is_alone);
         report.blows.push(Blow { fault, is_second, stall_s });
-        if is_alone {
-            check_cost(marks, fault, (at, until), stall_s, report);
+        check_stall(fault, at, stall_s, report);
+        if is_alone && fault.is_slight() {
+            rollback::check(history, marks, fault, at..until, report);
         }
     }
     check_handovers(history, report);
@@ -41,24 +42,12 @@ fn longest_silence(marks: &[Mark], from: f64, until: f64) -> Option<f64> {
     silences.map(|pair| pair[1].min(until) - pair[0].max(from)).max_by(f64::total_cmp)
 }
 
-fn check_cost(
-    marks: &[Mark],
-    fault: Fault,
-    (from, until): (f64, f64),
-    stall_s: Option<f64>,
-    report: &mut Report,
-) {
+fn check_stall(fault: Fault, from: f64, stall_s: Option<f64>, report: &mut Report) {
     if let Some((stall, limit)) = stall_s.zip(fault.longest_stall())
         && stall > limit
     {
         let how = format!("{fault} at {from:.3} stopped the job for {stall:.1} s");
         report.breach(Promise::RunsAgainSoon, how);
-    }
-    let is_redone = |pair: &&[Mark]| pair[1].line <= pair[0].line;
-    let mut redone = marks.windows(2).filter(is_redone);
-    if fault.is_slight() && redone.any(|pair| (from..until).contains(&pair[1].at)) {
-        let how = format!("{fault} at {from:.3} rolled the job back");
-        report.breach(Promise::SlightFaultsOnlyStall, how);
     }
 }
 
