@@ -11,7 +11,8 @@ static const char USAGE[] = "usage: ledger [OPTION...], in an empty directory\n"
                             "  -u FILE    stop once this file exists\n"
                             "  -m MIB     the size of the vault [16]\n"
                             "  -p COUNT   pulse threads [0]\n"
-                            "  -s         they spin, and make no system call\n";
+                            "  -s         they spin, and make no system call\n"
+                            "  -c         they make one system call after another\n";
 
 enum { REST_US = 20000 };
 
@@ -73,20 +74,21 @@ static void *work(void *id) {
 int main(int argc, char **argv) {
     size_t vault_mib = 16;
     int pulses = 0;
-    bool spin = false;
-    for (int option; (option = getopt(argc, argv, "r:u:m:p:s")) != -1;) {
+    enum pace pace = RESTING;
+    for (int option; (option = getopt(argc, argv, "r:u:m:p:sc")) != -1;) {
         if (option == 'r') rounds = atoll(optarg);
         else if (option == 'u') stop_file = optarg;
         else if (option == 'm') vault_mib = atoll(optarg);
         else if (option == 'p') pulses = atoi(optarg);
-        else if (option == 's') spin = true;
+        else if (option == 's') pace = SPINNING;
+        else if (option == 'c') pace = CALLING;
         else return fputs(USAGE, stderr), 2;
     }
     open_output();
     open_accounts();
     open_vault(vault_mib << 20);
     open_events();
-    start_pulses(pulses, spin);
+    start_pulses(pulses, pace);
 
     pthread_t tellers[TELLERS];
     pthread_barrier_init(&barrier, NULL, TELLERS);

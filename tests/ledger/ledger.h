@@ -61,4 +61,5 @@ void open_output(void);
 void publish(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
 // pulse.c
-void start_pulses(int count, bool spin);
+enum pace { RESTING, SPINNING, CALLING };
+void start_pulses(int count, enum pace pace);

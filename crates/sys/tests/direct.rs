@@ -5,7 +5,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{fs, thread};
 
-use tessellate_sys::{Trap, Vcpu, vdso};
+use tessellate_sys::{Deadline, Trap, Vcpu, uptime, vdso};
 use tessellate_types::{CpuModel, Registers};
 
 /// A guest that makes direct calls for ever, and counts their returns in `r8`.
@@ -77,4 +77,19 @@ fn kicks_neither_lose_a_call_nor_repeat_one() {
         is_done.store(true, Ordering::Relaxed);
     });
     assert_eq!(miscounts, 0, "in {calls} calls");
+}
+
+/// A lease ends with one kick, so none may be lost, wherever in a call it lands.
+#[test]
+fn every_deadline_stops_a_guest_that_keeps_calling() {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let (mut vcpu, mut registers) = caller();
+    let deadline = Deadline::for_this_thread().unwrap();
+    for round in 0..5000 {
+        let end = uptime() + Duration::from_nanos(10_000 + round * 7);
+        deadline.set(end);
+        while vcpu.run(&mut registers) != Trap::Kicked {
+            assert!(uptime() < end + PATIENCE, "deadline {round} was lost");
+        }
+    }
 }

@@ -123,7 +123,8 @@ fn threads_that_fit_one_node_stay_there() {
 fn a_crowd_is_spread_within_a_second_and_for_good() {
     let mut job = Job::on(32);
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
-    assert!(took < 31.1 && job.widths == [2, 32], "{took} {:?}", job.widths);
+    // Of that second, 0.84 s is the wait that so large a cluster is meant to have.
+    assert!(took < 31.0 && job.widths == [2, 32], "{took} {:?}", job.widths);
 }
 
 #[test]
@@ -177,7 +178,7 @@ fn a_large_cluster_is_not_left_idle_for_what_earlier_phases_cost() {
         job.run(Phase { code, threads: 1024.0, seconds: 1.0, ..THRASH });
     }
     let took = job.run(Phase { threads: 1024.0, seconds: 960.0, ..COMPUTE });
-    assert!(took < 31.1, "{took}");
+    assert!(took < 30.2, "{took}");
 }
 
 #[test]

@@ -22,13 +22,15 @@ pub enum Workload {
     Ledger,
     /// The same, with a thread on each node that never enters the kernel
     SpinningLedger,
+    /// The same, with a thread on each node that is nearly always in a system call
+    CallingLedger,
     Standin,
     Skesa,
 }
 
 impl Workload {
     pub fn is_ledger(self) -> bool {
-        matches!(self, Workload::Ledger | Workload::SpinningLedger)
+        matches!(self, Workload::Ledger | Workload::SpinningLedger | Workload::CallingLedger)
     }
 
     pub fn command(self, programs: &Path, nodes: usize) -> Vec<String> {
@@ -36,6 +38,7 @@ impl Workload {
         let line = match self {
             Workload::Ledger => format!("{programs}/ledger -u ../{STOP} -p {nodes}"),
             Workload::SpinningLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -s"),
+            Workload::CallingLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -c"),
             Workload::Standin => format!("{programs}/standin -d 64 -t 8 ../g_1.fq ../g_2.fq"),
             Workload::Skesa => "skesa --reads ../g_1.fq,../g_2.fq --cores 4 --memory 24 --steps 3 \
                  --contigs_out o.fa"

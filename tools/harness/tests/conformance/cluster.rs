@@ -27,8 +27,22 @@ pub fn trials() -> Vec<Trial> {
     for (case, warning) in WARNINGS {
         trials.push(trial(format!("cluster::warns::{case}"), move || warns(case, warning)));
     }
+    for (name, file, options) in RACES {
+        trials.push(trial(format!("cluster::{name}"), move || passes_under(file, options)));
+    }
     trials
 }
+
+/// Guests that meet what they were written for only under these options, and in none of the modes.
+const RACES: [(&str, &str, &str); 3] = [
+    ("gathered_pages_stay_forbidden", "heap_edge.c", "--placement restless"),
+    ("evicted_pages_stay_forbidden", "heap_edge.c", "--placement spread --memory-per-node 4M"),
+    (
+        "a_checkpoint_waits_for_munmap",
+        "unmap_and_reuse.c",
+        "--placement spread --checkpoint-every 1ms --link-delay 1ms",
+    ),
+];
 
 /// The cases of `warned.c`, and what each must be told, if anything.
 const WARNINGS: [(&str, Option<&str>); 9] = [
@@ -52,6 +66,11 @@ fn small_blocks_are_set_apart() -> Result<()> {
     let plain = succeed(&guest, &options, &[])?;
     ensure!(plain.stdout.matches("share").count() == 3, "{plain}");
     Ok(())
+}
+
+fn passes_under(file: &str, options: &str) -> Result<()> {
+    let options = Vec::from_iter(["--nodes", "4"].into_iter().chain(options.split(' ')));
+    succeed(&Guest::named(file)?, &options, &[]).map(drop)
 }
 
 fn warns(case: &str, warning: Option<&str>) -> Result<()> {

@@ -95,6 +95,21 @@ fn piped_input_is_not_taken_to_be_the_same() {
 }
 
 #[test]
+fn after_a_stop_with_no_checkpoint_new_input_is_read_afresh() {
+    let desk = Desk::new();
+    let program = "bash -c 'read; while echo $REPLY >> log; [ $REPLY = one ]; do :; done'";
+    stop(&desk, &format!("echo one | {RUN} -n 2 -- {program}"), 2);
+    // On a slow host, the pipe ended long enough ago for the stop to take one.
+    let again = format!("echo two | {RUN} -n 2 -- {program}");
+    if desk.status()["checkpoints_committed"] != 0 {
+        return desk.assert_refuses(&again, &["standard input was a pipe"]);
+    }
+    let left = desk.read("log");
+    desk.succeed(&again);
+    assert_eq!(desk.read("log"), left + "two\n");
+}
+
+#[test]
 fn no_checkpoint_holds_the_end_of_an_input_whose_writer_the_signal_killed() {
     const WRITER: &str = "(echo half; sleep 600)";
     let program = "bash -c 'while read -t 0.01 || [ $? != 1 ]; do echo >> log; done < $0; \
