@@ -196,3 +196,8 @@ near misses that must fail. The test's seed, timing, limits and workload are as 
 
 Two things remain. A drain is never excused, so one that comes before the first line after a recovery can still be blamed wrongly.
 And work lost with no new epoch, before that first line, cannot be told from the recovery's own loss.
+
+**Trying the new check found a bug in the runtime.** In the campaign's pid namespace the launcher's process group lies outside and
+reads as 0, which `rustix`'s `Pid` cannot hold. The progress line asked for it in every job, and so did `/proc/self/stat`: a debug
+build halted with an internal error, in all 7 trials that ended, and in a release build it was undefined behaviour. Both now read it as the
+guest's `getpgrp` already did, and `cli/pid_namespace.rs` guards that. Afterwards the same 8 trials passed, with 30 slight faults among 42.

@@ -7,8 +7,10 @@ use std::io::stderr;
 use std::os::fd::AsFd;
 
 use parking_lot::Mutex;
-use rustix::process::getpgrp;
+use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
+
+use crate::process::process_group;
 
 const ERASE_REST: &str = "\x1b[K";
 
@@ -26,7 +28,8 @@ static SCREEN: Mutex<Screen> =
 /// how long it may be.
 pub fn show(line: impl FnOnce(usize) -> String) {
     let is_dumb = std::env::var_os("TERM").is_some_and(|it| it == "dumb");
-    if is_dumb || tcgetpgrp(stderr()) != Ok(getpgrp()) {
+    let is_ours = |group: Pid| group.as_raw_pid() == process_group().0;
+    if is_dumb || !tcgetpgrp(stderr()).is_ok_and(is_ours) {
         return;
     }
     let columns = tcgetwinsize(stderr()).map(|it| it.ws_col).ok().filter(|&it| it > 0);

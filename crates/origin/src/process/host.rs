@@ -28,7 +28,7 @@ fn ignored_signals() -> SigSet {
 
 /// The parent, process group and session. Each is zero if it is outside our pid namespace, which
 /// `rustix` cannot represent.
-fn relatives() -> [Tid; 3] {
+pub fn relatives() -> [Tid; 3] {
     let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
     let after_name = stat.rsplit(')').next().unwrap_or_default();
     let mut ids = after_name.split_whitespace().skip(1).map(str::parse);

@@ -18,7 +18,7 @@ mod timers;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use host::first_table;
+pub(crate) use host::{first_table, process_group, relatives};
 use signals::Pending;
 use table::Notice;
 pub(crate) use table::Table;

@@ -13,6 +13,7 @@ mod hot_pages;
 mod launching;
 mod lines;
 mod live;
+mod pid_namespace;
 mod placement;
 mod recovery;
 mod resume;

@@ -3,13 +3,14 @@
 use std::fmt::Write;
 
 use rustix::fs::{fstat, major, minor};
-use rustix::process::{Pid, getegid, geteuid, getgid, getpgrp, getppid, getsid, getuid};
+use rustix::process::{Pid, getegid, geteuid, getgid, getppid, getuid};
 use tessellate_linux::calls::Survey;
 use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
 
 use super::cpu;
 use super::machine::ticks;
 use crate::files::request::{Outcome, Request, Stop};
+use crate::process::relatives;
 
 #[derive(Clone, Copy)]
 pub struct Task {
@@ -57,11 +58,12 @@ impl Task {
             // Only its own node knows. Let it have an equal share.
             Some(_) => survey.usage.cpu / self.threads(request).len().max(1) as u32,
         };
+        let [_, group, session] = relatives();
         // Numbered as in proc(5). The rest are zero.
         let known = [
             (4, self.parent(request) as u64),
-            (5, Pid::as_raw(Some(getpgrp())) as u64),
-            (6, Pid::as_raw(getsid(None).ok()) as u64),
+            (5, group.0 as u64),
+            (6, session.0 as u64),
             (14, ticks(cpu)),
             (18, 20),
             (20, self.threads(request).len() as u64),
