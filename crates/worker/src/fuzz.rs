@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessellate_net::{decode, encoded_size};
 use tessellate_wire::{ToLauncher, ToWorker};
 
-use crate::peer::Peer;
+use crate::network::peer::Peer;
 
 pub fn decoder(bytes: &[u8]) {
     decode_as::<Peer>(bytes);

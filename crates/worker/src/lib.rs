@@ -1,37 +1,29 @@
 //! One node's share of a job: it runs guest threads, and drives the protocols against the kernel.
 //!
-//! - [`node`] is what all of a worker's threads share, and [`inbox`] feeds it from the network.
+//! - [`node`] is what all of a worker's threads share, and [`network`] is how messages come and go.
 //! - [`memory`] holds the pages, and [`threads`] the list of guest threads.
 //! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
+//! - [`origin`] has the node's shortcuts to the guest's files.
 //! - [`placement`] watches the threads, and moves them when the job is spread or gathered.
 //! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
-//! - [`relay`] is its place in the launcher's tree, and [`postponed`] its back-pressure.
-//! - The [`sampler`] finds out what the threads are doing, for reports.
+//! - The [`sampler`] finds out what the threads are doing, and [`stats`] counts what they did.
 //!
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
 //!
 //! Lock order: the mapping authority, shards in ascending order, the view, the roster, mailboxes.
 
-mod canvass;
 mod checkpoint;
-mod errands;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod guest;
-mod inbox;
 mod lease;
-mod lines;
-mod loans;
 mod mailbox;
 mod memory;
+mod network;
 mod node;
-mod overhead;
-mod peer;
+mod origin;
 mod placement;
-mod porters;
-mod postponed;
-mod relay;
 mod sampler;
 mod stats;
 mod threads;
@@ -46,9 +38,10 @@ use tessellate_sys::{self as sys, Window};
 use tessellate_types::NodeId;
 use tessellate_wire::{Answer, NodeReport, ToLauncher};
 
-use crate::inbox::Inbox;
+use crate::network::errands;
+use crate::network::inbox::Inbox;
+use crate::network::relay::Relay;
 use crate::node::Surroundings;
-use crate::relay::Relay;
 
 const OWN_FAILURE: i32 = 125;
 /// How long the reason for a failure may take to reach the launcher.

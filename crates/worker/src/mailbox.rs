@@ -12,7 +12,7 @@ use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::{Outcome, Ran};
 use tessellate_protocol::{Ticket, futex};
 
-use crate::peer::Response;
+use crate::network::peer::Response;
 
 /// A ticket's low bits say which mailbox it belongs to, and the rest count up.
 const SLOT_BITS: u32 = u16::BITS;

@@ -15,23 +15,23 @@ use tessellate_sys::Window;
 use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
 use tessellate_wire::{Plan, Step, ToLauncher};
 
-use crate::canvass::Canvasses;
 use crate::checkpoint;
-use crate::errands::{self, Courier};
 use crate::guest::SpareHosts;
 use crate::lease::Lease;
-use crate::lines::Lines;
-use crate::loans::Loans;
 use crate::mailbox::PostOffice;
 use crate::memory::{self, Memory, View};
-use crate::overhead;
-use crate::peer::{Peer, Response};
+use crate::network::canvass::Canvasses;
+use crate::network::errands::{self, Courier};
+use crate::network::peer::{Peer, Response};
+use crate::network::porters::Porters;
+use crate::network::postponed::Postponed;
+use crate::network::relay::Relay;
+use crate::origin::lines::Lines;
+use crate::origin::loans::Loans;
 use crate::placement::{self, Placer};
-use crate::porters::Porters;
-use crate::postponed::Postponed;
-use crate::relay::Relay;
 use crate::sampler::{self, Sampler};
 use crate::stats::Stats;
+use crate::stats::overhead;
 use crate::threads::Roster;
 
 /// A message with more pages than this would hold up the faults behind it.

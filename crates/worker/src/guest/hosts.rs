@@ -8,7 +8,7 @@ use tessellate_sys::{self as sys, Deadline, Vcpu};
 use tessellate_wire::{Consistency, Traveller};
 
 use super::Guest;
-use crate::errands::{self, Role};
+use crate::network::errands::{self, Role};
 use crate::node::Node;
 
 const MOST_SPARES: usize = 256;

@@ -2,39 +2,28 @@
 //!
 //! The thread can be stopped or moved only at the top of [`Guest::run`], where it is nothing but
 //! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
+//!
+//! A trap is either a [`fault`], which policy may widen by looking [`ahead`], or one of the [`calls`].
 
 mod ahead;
-mod arrival;
-mod block;
-mod copy;
-mod delegate;
+mod calls;
 mod fault;
-mod fork;
-mod futex;
-mod grip;
 mod hosts;
-mod machine;
-mod mappings;
-mod origin;
-mod pins;
-mod poll;
 mod profile;
-mod stall;
-mod walk;
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use delegate::Experience;
+use calls::fork::UndoLog;
 use fault::Miss;
-use fork::UndoLog;
-use grip::Grip;
+use fault::delegate::Experience;
+use fault::grip::Grip;
+use fault::stall::Stall;
 use hosts::Host;
 pub use hosts::SpareHosts;
 use profile::Profile;
-use stall::Stall;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
 use tessellate_policy::{Latency, Poller, ReadAhead, Walks};
@@ -43,8 +32,8 @@ use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
 use tessellate_wire::{ToLauncher, Traveller};
 
 use crate::mailbox::{Mail, Mailbox};
+use crate::network::peer::Peer;
 use crate::node::Node;
-use crate::peer::Peer;
 use crate::threads::{Activity, Attention};
 
 struct Guest {

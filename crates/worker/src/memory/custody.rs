@@ -9,8 +9,8 @@ use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, Span};
 
 use super::{Memory, SHARDS, shard_index};
+use crate::network::peer::{Peer, Response};
 use crate::node::Node;
-use crate::peer::{Peer, Response};
 
 /// Once a message has this many, the next shard's go in another.
 const ENTRIES_PER_MESSAGE: usize = 4096;

@@ -7,10 +7,10 @@ use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use super::custody::Search;
-use crate::canvass::Question;
 use crate::mailbox::{Mail, Mailbox, unpack};
+use crate::network::canvass::Question;
+use crate::network::peer::{Peer, Response};
 use crate::node::Node;
-use crate::peer::{Peer, Response};
 
 /// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
 const FEW_EXTENTS: u64 = 4;

@@ -12,9 +12,9 @@ use tessellate_types::{JobTime, NodeId, Page};
 use tessellate_wire::Delegating;
 
 use super::Content;
-use crate::errands::{self, Due};
+use crate::network::errands::{self, Due};
+use crate::network::peer::Peer;
 use crate::node::Node;
-use crate::peer::Peer;
 
 /// A prime, since hot pages are often a power of two apart.
 const SLOTS: usize = 251;

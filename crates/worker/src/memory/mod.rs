@@ -1,17 +1,15 @@
 //! The node's pages: the coherence protocol, driven against the window and the network.
 
-mod blocks;
 mod content;
 pub mod custody;
 mod discard;
-mod evictor;
+mod driver;
+mod eviction;
 mod frames;
 mod holds;
-mod host;
 mod hot;
 mod huge;
 mod reclaim;
-mod victims;
 mod view;
 
 use std::collections::VecDeque;
@@ -22,11 +20,11 @@ use std::time::Duration;
 use antidote::{Mutex, MutexGuard};
 pub use content::Content;
 pub use discard::{MOST_SWEEPS, Sweep, sweep};
-pub use evictor::{adopt, evict};
+use driver::Driver;
+pub use eviction::{adopt, evict};
 use frames::Frames;
 pub use holds::end_holds;
 use holds::{Alarms, Hold};
-use host::Driver;
 use hot::HotPages;
 pub use hot::by_chance;
 use huge::Unsettled;
@@ -41,7 +39,7 @@ use tessellate_wire::{Placement, Plan};
 pub use view::View;
 
 use crate::checkpoint::Saving;
-use crate::errands::Due;
+use crate::network::errands::Due;
 use crate::node::Node;
 
 /// Page-table calls are made under a shard's lock, so there are many more shards than cores.

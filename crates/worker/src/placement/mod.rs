@@ -21,8 +21,8 @@ use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
 use tessellate_wire::{Decision, Placement, Plan};
 
 use crate::memory;
+use crate::network::peer::Peer;
 use crate::node::Node;
-use crate::peer::Peer;
 
 const DIRECTOR: NodeId = NodeId(0);
 /// Counting a node's pages may take one part in this many of a core.

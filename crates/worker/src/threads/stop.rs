@@ -10,8 +10,8 @@ use tessellate_types::{NodeId, Tid};
 use tessellate_wire::Traveller;
 
 use super::{Attention, Roster, State};
+use crate::network::peer::{Peer, Response};
 use crate::node::Node;
-use crate::peer::{Peer, Response};
 
 pub(super) struct Fork {
     forker: Tid,

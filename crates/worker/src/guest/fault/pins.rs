@@ -1,0 +1,210 @@
+//! Getting pages to this node and keeping them here.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessellate_figures::Doing;
+use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_linux::{Interrupted, Machine};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Region};
+
+use super::{Miss, Refusal};
+use crate::guest::{Guest, Patience};
+use crate::mailbox::{Mail, unpack};
+use crate::memory::{Content, ROOM_RETRY};
+use crate::node::Node;
+
+/// Pages that stay on this node until this is dropped.
+///
+/// Other nodes may be waiting for them, so whoever has this must not wait for a change of mapping,
+/// for room, or for a page in the same or a lower extent.
+pub struct Pins {
+    node: &'static Node,
+    tickets: SmallVec<[(Need, Ticket); 2]>,
+    /// Whether any of them had to be filled.
+    pub were_blank: bool,
+}
+
+impl Pins {
+    /// Lets go a little later, and without the caller's help.
+    pub fn hold(mut self, time: Duration) {
+        for (Need { extent, pages, .. }, ticket) in self.tickets.drain(..) {
+            self.node.shard(extent).hold(extent, pages, ticket, time);
+        }
+    }
+
+    pub fn first_ticket(&self) -> Ticket {
+        self.tickets[0].1
+    }
+}
+
+impl Drop for Pins {
+    fn drop(&mut self) {
+        for &(Need { extent, .. }, ticket) in &self.tickets {
+            self.node.shard(extent).step(extent, |shard, host| shard.release(host, extent, ticket));
+        }
+    }
+}
+
+/// Why one attempt to pin pages failed.
+enum Setback {
+    NoRoom,
+    /// A page's mapping was revoked meanwhile.
+    Remapped,
+    Final(Miss),
+}
+
+impl Guest {
+    /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
+    pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
+        self.pin(needs, patience, Guest::fill_all)
+    }
+
+    /// The same, but pages that were never touched stay blank.
+    pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
+        self.pin(&[need], Patience::UntilDone, |_, _| Ok(false))
+    }
+
+    fn pin(
+        &mut self,
+        needs: &[Need],
+        patience: Patience,
+        prepare: fn(&mut Guest, Need) -> Result<bool, Setback>,
+    ) -> Result<Pins, Miss> {
+        assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
+        loop {
+            let mut pins = Pins { node: self.node, tickets: SmallVec::new(), were_blank: false };
+            let attempt = needs.iter().try_for_each(|&need| {
+                self.acquire(need, &mut pins, patience)?;
+                pins.were_blank |= prepare(self, need)?;
+                Ok(())
+            });
+            let Err(setback) = attempt else { return Ok(pins) };
+            drop(pins);
+            match setback {
+                Setback::NoRoom => self.sleep(patience, Some(self.node.now() + ROOM_RETRY))?,
+                Setback::Remapped => {
+                    for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {
+                        self.region_allowing(page.addr(), Access::Read, false)?;
+                    }
+                }
+                Setback::Final(miss) => return Err(miss),
+            }
+        }
+    }
+
+    fn acquire(&mut self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
+        let (node, ticket, began) = (self.node, self.mailbox.ticket(), self.node.now());
+        pins.tickets.push((need, ticket));
+
+        let mut shard = node.shard(need.extent);
+        let access = if need.goal == Goal::Read { Access::Read } else { Access::Write };
+        shard.heat_mut(need.extent).on_fault(need.pages, access, self.is_spinning, began);
+        shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
+        let at_once = self.mailbox.take();
+        let is_fought =
+            at_once.is_none() && shard.heat(need.extent).bouncing().hot_page().overlaps(need.pages);
+        drop(shard);
+
+        let mail = match at_once {
+            Some(mail) => mail,
+            None => {
+                let _stalled = self.attention.activity.stall();
+                let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
+                let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
+                let _shown = self.attention.show(doing, self.exactly(page));
+                let mail =
+                    self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
+                let ended = node.now();
+                node.stats.remote_fault(ended.since(began));
+                self.latency.record(ended.since(began));
+                self.poller.on_stall(ended.since(began));
+                node.placer.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
+                mail
+            }
+        };
+        match unpack!(mail, Mail::Pages(outcome) => outcome) {
+            Outcome::NoRoom => Err(Setback::NoRoom),
+            outcome => unpack!(outcome, Outcome::Pinned => Ok(())),
+        }
+    }
+
+    /// Which byte of `page` is wanted, if that is known, so that a report can name a variable.
+    fn exactly(&self, page: Page) -> Addr {
+        if self.last_fault.page() == page { self.last_fault } else { page.addr() }
+    }
+
+    /// Returns whether any page was blank.
+    fn fill_all(&mut self, need: Need) -> Result<bool, Setback> {
+        let mut any = false;
+        for page in pages(need.extent, need.pages) {
+            let blank = self.node.shard(need.extent).holdings(need.extent).blank();
+            if blank.contains(page.slot()) {
+                self.fill(page, need.want, blank)?;
+                any = true;
+            }
+        }
+        Ok(any)
+    }
+
+    /// Gives a pinned, blank page what its mapping says, and some of its neighbours too.
+    fn fill(&mut self, page: Page, want: PageSet, blank: PageSet) -> Result<(), Setback> {
+        let (node, extent) = (self.node, page.extent());
+        let region = node.view.region(page.addr()).ok_or(Setback::Remapped)?;
+
+        let is_worth_refilling = is_large_input(region, node.plan.memory_budget_bytes);
+
+        let (region, want, content) = match region.mapping.backing {
+            Backing::Zeroes => {
+                let region = region.clip(extent.span());
+                let want = if self.may_fill_ahead(page) { want } else { PageSet::EMPTY };
+                (region, want & extent.pages_in(region.span), Content::default())
+            }
+            // The origin is far away, so take the whole blank run, if there is room for it.
+            Backing::File { .. } => {
+                let blank = if node.is_squeezed(extent, region) {
+                    blank & (want | page.as_set())
+                } else {
+                    blank
+                };
+                let run = blank.runs().find(|run| run.contains(&page.slot())).expect("it is blank");
+                let region = region.clip(extent.span_of(run));
+                let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
+                let reply = self.call(self.caller, read_mapped(file, offset, region.span.len()));
+                let bytes = mapped_bytes(reply).unwrap_or_default();
+                let content = Content::starting_at(region.span.start.page().slot(), bytes);
+                if !content.stored().contains(page.slot()) {
+                    return Err(Setback::Final(Refusal::BeyondFile.into()));
+                }
+                (region, content.stored(), content)
+            }
+        };
+
+        // Or one mapping's content could turn up in the next one at these addresses.
+        let mut shard = node.shard(extent);
+        let filled = node.view.while_mapped(region, || {
+            let need = page.as_set();
+            shard.step(extent, |shard, host| {
+                if is_worth_refilling {
+                    shard.expect_only_reads(host, extent, want);
+                }
+                shard.fill(host, extent, need, want, &content)
+            })
+        });
+        filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
+    }
+}
+
+/// Its pages are kept clean, so that they need be neither handed over nor saved. That costs them
+/// their huge frames, so a file that fits easily is left alone.
+fn is_large_input(region: Region, budget_bytes: u64) -> bool {
+    matches!(region.mapping.backing, Backing::File { .. })
+        && !region.mapping.prot.allows(Access::Write)
+        && region.span.len() > budget_bytes / 4
+}
+
+fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {
+    set.slots().map(move |slot| extent.page(slot))
+}

@@ -1,0 +1,172 @@
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Body, Host, Message, NoRoom, Outcome, Ran};
+use tessellate_protocol::futex::Answer;
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span, Update, Word};
+
+use super::{Content, Notes};
+use crate::mailbox::Mail;
+use crate::network::errands;
+use crate::network::peer::Peer;
+use crate::node::Node;
+
+/// Carries out what the protocol asks for during one step.
+pub struct Driver<'a> {
+    pub(super) node: &'static Node,
+    pub(super) notes: &'a mut Notes,
+    pub(super) last_taken: Option<(Extent, PageSet)>,
+    pub(super) wakes: &'a mut u64,
+    pub(super) diverted: Option<Vec<(NodeId, Message<Content>)>>,
+    /// The next pages to be installed are there already, in frames that were reserved.
+    pub(super) in_place: bool,
+    /// Delivered when the step is over.
+    pub(super) to_self: VecDeque<Message<Content>>,
+}
+
+fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
+    pages.runs().map(move |run| extent.span_of(run))
+}
+
+impl Driver<'_> {
+    /// Returns the visits that `steps` would have sent to other nodes.
+    pub fn divert(&mut self, steps: impl FnOnce(&mut Self)) -> Vec<(NodeId, Message<Content>)> {
+        self.diverted = Some(Vec::new());
+        steps(self);
+        self.diverted.take().unwrap_or_default()
+    }
+
+    /// A page that is protected and then dropped was taken once.
+    fn note_taken(&mut self, extent: Extent, pages: PageSet) {
+        if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
+            if let Some(heat) = self.notes.heat.get_mut(&extent) {
+                let now = self.node.now();
+                if self.node.plan.shortcuts.long_grudges {
+                    heat.count_round(pages, now);
+                }
+                heat.on_taken(pages, now);
+            }
+            self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
+        }
+    }
+
+    fn note_writable(&mut self, extent: Extent, pages: PageSet) {
+        self.node.memory.unsettled.note(self.node, extent);
+        if let Some(locks) = self.notes.locks.get_mut(&extent) {
+            locks.on_arrival(pages, |word| self.node.window.try_load_u32(word).unwrap_or(0));
+        }
+    }
+}
+
+impl Host for Driver<'_> {
+    type Content = Content;
+
+    fn send(&mut self, to: NodeId, message: Message<Content>) {
+        if to == self.node.id {
+            self.node.stats.note_arrival(&message);
+            return self.to_self.push_back(message);
+        }
+        if let (Some(diverted), Body::Visit(_) | Body::Route(_)) =
+            (&mut self.diverted, &message.body)
+        {
+            return diverted.push((to, message));
+        }
+        self.node.stats.page_transfers.add(message.content_pages());
+        errands::send(to, Peer::Coherence(message));
+    }
+
+    fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
+        errands::wake(self.node.post.leave(ticket, Mail::Pages(outcome)));
+    }
+
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        *self.wakes += u64::from(answer == Answer::Woken);
+        errands::wake(self.node.post.leave(ticket, Mail::Futex(answer)));
+    }
+
+    fn ran(&mut self, ticket: Ticket, ran: Ran) {
+        errands::wake(self.node.post.leave(ticket, Mail::Delegation(ran)));
+    }
+
+    fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
+        if self.in_place { Ok(most) } else { self.node.memory.frames.reserve(least, most) }
+    }
+
+    fn unreserve(&mut self, frames: u32) {
+        self.node.memory.frames.unreserve(frames);
+    }
+
+    fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
+        self.node.memory.frames.occupy(pages.count());
+        if std::mem::take(&mut self.in_place) {
+            return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
+        }
+        spans(extent, pages).for_each(|span| self.node.view.shut_if_ajar(span));
+        content.install(self.node.window, extent, pages, access);
+        if access == Access::Write {
+            self.note_writable(extent, pages);
+        }
+    }
+
+    fn protect(&mut self, extent: Extent, pages: PageSet) {
+        self.note_taken(extent, pages);
+        spans(extent, pages).for_each(|span| self.node.window.write_protect(span));
+    }
+
+    fn unprotect(&mut self, extent: Extent, pages: PageSet) {
+        spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
+        self.note_writable(extent, pages);
+    }
+
+    fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
+        Content::copy(self.node.window, extent, pages)
+    }
+
+    fn remove(&mut self, extent: Extent, pages: PageSet) {
+        self.note_taken(extent, pages);
+        self.node.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
+        self.node.memory.frames.vacate(pages.count());
+    }
+
+    fn load(&mut self, word: Addr) -> u32 {
+        // One load, since other threads may be storing to the word. If the host's protection is
+        // in the way they cannot be, and a copy is as good.
+        self.node.window.try_load_u32(word).unwrap_or_else(|_| {
+            let mut bytes = [0; 4];
+            self.node.window.copy_out(word, &mut bytes);
+            u32::from_ne_bytes(bytes)
+        })
+    }
+
+    fn load_word(&mut self, word: Word) -> Option<u64> {
+        self.node.window.try_load_u64(word.addr()).ok()
+    }
+
+    /// A right that is revoked after this look cannot be seen to have been: whoever next wants
+    /// the word needs this shard.
+    fn perform(&mut self, addr: Addr, update: Update, value: &mut u64) -> Option<u64> {
+        self.node.view.allows(addr, update.access()).then(|| update.apply(addr, value))
+    }
+
+    fn word_in(content: &Content, word: Word) -> u64 {
+        content.word(word)
+    }
+
+    fn set_word_in(content: &mut Content, word: Word, value: u64) {
+        content.set_word(word, value);
+    }
+
+    fn may_split(&mut self, page: Page) -> bool {
+        self.node.may_split(page)
+    }
+
+    fn preserve(&mut self, extent: Extent, pages: PageSet) {
+        let saving = self.node.memory.saving.lock().clone().expect("a cut is being saved");
+        saving.add(extent, pages, self.copy(extent, pages));
+    }
+
+    fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
+        self.notes.heat.entry(extent).or_default().withhold(wanted, self.node.now())
+    }
+}

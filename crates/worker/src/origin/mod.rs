@@ -1,0 +1,4 @@
+//! Two ways to spare a call its trip over the network to the origin.
+
+pub mod lines;
+pub mod loans;
