@@ -40,7 +40,7 @@ Thousands of operations a second, worst and best of three runs of 3 or 4 s, whic
 
 The two middle columns and the first mutex row were measured at 2185f97, when the first version of the policy gave 289 to 627
 for the counters, 20 to 26 for the atomic counter and no gain for the barrier. Running at the owner does nothing for the counters:
-a round trip is longer than their work, so its trials fail. The mutex stays with holds: under 910 pages a second, and no wait
+a round trip is longer than their work, so its trials fail. Its switch, `--delegation at-owner`, has been removed; 1ef0e65 has it. The mutex stays with holds: under 910 pages a second, and no wait
 over 0.15 s. **The word that is mostly read loses 5 to 10%** to trials that fail. They come half as often each time, so
 a longer run should lose less; I did not measure one.
 

@@ -6,8 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessellate_types::{Addr, JobTime};
+use tessellate_types::{Addr, Backing, JobTime, Prot, Region};
 
+/// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
+const LARGEST_STACK: u64 = 8 << 20;
 /// Open bets may cover this share of the node's memory.
 const BUDGET_SHARE: u64 = 64;
 /// About what a block costs in small frames. A huge one is five times cheaper, unless the kernel
@@ -27,6 +29,12 @@ pub struct HugeBets {
 }
 
 impl HugeBets {
+    /// Whether the region could be a heap.
+    pub fn suits(region: Region) -> bool {
+        (region.mapping.backing, region.mapping.prot) == (Backing::Zeroes, Prot::READ_WRITE)
+            && region.span.len() > LARGEST_STACK
+    }
+
     pub fn new(budget_blocks: u64) -> HugeBets {
         let most_open = (budget_blocks / BUDGET_SHARE) as usize;
         HugeBets {

@@ -14,7 +14,7 @@ mod huge;
 pub mod placement;
 mod poller;
 
-pub use eviction::{Lap, Watermarks, Worth};
+pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
 pub use flood::Flood;
 pub use heat::Heat;

@@ -113,8 +113,7 @@ pub struct Shortcuts {
 pub enum Delegating {
     /// For pages that keep bouncing, while it pays; a thread's own words are lent to its node
     Auto,
-    /// The same, but every access is made by the page's owner
-    AtOwner,
+    /// Always fetch the page
     Never,
     /// For testing: whenever chance says so
     Random,

@@ -1,7 +1,7 @@
 //! What all of a worker's threads share.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread;
 use std::time::Duration;
 
@@ -122,28 +122,41 @@ impl Node {
             earlier_cpu_time: Mutex::default(),
             warned: Mutex::default(),
         }));
+        node.prepare_host();
+        node.start_threads(store, steps, to_sweep);
+        node
+    }
+
+    fn prepare_host(&self) {
         let (offset_ns, realtime) =
-            (node.mesh.clock_offset_ns(), node.plan.cluster.realtime_at_zero);
+            (self.mesh.clock_offset_ns(), self.plan.cluster.realtime_at_zero);
         if let Err(error) = tessellate_sys::vdso::open_gate(offset_ns, realtime) {
-            node.fail(format!("cannot map the program's clock: {error}"));
+            self.fail(format!("cannot map the program's clock: {error}"));
         }
-        if node.plan.shortcuts.polling
+        if self.plan.shortcuts.polling
             && let Err(error) = tessellate_sys::idle::allow_polling()
         {
-            node.fail(format!("cannot watch for idle cores: {error}"));
+            self.fail(format!("cannot watch for idle cores: {error}"));
         }
-        node.start_porters();
-        node.spawn("courier", || errands::carry(node));
-        node.spawn("holds", || memory::end_holds(node));
-        node.spawn("huge-pages", || memory::make_huge_pages(node));
-        node.spawn("sweeper", || memory::sweep(node, to_sweep));
-        node.spawn("evictor", || memory::evict(node));
-        node.spawn("placement", || placement::watch(node));
-        if node.plan.shortcuts.sampling {
-            node.spawn("sampler", || sampler::watch(node));
+    }
+
+    fn start_threads(
+        &'static self,
+        store: Home,
+        steps: Receiver<Step>,
+        to_sweep: Receiver<memory::Sweep>,
+    ) {
+        self.start_porters();
+        self.spawn("courier", move || errands::carry(self));
+        self.spawn("holds", move || memory::end_holds(self));
+        self.spawn("huge-pages", move || memory::make_huge_pages(self));
+        self.spawn("sweeper", move || memory::sweep(self, to_sweep));
+        self.spawn("evictor", move || memory::evict(self));
+        self.spawn("placement", move || placement::watch(self));
+        if self.plan.shortcuts.sampling {
+            self.spawn("sampler", move || sampler::watch(self));
         }
-        node.spawn("checkpoints", || checkpoint::serve(node, store, steps));
-        node
+        self.spawn("checkpoints", move || checkpoint::serve(self, store, steps));
     }
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {

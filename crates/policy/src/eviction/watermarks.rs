@@ -5,6 +5,16 @@ pub struct Watermarks {
 }
 
 impl Watermarks {
+    /// Below this a node may spend frames on guesses that it cannot take back.
+    pub fn roomy(self) -> u64 {
+        self.budget / 2
+    }
+
+    /// Above this, what is fetched on a guess is likely to push out something better.
+    pub fn tight(self) -> u64 {
+        self.budget / 4 * 3
+    }
+
     /// Above this a node evicts in the background, so that faults seldom wait for room.
     pub fn high(self) -> u64 {
         self.budget - self.budget / 16

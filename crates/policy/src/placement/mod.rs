@@ -16,6 +16,7 @@ mod balance;
 mod blame;
 mod controller;
 mod credit;
+mod fetches;
 mod regret;
 mod restless;
 mod sample;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 pub use balance::{Move, deal, spread};
 pub use controller::Controller;
+pub use fetches::Fetches;
 pub use restless::Restless;
 pub use sample::{Sample, Spot};
 pub use spin::{Spinning, has_pause, stood_still};

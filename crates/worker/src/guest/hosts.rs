@@ -13,7 +13,7 @@ use crate::node::Node;
 
 const MOST_SPARES: usize = 256;
 
-/// The ways to those that are waiting. The last is the most likely to be in a cache.
+/// A channel to each host thread that has no guest. The last is the most likely to be in a cache.
 #[derive(Default)]
 pub struct SpareHosts(Mutex<Vec<Sender<Traveller>>>);
 

@@ -10,6 +10,7 @@ mod calls;
 mod fault;
 mod hosts;
 mod profile;
+mod wait;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -25,13 +26,14 @@ use hosts::Host;
 pub use hosts::SpareHosts;
 use profile::Profile;
 use tessellate_linux::calls::Caller;
-use tessellate_linux::{Flow, Interrupted, Machine, Program, Thread};
+use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::{Latency, Poller, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
-use tessellate_types::{Addr, JobTime, NodeId, Page, Tid};
+use tessellate_types::{Addr, NodeId, Page, Tid};
 use tessellate_wire::{ToLauncher, Traveller};
+use wait::Patience;
 
-use crate::mailbox::{Mail, Mailbox};
+use crate::mailbox::Mailbox;
 use crate::network::peer::Peer;
 use crate::node::Node;
 use crate::threads::{Activity, Attention};
@@ -67,13 +69,6 @@ struct Guest {
     announced: Cell<Option<(Tid, u64)>>,
     /// Present while this thread stands in for a forked child.
     undo: Option<UndoLog>,
-}
-
-/// Whether a wait ends early when the thread is wanted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Patience {
-    UntilWanted,
-    UntilDone,
 }
 
 /// Loads the program, and runs its first thread.
@@ -236,40 +231,5 @@ impl Guest {
     fn check_lease(&self) {
         let end = self.node.lease.await_valid();
         self.lease_end.set(self.next_look().map_or(end, |soon| end.min(sys::uptime() + soon)));
-    }
-
-    /// The next mail, or `None` at the deadline.
-    ///
-    /// As on Linux, a deadline that has only just passed is still worth a sleep.
-    fn receive(
-        &self,
-        patience: Patience,
-        deadline: Option<JobTime>,
-    ) -> Result<Option<Mail>, Interrupted> {
-        let mut slack = sys::thread::TIMER_SLACK;
-        loop {
-            if let Some(mail) = self.mailbox.take() {
-                return Ok(Some(mail));
-            }
-            let (now, slack) = (self.node.now(), std::mem::take(&mut slack));
-            if deadline.is_some_and(|deadline| deadline + slack <= now) {
-                return Ok(None);
-            }
-            if patience == Patience::UntilWanted && self.attention.is_wanted() {
-                return Err(Interrupted);
-            }
-            self.mailbox.doze(deadline.map(|deadline| deadline.since(now)));
-        }
-    }
-
-    fn wait(&self, patience: Patience) -> Result<Mail, Interrupted> {
-        self.mailbox.linger();
-        self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
-    }
-
-    fn sleep(&self, patience: Patience, deadline: Option<JobTime>) -> Result<(), Interrupted> {
-        // Nobody knows this ticket, so no mail can come.
-        self.mailbox.ticket();
-        self.receive(patience, deadline).map(drop)
     }
 }

@@ -1,3 +1,5 @@
+//! The protocol's [`Host`]: its wishes, as page-table calls, messages and mail.
+
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;

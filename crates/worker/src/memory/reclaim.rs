@@ -79,8 +79,7 @@ fn fetch(node: &'static Node, extent: Extent, pages: PageSet) -> PageSet {
     loop {
         let mut shard = node.shard(extent);
         if !node.memory.refusing_offers.load(Ordering::SeqCst) {
-            return shard
-                .step(extent, |shard, host| shard.prefetch(host, extent, Goal::Write, pages));
+            return shard.prefetch(extent, Goal::Write, pages);
         }
         drop(shard);
         thread::sleep(POLL);

@@ -1,3 +1,5 @@
+//! Which addresses this node's threads may touch, apart from which pages are here.
+
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;

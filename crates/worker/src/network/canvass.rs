@@ -29,7 +29,14 @@ pub enum Question {
 }
 
 #[derive(Default)]
-pub struct Canvasses(Mutex<(u64, FxHashMap<Ticket, Canvass>)>);
+pub struct Canvasses(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// Of the last ticket that was issued.
+    serial: u64,
+    open: FxHashMap<Ticket, Canvass>,
+}
 
 struct Canvass {
     asker: Asker,
@@ -73,14 +80,14 @@ impl Node {
     }
 
     pub fn on_canvassed(&'static self, ticket: Ticket, response: Response) {
-        let mut open = self.canvasses.0.lock();
-        let mut canvass = open.1.remove(&ticket).expect("it awaits this");
+        let mut state = self.canvasses.0.lock();
+        let mut canvass = state.open.remove(&ticket).expect("it awaits this");
         canvass.awaited -= weight(&response);
         let all = canvass.so_far.into_iter().fold(response, merge);
         if canvass.awaited > 0 {
-            open.1.insert(ticket, Canvass { so_far: Some(all), ..canvass });
+            state.open.insert(ticket, Canvass { so_far: Some(all), ..canvass });
         } else {
-            drop(open);
+            drop(state);
             self.respond(canvass.asker, all);
         }
     }
@@ -92,7 +99,7 @@ impl Canvasses {
     }
 
     fn open(&self, canvass: Canvass) -> Ticket {
-        let (serial, open) = &mut *self.0.lock();
+        let State { serial, open } = &mut *self.0.lock();
         *serial += 1;
         open.insert(Ticket(*serial | OURS), canvass);
         Ticket(*serial | OURS)

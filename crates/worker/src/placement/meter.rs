@@ -1,19 +1,15 @@
 //! What a node's threads have been doing since the last tick.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use antidote::Mutex;
-use tessellate_policy::placement::{Sample, Spot};
+use tessellate_policy::placement::{Fetches, Sample, Spot};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_types::JobTime;
 
-/// How many fetches are remembered. A newer one simply takes an older one's place.
-const FETCHES: usize = 1 << 16;
-/// A page that is missed again after this long is not bouncing.
-const REMEMBERED_MICROS: i32 = 2_000_000;
-
+#[derive(Default)]
 pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
@@ -23,10 +19,7 @@ pub struct Meter {
     repeat_waits: Nanoseconds,
     curable_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
-    /// Each has a fetch's tag above the time at which it ended, whose last bit marks a repeat.
-    fetches: Box<[AtomicU64]>,
-    /// Part of each tag, so that changing it forgets them all.
-    salt: AtomicU32,
+    fetches: Fetches,
 }
 
 #[derive(Default)]
@@ -43,21 +36,6 @@ impl Nanoseconds {
 }
 
 impl Meter {
-    pub fn new() -> Meter {
-        Meter {
-            useful: Nanoseconds::default(),
-            wasted: Nanoseconds::default(),
-            delegating: Nanoseconds::default(),
-            cold_waits: Nanoseconds::default(),
-            table_waits: Nanoseconds::default(),
-            repeat_waits: Nanoseconds::default(),
-            curable_waits: Nanoseconds::default(),
-            spots: Mutex::default(),
-            fetches: (0..FETCHES).map(|_| AtomicU64::new(0)).collect(),
-            salt: AtomicU32::new(0),
-        }
-    }
-
     pub fn on_cpu(&self, time: Duration, was_useful: bool) {
         if was_useful { &self.useful } else { &self.wasted }.add(time);
     }
@@ -69,23 +47,7 @@ impl Meter {
     /// A thread waited for another node's pages.
     pub fn on_fetch(&self, need: Need, began: JobTime, ended: JobTime) {
         let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
-        // Reading a page and then writing it is not yet a repeat.
-        let key = page.0 << 1 | u64::from(need.goal != Goal::Read);
-        let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let tag = hash as u32 ^ self.salt.load(Relaxed);
-        let micros = |time: JobTime| (time.0 / 1000) as u32;
-
-        let slot = &self.fetches[(hash >> 48) as usize % FETCHES];
-        let earlier = slot.load(Relaxed);
-        let gap = micros(began).wrapping_sub(earlier as u32) as i32;
-        let is_repeat = (earlier >> 32) as u32 == tag
-            && match gap {
-                // Threads that waited side by side shared one fetch.
-                ..0 => earlier & 1 == 1,
-                gap => gap < REMEMBERED_MICROS,
-            };
-        let entry = u64::from(tag) << 32 | u64::from(micros(ended) & !1) | u64::from(is_repeat);
-        slot.store(entry, Relaxed);
+        let is_repeat = self.fetches.note(page, need.goal != Goal::Read, began, ended);
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
@@ -110,7 +72,7 @@ impl Meter {
 
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
-        self.salt.fetch_add(1, Relaxed);
+        self.fetches.forget();
     }
 
     /// Fills in the sample's times and spots, and starts the next tick.
@@ -138,7 +100,7 @@ mod tests {
 
     #[test]
     fn threads_that_share_a_fetch_share_its_verdict() {
-        let (meter, pages) = (Meter::new(), PageSet(1));
+        let (meter, pages) = (Meter::default(), PageSet(1));
         let need = Need { extent: Extent(1 << 20), goal: Goal::Write, pages, want: pages };
         let two_wait_from = |millis: u64| {
             let (began, ended) = (JobTime(millis * 1_000_000), JobTime((millis + 1) * 1_000_000));

@@ -60,7 +60,7 @@ pub struct Placer {
 impl Placer {
     pub fn new(plan: &Plan) -> Placer {
         Placer {
-            meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::new),
+            meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::default),
             width: AtomicU16::new(1),
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),

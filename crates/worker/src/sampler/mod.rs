@@ -131,7 +131,7 @@ fn examine(node: &Node, threads: &[(Tid, Sighting)], micros: u64, now: JobTime) 
             let [data, code] = [wait.addr, wait.instruction].map(|it| place(node, it, wait.stack));
             let (micros, caller) = (micros * stride as u64, caller(node, code, wait.stack));
             let fought_micros = if kind == Doing::FoughtPage { micros } else { 0 };
-            file(
+            tally(
                 &mut hot,
                 kind,
                 Spot { micros, fought_micros, data, code, caller, slice: slice_at(now) as f64 },
@@ -141,7 +141,7 @@ fn examine(node: &Node, threads: &[(Tid, Sighting)], micros: u64, now: JobTime) 
     hot
 }
 
-fn file(hot: &mut Hot, doing: Doing, spot: Spot) {
+fn tally(hot: &mut Hot, doing: Doing, spot: Spot) {
     let addr = spot.data.addr;
     match doing {
         Doing::Lock => hot.add(Subject::Lock, addr, spot),

@@ -22,8 +22,7 @@ impl Node {
         extents.dedup();
         for extent in extents {
             let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
-            self.shard(extent)
-                .step(extent, |shard, host| shard.prefetch(host, extent, Goal::Write, pages));
+            self.shard(extent).prefetch(extent, Goal::Write, pages);
         }
     }
 }

@@ -4,7 +4,7 @@ mod arrival;
 mod block;
 mod walk;
 
-use tessellate_policy::Heat;
+use tessellate_policy::{Heat, HugeBets};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -15,23 +15,30 @@ use super::{Guest, Patience};
 
 /// Read-ahead never has more than this share of the node's budget on its way for one thread.
 const BUDGET_SHARE: u64 = 64;
-/// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
-const LARGEST_STACK: u64 = 8 << 20;
-/// In pages.
+/// This many resident pages just below a first touch show that memory is being filled in order.
 const UNBROKEN_RUN: u64 = 8;
 
 /// What to ask for, and what to start fetching once that request has gone.
-pub struct Plan {
+pub struct FaultPlan {
     pub need: Need,
+    /// Whether `need` is a whole extent of a table that is read at random.
     pub copies_table: bool,
+    /// What a scan will reach beyond the fault's extent.
     further: Span,
+    /// Untouched extents that a run of first touches is heading for.
     claims: Vec<Extent>,
+    /// What the next entries of a table of pointers lead to.
     steps: Vec<Span>,
 }
 
 impl Guest {
     /// For a fault of the guest's own instruction.
-    pub fn plan_fault(&mut self, registers: &Registers, fault: PageFault, region: Region) -> Plan {
+    pub fn plan_fault(
+        &mut self,
+        registers: &Registers,
+        fault: PageFault,
+        region: Region,
+    ) -> FaultPlan {
         let (instruction, page) = (Addr(registers.rip), fault.addr.page());
         if !self.node.plan.shortcuts.read_ahead {
             return self.plan_access(fault, region, page.span());
@@ -78,7 +85,8 @@ impl Guest {
         plan
     }
 
-    fn spare_tables(&self, plan: &mut Plan, page: Page) {
+    /// Cuts a store's guesses down to its own block.
+    fn spare_tables(&self, plan: &mut FaultPlan, page: Page) {
         let (extent, pages) = (page.extent(), plan.need.want | plan.need.pages);
         let slots = pages.slots().min().unwrap_or(0)..pages.slots().max().unwrap_or(0) + 1;
         let mut guess = extent.span_of(slots);
@@ -98,10 +106,8 @@ impl Guest {
 
     /// May serve a first touch, and the 511 that would follow it, with one huge frame.
     pub fn bet_on_block(&self, fault: PageFault, region: Region) {
-        let is_plain =
-            (region.mapping.backing, region.mapping.prot) == (Backing::Zeroes, Prot::READ_WRITE);
         // A forked child's stores must each be seen.
-        if is_plain && region.span.len() > LARGEST_STACK && self.undo.is_none() {
+        if HugeBets::suits(region) && self.undo.is_none() {
             self.node.bet_on_block(region, fault.addr);
         }
     }
@@ -145,7 +151,7 @@ impl Guest {
             self.node.shard(page.extent()).holdings(page.extent()).resident.contains(page.slot())
         };
         let frames = &self.node.memory.frames;
-        frames.reserved() < frames.marks.budget / 2 || (1..=UNBROKEN_RUN).all(is_resident)
+        frames.reserved() < frames.marks.roomy() || (1..=UNBROKEN_RUN).all(is_resident)
     }
 
     /// A load may be served as the store that is about to follow it.
@@ -163,7 +169,7 @@ impl Guest {
     }
 
     /// For an access that is known, or guessed, to go on to the end of `span`.
-    pub fn plan_access(&mut self, fault: PageFault, region: Region, span: Span) -> Plan {
+    pub fn plan_access(&mut self, fault: PageFault, region: Region, span: Span) -> FaultPlan {
         let (node, page, extent) = (self.node, fault.addr.page(), fault.addr.page().extent());
         let most = (node.plan.memory_budget_bytes / BUDGET_SHARE).max(Extent::SIZE);
         let span = Span::at(page.addr(), most).intersect(span).intersect(region.span);
@@ -176,7 +182,7 @@ impl Guest {
             false => Vec::new(),
         };
         let further = Span { start: extent.span().end, ..span };
-        Plan {
+        FaultPlan {
             need: Need { extent, goal, pages: page.as_set(), want },
             copies_table: false,
             further,
@@ -187,7 +193,7 @@ impl Guest {
 
     /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
     /// to be a first touch.
-    pub fn fetch_further(&self, plan: &Plan, was_blank: bool) {
+    pub fn fetch_further(&self, plan: &FaultPlan, was_blank: bool) {
         self.fetch_steps(&plan.steps, plan.need.goal);
         for extent in Extent::covering(plan.further) {
             self.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
@@ -204,8 +210,6 @@ impl Guest {
     /// Returns the pages that it asked for. A stop waits for this thread, and then for its
     /// transfers, so they cannot cross a cut.
     pub fn prefetch(&self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
-        self.node
-            .shard(extent)
-            .step(extent, |shard, host| shard.prefetch(host, extent, goal, pages))
+        self.node.shard(extent).prefetch(extent, goal, pages)
     }
 }

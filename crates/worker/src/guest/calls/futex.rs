@@ -12,8 +12,10 @@ use crate::guest::fault::stall::needs;
 use crate::guest::{Guest, Patience};
 use crate::mailbox::{Mail, unpack};
 
+/// What came of one wake.
 struct Wake {
     woken: u32,
+    /// Those of them that are on this node.
     woken_here: u64,
     is_of_hot_lock: bool,
 }

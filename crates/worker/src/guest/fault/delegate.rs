@@ -92,6 +92,7 @@ impl Guest {
         self.sends(page, update).then(|| self.send(addr, update, waited))?
     }
 
+    /// Charges a trap to the page's account, which says whether delegating goes on.
     fn book_trap(&mut self, page: Page, done: u32, began: JobTime, waited: Duration) {
         let (node, ended) = (self.node, self.node.now());
         let Experience { tab, trap_cost, .. } = &mut self.experience;
@@ -112,6 +113,7 @@ impl Guest {
         }
     }
 
+    /// Whether to send this access rather than fetch its page.
     fn sends(&self, page: Page, update: Update) -> bool {
         let node = self.node;
         let wants = match node.plan.shortcuts.delegating {
@@ -127,7 +129,6 @@ impl Guest {
         let (node, ticket) = (self.node, self.mailbox.ticket());
         let borrow = match node.plan.shortcuts.delegating {
             Delegating::Random => by_chance(4),
-            Delegating::AtOwner => false,
             _ => self.experience.habits.is_own(addr),
         };
         let began = node.now();
@@ -208,13 +209,11 @@ impl Guest {
     /// The thread has waited since `began` for the whole page.
     pub fn book_fetch(&self, page: Page, began: JobTime) {
         let (node, extent) = (self.node, page.extent());
-        if node.plan.nodes == 1
-            || !matches!(node.plan.shortcuts.delegating, Delegating::Auto | Delegating::AtOwner)
-        {
+        if node.plan.nodes == 1 || node.plan.shortcuts.delegating != Delegating::Auto {
             return;
         }
         let ended = node.now();
-        if node.shard(extent).heat(extent).bouncing().hot_page() == page.as_set() {
+        if node.shard(extent).is_hot(page) {
             node.memory.hot.admit(page, node.cores.len() as u32, ended);
         }
         if let Some(mut hot) = node.memory.hot.get(page) {
@@ -224,7 +223,8 @@ impl Guest {
         self.excuse_wait(page, began, ended);
     }
 
-    /// Or automatic placement would gather the threads before delegation had begun.
+    /// Tells placement that this wait may soon be cured. Otherwise it would gather the threads
+    /// before delegation had begun.
     fn excuse_wait(&self, page: Page, began: JobTime, ended: JobTime) {
         if let Some(meter) = &self.node.placer.meter
             && self

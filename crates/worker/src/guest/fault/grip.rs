@@ -106,12 +106,12 @@ impl Guest {
     pub fn has_hot_lock(&self, page: Page) -> bool {
         let mut shard = self.node.shard(page.extent());
         shard.locks(page.extent()).is_some_and(|locks| locks.are_busy_in(page, self.node.now()))
-            && shard.heat(page.extent()).bouncing().hot_page() == page.as_set()
+            && shard.is_hot(page)
     }
 
     /// Whether a wake of `word` is for a lock that has been released, in a page that all nodes want.
     pub fn releases_hot_lock(&self, shard: &mut Locked, word: Addr) -> bool {
-        let (extent, page) = (word.page().extent(), word.page().as_set());
+        let extent = word.page().extent();
         let Some(locks) = shard.locks(extent).filter(|locks| locks.contains(word)) else {
             return false;
         };
@@ -119,7 +119,7 @@ impl Guest {
             return false;
         }
         locks.on_release(word);
-        shard.heat(extent).bouncing().hot_page() == page
+        shard.is_hot(word.page())
     }
 
     /// This thread has been woken.

@@ -10,7 +10,7 @@ use tessellate_sys::PageFault;
 use tessellate_types::{Access, Addr, Exception, Prot, Region, Registers};
 
 use self::pins::Pins;
-use super::ahead::Plan;
+use super::ahead::FaultPlan;
 use super::{Guest, Patience};
 
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +90,7 @@ impl Guest {
         &mut self,
         fault: PageFault,
         region: Region,
-        plan: &Plan,
+        plan: &FaultPlan,
         patience: Patience,
     ) -> Result<Pins, Miss> {
         let pins = self.pin_filled(&[plan.need], patience)?;

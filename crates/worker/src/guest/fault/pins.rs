@@ -6,9 +6,10 @@ use smallvec::SmallVec;
 use tessellate_figures::Doing;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_linux::{Interrupted, Machine};
+use tessellate_policy::is_large_input;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
-use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Region};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet};
 
 use super::{Miss, Refusal};
 use crate::guest::{Guest, Patience};
@@ -195,14 +196,6 @@ impl Guest {
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
     }
-}
-
-/// Its pages are kept clean, so that they need be neither handed over nor saved. That costs them
-/// their huge frames, so a file that fits easily is left alone.
-fn is_large_input(region: Region, budget_bytes: u64) -> bool {
-    matches!(region.mapping.backing, Backing::File { .. })
-        && !region.mapping.prot.allows(Access::Write)
-        && region.span.len() > budget_bytes / 4
 }
 
 fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_policy::SHORTEST_HOLD;
+use tessellate_policy::placement::has_pause;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, Trap};
 use tessellate_types::{Access, Addr, Page, PageSet, Registers};
@@ -69,10 +70,9 @@ pub fn needs(pages: &[(Page, Access)]) -> Vec<Need> {
 impl Guest {
     /// Nothing has changed since the thread's last fault, or it is next to a `pause`.
     pub fn looks_like_spinning(&self, registers: &Registers) -> bool {
-        const PAUSE: [u8; 2] = [0xf3, 0x90];
         let mut code = [0; 48];
         let _ = self.node.window.try_read(Addr(registers.rip) - 24, &mut code);
-        self.stall.registers == *registers || code.windows(2).any(|bytes| bytes == PAUSE)
+        self.stall.registers == *registers || has_pause(&code)
     }
 
     pub fn force_one_instruction(&mut self, registers: &mut Registers) -> Trap {

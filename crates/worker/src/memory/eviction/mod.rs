@@ -65,7 +65,7 @@ pub fn adopt(node: &'static Node, offered: Batch, stuck: bool) -> Batch {
         if node.memory.refusing_offers.load(Ordering::SeqCst) {
             return (extent, PageSet::EMPTY);
         }
-        (extent, shard.step(extent, |shard, host| shard.prefetch(host, extent, Goal::Adopt, pages)))
+        (extent, shard.prefetch(extent, Goal::Adopt, pages))
     };
     offered.into_iter().map(adopt).filter(|(_, pages)| !pages.is_empty()).collect()
 }

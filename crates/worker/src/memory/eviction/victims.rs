@@ -86,7 +86,7 @@ impl Node {
     pub fn is_squeezed(&'static self, extent: Extent, region: Region) -> bool {
         let frames = &self.memory.frames;
         self.plan.shortcuts.ranked_eviction
-            && frames.reserved() > frames.marks.budget / 4 * 3
+            && frames.reserved() > frames.marks.tight()
             && (region.span.len() > self.plan.memory_budget_bytes
                 || self.shard(extent).state.notes.worth.contains_key(&extent))
     }

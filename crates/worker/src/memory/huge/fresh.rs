@@ -36,7 +36,7 @@ impl Node {
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             // Otherwise the block may well be meant for threads on several nodes.
             && self.keeps_directory()
-            && memory.frames.reserved() < memory.frames.marks.budget / 2
+            && memory.frames.reserved() < memory.frames.marks.roomy()
             && memory.bets.lock().may_bet(self.now());
         if !is_wise || !extents().all(|extent| self.claim(extent)) {
             return;
@@ -61,7 +61,7 @@ impl Node {
 
     fn claim(&'static self, extent: Extent) -> bool {
         let mut shard = self.shard(extent);
-        shard.step(extent, |shard, host| shard.prefetch(host, extent, Goal::Write, PageSet::ALL));
+        shard.prefetch(extent, Goal::Write, PageSet::ALL);
         is_fillable(shard.holdings(extent))
     }
 
