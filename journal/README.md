@@ -62,6 +62,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [main-job](main-job.md): 1,024 threads on 32 machines
 - [capacity](capacity.md): a 240 GB heap
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
+- [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
 - [many-nodes](many-nodes.md): the launcher's tree, connections and back-pressure
 
 ## Operating it
