@@ -1,5 +1,6 @@
 //! Waits for an epoch's next step, and meanwhile watches for the loss of a node.
 
+mod rota;
 mod silence;
 
 use std::sync::mpsc::Receiver;
@@ -10,6 +11,7 @@ use tessellate_net::Loss;
 use tessellate_types::NodeId;
 use tessellate_wire::{HEARTBEAT, NodeStats, Order};
 
+use self::rota::Rota;
 use self::silence::Silences;
 use super::Mishap;
 use super::fleet::Fleet;
@@ -29,6 +31,8 @@ pub struct Supervisor<'a> {
     patience: Duration,
     next_tick: Instant,
     silences: Silences,
+    /// `None` where a loss would halt the job: there, a split is borne for as long as it can be.
+    rota: Option<Rota>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -43,7 +47,9 @@ impl<'a> Supervisor<'a> {
         let (patience, allowed) =
             if can_recover { (usual, usual + HEARTBEAT) } else { (at_first, at_first) };
         let silences = Silences::new(job.mesh.tree(), at_first, allowed);
-        Supervisor { job, fleet, events, patience, next_tick: Instant::now() + HEARTBEAT, silences }
+        let (rota, next_tick) =
+            (can_recover.then(|| Rota::new(job.mesh.tree())), Instant::now() + HEARTBEAT);
+        Supervisor { job, fleet, events, patience, next_tick, silences, rota }
     }
 
     /// Waits for one answer from every node. `answer` picks them out of the events.
@@ -58,7 +64,7 @@ impl<'a> Supervisor<'a> {
             }
             match self.event_before(self.next_tick) {
                 None => {}
-                Some(Event::Heartbeats(nodes)) => self.silences.hear(&nodes),
+                Some(Event::Heartbeats(nodes)) => self.hear(&nodes),
                 Some(Event::Trouble(_, trouble)) if self.is_worth_waiting(&trouble) => {}
                 Some(Event::Trouble(node, trouble)) => return Err(self.inquest(node, trouble)),
                 Some(Event::Halt(error)) => return Err(error),
@@ -93,6 +99,11 @@ impl<'a> Supervisor<'a> {
         self.events.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok()
     }
 
+    fn hear(&mut self, nodes: &[NodeId]) {
+        self.silences.hear(nodes);
+        self.rota.iter_mut().for_each(|rota| rota.hear(nodes));
+    }
+
     fn tick(&mut self) -> Result<()> {
         self.next_tick = Instant::now() + HEARTBEAT;
         // Without a lease of our own we do not listen, and the silence is ours.
@@ -103,7 +114,8 @@ impl<'a> Supervisor<'a> {
         origin.inspect(|it| it.set_usage(self.job.usage.lock().iter().copied().sum()));
         let overdue = self.silences.tick();
         // Their parents may be all that they cannot reach, which they can then tell us.
-        self.silences.suspects().for_each(|node| self.job.mesh.probe(node));
+        let in_turn = self.rota.as_mut().and_then(Rota::take_turn);
+        self.silences.suspects().chain(in_turn).for_each(|node| self.job.mesh.probe(node));
         overdue.map_or(Ok(()), |(node, silence)| {
             let text = format!("lost {}: silent for {silence:?}", self.fleet.name(node));
             Err(Mishap::of(node, text).into())
