@@ -4,8 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::NamedTempFile;
-use tessellate_harness::{Build, Run, Stats, repository};
+use tempfile::{NamedTempFile, TempDir};
+use tessellate_harness::{Build, Run, Stats, Status, repository};
 
 use crate::live::{DAEMON, LiveJob, signal};
 use crate::support::{eventually, tessellate};
@@ -64,4 +64,25 @@ fn ranked_eviction_keeps_the_popular_pages() {
     let ranked = transfers("--checkpoint-every never");
     let oldest = transfers("--checkpoint-every never --no-ranked-eviction");
     assert!(ranked * 2 < oldest, "{ranked} against {oldest}");
+}
+
+/// Its threads would go on fetching and dropping a few pages of code, which is not progress.
+#[test]
+fn an_assembler_that_outgrows_the_cluster_is_stopped() {
+    let directory = TempDir::new().unwrap();
+    let (here, workloads) = (directory.path().display(), repository().join("workloads"));
+    let simreads = Build::new(workloads.join("simreads.c")).compile().unwrap();
+    let prepare = format!(
+        "make -C {}/standin OUT={here} && {} -o {here}/g -g 200k -l 250 -i 600 -e 10000",
+        workloads.display(),
+        simreads.display()
+    );
+    assert!(Run::native("sh").args(["-c", &prepare]).finish().unwrap().succeeded());
+
+    let options = ["--nodes", "2", "--memory-per-node", "16M"];
+    let arguments = format!("-t 4 -o {here}/contigs.fa {here}/g_1.fq {here}/g_2.fq");
+    let run = Run::tessellate(options, directory.path().join("standin"));
+    let outcome = run.args(arguments.split(' ')).finish().unwrap();
+    assert_eq!(outcome.status, Status::Exited(125), "{outcome}");
+    assert!(outcome.stderr.contains("raise --memory-per-node"), "{outcome}");
 }

@@ -22,6 +22,9 @@ const RETRY: Duration = Duration::from_millis(5);
 /// Rounds in a row in which threads were stuck and nobody had room, before the job is stopped.
 /// They are counted and not timed, so that a pause cannot pass for a lack of memory.
 const HOPELESS_ROUNDS: u32 = 500;
+/// A round that frees no more than this has made no room. Even a full node can always drop the
+/// code that its stuck threads are running, only for them to fetch it again.
+const SCRAPS: u32 = 8;
 
 type Batch = Vec<(Extent, PageSet)>;
 
@@ -37,9 +40,12 @@ pub fn evict(node: &'static Node) {
         if !stuck && frames.reserved() <= frames.marks.high() {
             hopeless_rounds = 0;
             thread::park();
-        } else if evictor.round(stuck) > 0 {
+            continue;
+        }
+        let evicted = evictor.round(stuck);
+        if evicted > SCRAPS || evicted > 0 && frames.reserved() <= frames.marks.high() {
             hopeless_rounds = 0;
-        } else {
+        } else if evicted == 0 || stuck {
             hopeless_rounds += u32::from(stuck);
             if hopeless_rounds == HOPELESS_ROUNDS {
                 let mib = (node.plan.cluster.memory_bytes, frames.marks.budget * PAGE_SIZE);
@@ -89,8 +95,8 @@ impl Evictor {
     fn round(&mut self, stuck: bool) -> u32 {
         let is_choosy = self.node.plan.shortcuts.ranked_eviction;
         let mut evicted = if is_choosy { self.sweep(Choice::ByWorth, stuck) } else { 0 };
-        if evicted == 0 && (stuck || !is_choosy) {
-            evicted = self.sweep(Choice::Oldest, stuck);
+        if evicted <= SCRAPS && (stuck || !is_choosy) {
+            evicted += self.sweep(Choice::Oldest, stuck);
         }
         self.node.stats.evicted_pages.add(evicted);
         evicted
