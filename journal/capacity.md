@@ -80,3 +80,14 @@ With 32 threads on a node the runtime takes 44 MB, which **misses** the target w
 allocator's 48 arenas, each as large as it ever was. One shared pool for page buffers is the next thing to try. The last two rows suggest that the model
 of a slow link, which queues at the receiver, adds a good deal. For 240 GB we expect about 130 MB a node, against 182. Page tables are
 not counted in that: a node that touches every 2 MiB of the heap has 0.2% of it in tables, so 32 nodes have 6%.
+
+## A full cluster that never said so
+
+The stand-in, with a heap of 110 MB, was given two nodes of 16M. It was still in its first phase after 90 s,
+where one node had said `out of memory`. `top` showed both nodes full and 2,600 pages a second going one way, and the hottest
+were the program's own code. A node gives up after 500 rounds in which its threads are stuck and it evicts nothing; but it could
+always drop the code that they were running, and that counted as making room.
+
+Now a round that frees 8 pages or fewer, and leaves the node full, counts as hopeless. The job stops in 3 to 4 s (7 runs, on a shared
+machine). Two small guests written to show the fault did not, since their few spare frames ran out by themselves, so the test uses the
+stand-in. A time limit was only reasoned about: a pause would pass for a lack of memory.
