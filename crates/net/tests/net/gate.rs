@@ -69,7 +69,10 @@ fn a_wrong_key_and_a_wrong_version_are_told_apart() {
     for right_or_wrong in [credentials(), wrong_key] {
         let newer = Credentials { version: "1.1".into(), ..right_or_wrong };
         let complaint = dial(&address, &newer).unwrap_err().to_string();
-        assert_eq!(complaint, "version mismatch: it runs 1.0 and this is 1.1");
+        assert_eq!(
+            complaint,
+            "version mismatch: it runs 1.0 and this is 1.1; install one build on every machine, and restart the node"
+        );
     }
     assert_eq!(dial(&address, &credentials()).unwrap(), 0);
 }
