@@ -91,3 +91,18 @@ always drop the code that they were running, and that counted as making room.
 Now a round that frees 8 pages or fewer, and leaves the node full, counts as hopeless. The job stops in 3 to 4 s (7 runs, on a shared
 machine). Two small guests written to show the fault did not, since their few spare frames ran out by themselves, so the test uses the
 stand-in. A time limit was only reasoned about: a pause would pass for a lack of memory.
+
+## The real run
+
+It took 848 s, where we had worked out 15 minutes; [Scale](../docs/scale.md#a-240-gb-heap) has the figures. The parts were further off than the sum.
+
+| Phase | Expected, s | Took, s |
+|---|--:|--:|
+| Load | 120 | 32 |
+| Partition | 20 and 20 | 14 and 19 |
+| Graph; the first with its checkpoint, the recovery and a second try | about 280, and 85 | 279 and 127 |
+| Correct | 60 | 281 |
+| Contigs, and writing them | 60 | 82 |
+
+The launcher's link was far faster than 100 MB/s. Correction copied the graph in 45 s as planned, and then kept only 30 of 248 cores busy. We did not trace it.
+Each thread takes one global lock for every 256 reads, which at this depth is every 25 ms of work, so we suspect [that lock's trips](lock-convoys.md).

@@ -1,5 +1,7 @@
 # The main job on 32 machines
 
+This first part ends at 12.8x. [The second](#from-128x-to-182x) says what came of its ideas, and [Scale](../docs/scale.md) has the latest figures.
+
 The stand-in's `larkspur` profile with 1,024 threads and a 1.03 GB heap:
 
 ```
@@ -56,7 +58,7 @@ scheduler slice, so that they might run sooner, made it worse: after 482 s its f
 
 At `3d48032`, all fifteen real commands also gave their native answers at the listed sizes on two nodes with default options.
 
-## Next ideas, none tried
+## The next ideas, at the time
 
 1. Page-align large blocks, which needs `memalign` and so a way to import a symbol that the program does not.
 2. Let a pin lapse if its thread has not run within a millisecond or so. Now a woken thread that is waiting for a core keeps its
@@ -64,3 +66,45 @@ At `3d48032`, all fifteen real commands also gave their native answers at the li
 3. Run atomic additions at the page's owner. A barrier of 1,024 threads on these machines takes 80 ms, since its page
    visits every node twice.
 4. Fetch what the pointers in a page point to, for the counting phase.
+
+## From 12.8x to 18.2x
+
+New data (`-s 78`), on which the native run takes 1,644 s and 13,125 CPU-seconds. With 16 threads, on another machine, it took 1,865 s.
+Each row is on a new set of 32 machines, and their speeds differ, so CPU time is given too.
+
+| Commit | What changed | Time, s | CPU, s |
+|---|---|--:|--:|
+| `e6449b7` | [Padding on both sides](keeping-blocks-apart.md); `--placement spread`. A node was lost in the first seconds, and we did not find out why | 133.5 | 16,173 |
+| `cb34772` | [Lock holds](lock-convoys.md); write-ahead stops at a block's tag; [scouts](gathered-jobs.md); [pointers followed](programs-that-gain.md) | 107.1 | 18,742 |
+| `dc0e849` | A convoy is woken at once. One run had `--guest-nice 19`, and the other `--delegation never` | 95.5, 95.4 | 19,293, 18,953 |
+| `9e528c9` | Defaults, on faster machines | 88.3, 90.4, 92.1 | 17,257, 17,329, 17,248 |
+
+Of the four ideas above, the first became padding, the third [delegation](delegation.md), and the fourth was built as it stood. The second was
+a wrong guess: the slow runs on 8 machines came from [shared arenas](keeping-blocks-apart.md#3-too-few-arenas-and-a-table-too-small-to-pad).
+
+### Short phases on a large cluster
+
+Partitioning and counting take about a second each when gathered, and spreading them and coming back cost up to 8 s. With a
+potential of 32 the controller tried within 40 ms. Three rules now apply: a phase must have lasted 0.03 s for each node beyond
+the fourth; scouts that only do no harm are followed after 1.6 s and not 0.4; and scouts that hold up an idle first node come back
+after 0.1 s. The steps before correction fell from between 4 and 10 s to about 3. The price is 2.5 s before every good phase.
+
+### What is left of the 90 s
+
+The aim of 24x is 68.5 s.
+
+| | s | |
+|---|--:|---|
+| The native CPU time, over 256 cores | 51 | |
+| More CPU time than natively | 16 | The machines were 15% slower, which is half of it. See below |
+| Correction, beyond its CPU time | 12 | Waiting and scouting, 2.8; copying the graph, 2.5; a ragged end, 2; the tunnels and the runtime take most of the rest |
+| The other phases | 7 to 13 | Natively under 2. Gathering in the middle of the second count moves its gigabyte over one link |
+
+- **CPU time.** On the very machine of the native run, one node with 1,024 threads used 16,401 CPU-seconds, a quarter more, with no miss
+  and no padding. That may be the threads evicting each other's caches, or the machine's neighbours: at depth 10, seven runs of different kinds varied
+  from 14.4 to 17.3 s with no pattern. If it is the threads, running only as many at a time as there are cores is the largest gain left.
+- **The price of gathering assumes 500 MB/s.** Here it is a third of that or less. With the 2 GB heap, the second count took 14 s because
+  it was gathered half way. The controller should learn the rate.
+- **On few machines the first node starves its own runtime.** With 1,024 threads on 4 machines, scouts waited 10 to 15 s for pages that
+  the first node had no CPU time to send. With `--guest-nice 19` they took 2 s, and a short run 61.6 s against 67.2. On 2 machines the controller kept
+  giving up either way, and on 32 it made no difference. It is not the default, since a thread cannot be made less nice again, and on a shared machine it would starve.

@@ -53,12 +53,12 @@ of CPU time over cores, CPU time and 1.5 round trips a fault over the threads th
 Threads that queue for a lock or a fought page are not free, since a page that all fight over gives *few* faults. Its two
 constants were chosen before the first comparison, and have not been fitted since.
 
-The errors are in [the guide](../docs/report.md#how-far-to-trust-the-estimate): a factor of 1.17 in the median, and 2.1 at
+The errors are in [the guide](../docs/report.md#how-far-to-trust-the-estimate): a factor of 1.18 in the median, and 1.9 at
 worst, for the run that matters most. Every trial was one run on four nodes of 2 cores, without checkpoints.
 
 | Trials | Measured runs | What is unequal |
 |---|---|---|
-| Stand-in, a 100 kb genome, `--placement spread` | [main-job.md](main-job.md), 2 Mb. The first row is the middle of 75 to 85 s | A twentieth of the input. Four of the five runs are of older builds |
+| Stand-in, a 100 kb genome, `--placement spread` | [main-job.md](main-job.md), 2 Mb. | A twentieth of the input. Half of the runs are of older builds |
 | xz, zstd, bwa, pigz: listed inputs, 32 threads, `auto` | [placement.md](placement.md), against one node | An older build, and loopback for a network. The first three trials were stopped at 150 s |
 
 For 32 machines the model gives the small stand-in 5.1 s, of which 1.7 s is gathered work and 1.4 s round trips. Those probably
