@@ -82,6 +82,7 @@ impl Keeper {
     fn cut(&mut self, replica: String, base: Option<Checkpoint>) {
         let node = self.node;
         let (checkpoint, writer) = self.round.take().expect("a cut follows a stop");
+        probe_in_turn(node, checkpoint);
         // An uncommitted checkpoint's segments may be collected at any time.
         let previous = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
         let previous = previous.map(|(_, index)| index.worth_keeping()).unwrap_or_default();
@@ -106,6 +107,13 @@ impl Keeper {
             report(node, Progress::Saved(saved));
         });
     }
+}
+
+/// A split between any two idle nodes is found in the end, and not first by a recovery.
+fn probe_in_turn(node: &Node, checkpoint: Checkpoint) {
+    let others = Vec::from_iter(node.all().filter(|peer| *peer != node.id));
+    let turn = (node.id.index() + checkpoint.0 as usize).checked_rem(others.len());
+    turn.into_iter().for_each(|turn| node.probe(others[turn]));
 }
 
 fn report(node: &Node, progress: Progress) {

@@ -22,6 +22,8 @@ const LONG_PATIENCE: Duration = Duration::from_secs(30);
 /// A worker that gives up says why on one connection and then closes them all, so the news of its
 /// loss can outrun the reason. This is how long the reason is waited for.
 const LAST_WORDS: Duration = Duration::from_millis(300);
+/// How long a node is given to explain why its heartbeats are not being passed on.
+const HEARING: Duration = Duration::from_secs(2);
 
 pub struct Supervisor<'a> {
     job: &'a Job,
@@ -116,10 +118,33 @@ impl<'a> Supervisor<'a> {
         // Their parents may be all that they cannot reach, which they can then tell us.
         let in_turn = self.rota.as_mut().and_then(Rota::take_turn);
         self.silences.suspects().chain(in_turn).for_each(|node| self.job.mesh.probe(node));
-        overdue.map_or(Ok(()), |(node, silence)| {
-            let text = format!("lost {}: silent for {silence:?}", self.fleet.name(node));
-            Err(Mishap::of(node, text).into())
-        })
+        let Some((node, silence)) = overdue else { return Ok(()) };
+        if let Some((lost, trouble)) = self.hear_out(node) {
+            return Err(self.inquest(lost, trouble));
+        }
+        let text = format!("lost {}: silent for {silence:?}", self.fleet.name(node));
+        Err(Mishap::of(node, text).into())
+    }
+
+    /// A node that is only split from its parent says so at about the time that it is overdue.
+    /// Unless we learn that, the next epoch has both of them again, and fails in the same way.
+    fn hear_out(&self, node: NodeId) -> Option<(NodeId, Trouble)> {
+        let is_distant = self.job.mesh.tree().parent(node) != NodeId::LAUNCHER;
+        let end = Instant::now() + HEARING;
+        while is_distant && Instant::now() < end {
+            // It cannot call us, and an idle connection may be closed at any time.
+            self.job.mesh.probe(node);
+            let pause_end = Instant::now() + LAST_WORDS;
+            while let Some(event) = self.event_before(pause_end) {
+                match event {
+                    Event::Trouble(lost, trouble) if !self.is_worth_waiting(&trouble) => {
+                        return Some((lost, trouble));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        None
     }
 
     fn is_worth_waiting(&self, trouble: &Trouble) -> bool {
