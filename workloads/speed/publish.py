@@ -111,10 +111,10 @@ def panel(results, row, title, label):
 
 def draw(results):
     wanted = [
-        ("four-32", "Fifteen real programs, against one node's 8 cores", "Speed, if 32 native threads on 8 cores are 1"),
+        ("four-32", "Real programs, against one node's 8 cores", "Speed, if 32 native threads on 8 cores are 1"),
         ("gain-32", "Those that should gain, against all 32 cores", "Speed, if the native program on 32 cores is 1"),
     ]
-    caption = "Four nodes of 8 cores on one host. Longer is faster. Medians and ranges; docs/speed.md gives the inputs' sizes."
+    caption = "Four nodes of 8 cores on one host. Longer is faster. Medians and ranges. The panels' inputs differ: see docs/speed.md."
     if panels := [panel(results, *it) for it in wanted if results[it[0]]]:
         plot.bars(PLOT, panels, caption)
 

@@ -38,6 +38,8 @@ def all_fifteen(results, row, link, mean_allowed=float("inf")):
     mean, worst = geometric_mean(ratios.values()), max(ratios, key=ratios.get)
     over = sum(ratio > 1.15 for ratio in ratios.values())
     text = f"mean {mean:.2f}x; worst {ratios[worst]:.2f}x ({worst}); {over} of {len(ratios)} over 1.15x"
+    if len(ratios) < len(PROGRAMS[row]):
+        text += f"; {len(PROGRAMS[row]) - len(ratios)} not run"
     is_open = not over and len(ratios) < len(PROGRAMS[row])
     return text, "incomplete" if is_open else verdict(not over and mean <= mean_allowed)
 
@@ -93,8 +95,8 @@ def paths(results):
             found = at_most(path(f"{access}_{load}"), 5, "{:.1f}x")
             yield f"{case}, with checkpoints and {threads} for each core", "99th percentile 5x the floor", *found
     yield "Reading another node's memory in order", "70% of encrypted TCP", *at_least(path("scan", "tcp"), 0.7, "{:.0%}")
-    text, outcome = at_most(path("move", "move_allowed"), 1, "{:.2f}x that")
-    yield "Migration", "two round trips and 200 us", text and f"{text}: {median(path('move')):.0f} us", outcome
+    text, outcome = at_most(path("move", "move_allowed"), 1, "{:.2f}x")
+    yield "Migration", "two round trips and 200 us", text and f"{text} the allowance: {median(path('move')):.0f} us", outcome
 
 
 def summary(results):
