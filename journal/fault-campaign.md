@@ -201,3 +201,75 @@ And work lost with no new epoch, before that first line, cannot be told from the
 reads as 0, which `rustix`'s `Pid` cannot hold. The progress line asked for it in every job, and so did `/proc/self/stat`: a debug
 build halted with an internal error, in all 7 trials that ended, and in a release build it was undefined behaviour. Both now read it as the
 guest's `getpgrp` already did, and `cli/pid_namespace.rs` guards that. Afterwards the same 8 trials passed, with 30 slight faults among 42.
+
+## The check repeated, after the tree, custody and direct calls
+
+By someone who wrote none of the code under test, at load averages of up to 109. The three fixes below are that person's own, and
+nobody else has reviewed them. No run gave a wrong answer. No test's limits, timing, workload or seed were changed.
+
+| Build | Seed | Trials | Faults | Checkpoints traced | Failed trials |
+|---|--:|---|--:|--:|---|
+| 735555e | 41 | The default 56 | 247 | 272 | 2: bug 7. Both pass with it mended |
+| 9a79dc3 | 44 | 42, deep, gathered or restless | 199 | 284 | none |
+| 703b855 | 45 | The default 56 | 240 | 272 | 2: bugs 8 and 9 |
+| 703b855 | 46 | 6 of `calling-ledger`, paused or cut off | 23 | 31 | none |
+| 71cc2e2 | 45 | The default 56 | 242 | 275 | none |
+| 71cc2e2 | 47 | 16, gathered, with splits between nodes | 32 | 53 | none |
+| 71cc2e2 | 48 | The default 56 | 251 | 278 | none |
+
+**Bug 7: a split between the launcher and an idle node low in the tree was never noticed.** Its heartbeats came through its parent.
+One job ran on untroubled, and in the other no checkpoint committed for 37 s. It is tempting to call the test wrong, since both went on.
+But a split that lies hidden makes a double failure of the next loss. The launcher now tests its way to one such node in each second.
+
+**Bug 8: nor was a split between two idle nodes, unless one kept the other's copy.** Bug 6 again, on five nodes. Each node now also pings
+one more peer at every cut. With N nodes these two take up to N seconds and N checkpoints to come round. Testing all at once was rejected
+unmeasured, as before.
+
+**Bug 9: a split between a node and its parent stalled the job for 21.6 s, against a limit of 20.** The node was overdue before its
+complaint about its parent had arrived. So it was blamed alone, and the next epoch had both again and failed too. That is read from the
+record and the code; it is a race, and was seen once. The launcher now calls an overdue node that is not its child, and listens for up to 2 s.
+That trial then stalled for 11.1 s. No test forces the race.
+
+| Longest stall, s, in the three runs at 71cc2e2 | |
+|---|--:|
+| A killed worker, daemon or launcher; an old or empty disk | 1.6 |
+| A node that is paused, cut off, split from another or without power | 11.6 |
+| A node that is split from the launcher | 14.4 |
+| A paused launcher | 16.7 |
+| A blackout | 23.5 |
+| A frozen disk | 10.3 |
+
+`scripts/campaign-memory` found nothing in 120,000 litmus trials and 15 runs of the memory tester at 703b855, nor in 30,000 and 10 at 71cc2e2.
+At 735555e the simulator and the recovery model found nothing in 100,000 seeds each, from 7,000,000, nor did the large scenarios.
+At 5e6df5c all 59 seeded bugs were caught; `forwarded-sender-forgotten` only by the protocol's own assertion.
+
+### Tests that had been changed
+
+Each was run against a build with a bug put in, or with its claim checked afresh.
+
+| Test | Verdict | It fails when |
+|---|---|---|
+| `lost_copies_are_made_again_before_the_next_loss` | Stricter: every segment needs two copies | Nothing is copied again |
+| `a_pipe_that_would_miss_its_start_is_refused` | As strict. It allows one line that is printed but not yet logged, and now demands equality at the end | The refusal is removed |
+| `piped_input_is_not_taken_to_be_the_same` | As strict, but its old case, a stop with no checkpoint, was left untested. That has a test again | The refusal is removed |
+| `cli/placement.rs` and `phases.c` | As strict: the stays are as long by the clock, in fewer looks | The job is never spread, or never gathered |
+| `input_that_waits_for_the_link_is_compressed` | As strict: 9 to 11 MB are saved at either speed of link. Every word is still checked | Nothing is compressed, or one bit is flipped |
+| The restless litmus test | Stricter | Threads are never spread; or native consistency is held to the sequential model |
+| wtdbg2 | Sound: 120 more native runs gave the same two layouts, 116 and 4 times | Not tried |
+| Two limits of placement, raised to 31.1 s | **Too weak.** The model takes 30.88 and 30.06 s, so one had no need to move. They are now 31.0 and 30.2 | Not tried |
+| `check/rollback.rs` | As strict, but for the one line that it excuses; stricter about epochs | Only read |
+
+The old case of the third showed something that no document said: after a stop with no checkpoint, the files that the job wrote are not undone,
+so a program that appends has both runs' lines. It is now documented, and not changed.
+
+### Three gaps
+
+The runtime was right in all three. In the second, the test that was there did not notice the seeded bug.
+
+| Gap | New test | With a bug put in |
+|---|---|---|
+| A lease ends during a direct call | `every_deadline_stops_a_guest_that_keeps_calling`, and `calling-ledger` | The kick is dropped: both fail |
+| A page is evicted or gathered into a heap that was opened ahead | `heap_edge`, in little memory and restless | The span is not shut: 4 of 4 runs and 7 of 8 fail. `heap_growth` passes |
+| A checkpoint begins while `munmap`'s pages are being destroyed | `unmap_and_reuse`, over a slow link | The cut does not wait: 4 of 4 fail, and none of 4 without the slow link |
+
+The last guest also gave the right answer in 16 of 16 jobs, through 127 recoveries from killed workers.
