@@ -22,3 +22,6 @@ its launcher on a ninth, for 385 s at a time. `tessellate-faults observe` record
 
 The launcher's loss, full disks, damaged blocks, double failures and the two assemblers were tried on one host only. So were
 the checks that need to see inside the nodes: that old threads stop first, that stores are private, and that no worker is left.
+
+At `d3a126a` it ran again, on six machines for 215 s, and the record passed with 49 checkpoints traced. There were eight faults: two losses of
+power, a kill, an empty disk, pauses of 3 and 13 s, a node cut off and a pair split. The longest stall was 10.4 s.
