@@ -52,3 +52,9 @@ the first phase was not over in 45 s, though decisions kept coming. So the place
 
 Another 200 native runs gave the same two layouts (191 and 9), and the same alignments in the same order, so the test no longer
 sorts them. It fails if an alignment is dropped or moved, if the files are missing, or if one base of the layout or the consensus changes.
+
+## The time-out in the last phase
+
+It was neither starvation nor back-off. In 3 of 40 runs, `tessellate top` showed the job running with no faults at all: the three
+threads that scatter had landed on one node, and the spinners had the others. Staying spread was right, and the guest waited for
+ever to be gathered. Its threads now take turns to spin, so that no placement is harmless.

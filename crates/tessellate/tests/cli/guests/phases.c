@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 enum { THREADS = 6, NODES = 3, PAGE = 4096, TABLE_PAGES = 64, POLL_MS = 20, LONGEST_GAP_MS = 100 };
+enum { TURN_MS = 5 };
 enum phase { COMPUTE, SCATTER, SCATTER_AND_SPIN, SHORT_THREADS, DONE };
 
 struct word {
@@ -23,6 +24,16 @@ static uint64_t compute(uint64_t x, int rounds) {
     for (int i = 0; i < rounds; i++) x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9 + i;
     return x;
 }
+
+static long now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+/* Half of the threads spin, in turn. If the other half were always the same and happened to share
+ * a node, nothing would bounce, and staying spread would be right. */
+static int is_spinner(long me) { return (me + now_ms() / TURN_MS) % THREADS < THREADS / 2; }
 
 static void note_node(long me) {
     int node = sched_getcpu();
@@ -46,7 +57,7 @@ static void *work(void *argument) {
         }
         note_node(me);
         if (now == COMPUTE) x = compute(x, 500000);
-        else if (now == SCATTER_AND_SPIN && me % 2)
+        else if (now == SCATTER_AND_SPIN && is_spinner(me))
             for (int i = 0; i < 20000; i++) __builtin_ia32_pause();
         else
             for (int i = 0; i < 200; i++, additions++)
@@ -60,12 +71,6 @@ static int nodes_in_use(void) {
     unsigned nodes = 0;
     for (int i = 0; i < THREADS; i++) nodes |= 1u << node_of[i].value;
     return __builtin_popcount(nodes);
-}
-
-static long now_ms(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }
 
 /* A trial that fails is over sooner than this, so it cannot pass for a decision. */
