@@ -57,4 +57,8 @@ sorts them. It fails if an alignment is dropped or moved, if the files are missi
 
 It was neither starvation nor back-off. In 3 of 40 runs, `tessellate top` showed the job running with no faults at all: the three
 threads that scatter had landed on one node, and the spinners had the others. Staying spread was right, and the guest waited for
-ever to be gathered. Its threads now take turns to spin, so that no placement is harmless.
+ever to be gathered.
+
+My first cure had the threads take turns to spin (`86de076`). A review seeded a controller that takes spinning for work: the old guest
+caught it in 9 of 9 runs, and mine in none. Now a scatterer changes places with a spinner only when all three share a node. That passed
+90 of 90 runs, and caught the bug in 19 of 32. So one run is weaker than it was, and each of the four tests now makes two.

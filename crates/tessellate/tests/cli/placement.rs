@@ -6,7 +6,12 @@ use crate::support::guest;
 
 const PHASES: &str = "compute on 3\nscatter on 1\nshort threads on 3\nspin on 1\n0 lost\n";
 
+/// A controller that takes spinning for work gets through about one run in two.
 fn assert_each_phase_is_placed(options: &str) {
+    (0..2).for_each(|_| run_through_phases(options));
+}
+
+fn run_through_phases(options: &str) {
     let options = ["--nodes", "3", "--cores-per-node", "1"].into_iter().chain(options.split(' '));
     let outcome = Run::tessellate(options, guest("phases")).finish().unwrap();
     assert_eq!(outcome.stdout, PHASES, "{outcome}");

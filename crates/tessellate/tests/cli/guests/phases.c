@@ -11,7 +11,6 @@
 #include <unistd.h>
 
 enum { THREADS = 6, NODES = 3, PAGE = 4096, TABLE_PAGES = 64, POLL_MS = 20, LONGEST_GAP_MS = 100 };
-enum { TURN_MS = 5 };
 enum phase { COMPUTE, SCATTER, SCATTER_AND_SPIN, SHORT_THREADS, DONE };
 
 struct word {
@@ -25,15 +24,15 @@ static uint64_t compute(uint64_t x, int rounds) {
     return x;
 }
 
-static long now_ms(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+/* Odd threads spin, unless the even ones share a node while the job is spread: then nothing would
+ * bounce, so thread 0 changes places with an odd thread on another node. */
+static int is_spinner(long me) {
+    long node = node_of[0].value;
+    if (node_of[2].value == node && node_of[4].value == node)
+        for (int odd = 1; odd < THREADS; odd += 2)
+            if (node_of[odd].value != node) return me == 0 || (me % 2 && me != odd);
+    return me % 2;
 }
-
-/* Half of the threads spin, in turn. If the other half were always the same and happened to share
- * a node, nothing would bounce, and staying spread would be right. */
-static int is_spinner(long me) { return (me + now_ms() / TURN_MS) % THREADS < THREADS / 2; }
 
 static void note_node(long me) {
     int node = sched_getcpu();
@@ -71,6 +70,12 @@ static int nodes_in_use(void) {
     unsigned nodes = 0;
     for (int i = 0; i < THREADS; i++) nodes |= 1u << node_of[i].value;
     return __builtin_popcount(nodes);
+}
+
+static long now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }
 
 /* A trial that fails is over sooner than this, so it cannot pass for a decision. */
