@@ -14,6 +14,8 @@ use crate::{Errno, Thread};
 pub struct Cluster {
     pub cpus: u32,
     pub memory_bytes: u64,
+    /// What the tightest node allows, since all threads may be gathered on one.
+    pub most_threads: u32,
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,

@@ -21,6 +21,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 pub mod idle;
+pub mod limits;
 pub mod memory;
 pub mod outsiders;
 pub mod padding;

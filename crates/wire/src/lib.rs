@@ -78,6 +78,8 @@ pub struct NodeReport {
     /// The cores that the worker may run on.
     pub cores: u32,
     pub available_memory_bytes: u64,
+    /// How many guest threads the host's limits leave room for.
+    pub most_threads: u32,
     pub cpu_model: CpuModel,
 }
 

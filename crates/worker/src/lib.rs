@@ -80,6 +80,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
         cores: cores.len() as u32,
         available_memory_bytes: tessellate_sys::memory::usable_bytes()
             .ok_or("cannot read /proc/meminfo")?,
+        most_threads: sys::limits::guest_threads(),
         cpu_model: sys::cpu::detect(),
     };
 

@@ -161,7 +161,7 @@ impl Node {
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
         if let Err(error) = thread::Builder::new().name(name.into()).spawn(work) {
-            self.fail(format!("cannot start a thread: {error}"));
+            self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
         }
     }
 

@@ -33,6 +33,7 @@ impl Fake {
             cluster: Cluster {
                 cpus: 1,
                 memory_bytes: 0,
+                most_threads: u32::MAX,
                 cpu_model,
                 realtime_at_zero,
                 relink: Default::default(),

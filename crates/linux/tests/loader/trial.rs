@@ -20,6 +20,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
     let cluster = Cluster {
         cpus: 1,
         memory_bytes: 0,
+        most_threads: u32::MAX,
         cpu_model,
         realtime_at_zero,
         relink: tessellate_linux::loader::Relink::ALL,

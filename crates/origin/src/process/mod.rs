@@ -111,7 +111,7 @@ fn serve_from_table(
     use ProcessCall::*;
     let own = caller.process;
     match call {
-        NewThread => table.new_thread(caller.thread).into(),
+        NewThread => reply(table.new_thread(caller.thread, job.cluster.most_threads)),
         ExitThread(code) => {
             table.begin_exit(caller.thread, code);
             DONE

@@ -135,14 +135,21 @@ impl Table {
         }
     }
 
-    pub fn new_thread(&mut self, creator: Tid) -> NewThread {
+    pub fn new_thread(&mut self, creator: Tid, most: u32) -> Result<NewThread, Errno> {
+        if self.process(self.job).threads.len() >= most as usize {
+            self.warn(&format!(
+                "clone: the nodes allow only {most} threads: raise `ulimit -u`, `ulimit -i` or \
+                 the cgroup's pids.max"
+            ));
+            return Err(Errno::EAGAIN);
+        }
         let tid = self.fresh_id();
         let process = self.process(self.job);
         process.threads.insert(tid, Queue::default());
         let name = process.swap_name(creator, None);
         process.names.insert(tid, name);
         self.threads_made += 1;
-        NewThread { tid, ordinal: self.threads_made }
+        Ok(NewThread { tid, ordinal: self.threads_made })
     }
 
     /// For a thread that exits of its own accord, and says later when it has gone.

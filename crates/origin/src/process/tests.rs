@@ -22,7 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn two_threads() -> (Table, Caller) {
     let mut table = Table::new(JOB, 0, SigSet::EMPTY, Vec::new());
     table.process(JOB).swap_action(USR1, Some(HANDLED), SigSet::EMPTY);
-    let thread = table.new_thread(JOB).tid;
+    let thread = table.new_thread(JOB, u32::MAX).unwrap().tid;
     (table, Caller { process: JOB, thread })
 }
 
@@ -90,7 +90,7 @@ fn a_fatal_signal_beats_its_sender_s_exit() {
 fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
     let (mut table, other) = two_threads();
     table.begin_exec(other.thread);
-    let late = Caller { process: JOB, thread: table.new_thread(JOB).tid };
+    let late = Caller { process: JOB, thread: table.new_thread(JOB, u32::MAX).unwrap().tid };
     for doomed in [MAIN, late] {
         assert!(table.complete_exec(other.thread).is_none() && table.has_pending(doomed.thread));
         assert_eq!(table.take(doomed, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
@@ -117,6 +117,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
     let cluster = Cluster {
         cpus: 1,
         memory_bytes: 0,
+        most_threads: u32::MAX,
         cpu_model,
         realtime_at_zero,
         relink: Default::default(),

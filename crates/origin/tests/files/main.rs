@@ -59,6 +59,7 @@ fn cluster() -> Cluster {
     Cluster {
         cpus: CPUS,
         memory_bytes: 1 << 40,
+        most_threads: u32::MAX,
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
         relink: Default::default(),

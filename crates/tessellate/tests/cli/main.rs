@@ -8,6 +8,7 @@ mod doctor;
 mod failures;
 mod file_loans;
 mod help;
+mod host_limits;
 mod hosts;
 mod hot_pages;
 mod launching;

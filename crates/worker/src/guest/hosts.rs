@@ -37,8 +37,9 @@ impl Host {
             node.fail(format!("cannot confine threads to one core: {error}"));
         }
         let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
-        let lease_end = Deadline::for_this_thread()
-            .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
+        let lease_end = Deadline::for_this_thread().unwrap_or_else(|error| {
+            node.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
+        });
         Host { vcpu, lease_end }
     }
 }

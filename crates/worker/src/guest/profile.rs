@@ -30,8 +30,9 @@ impl Profile {
     /// For the calling thread, if anyone wants to know.
     pub fn start(node: &Node) -> Option<Profile> {
         node.placer.meter.as_ref()?;
-        let ticker = CpuTicker::for_this_thread(PERIOD)
-            .unwrap_or_else(|error| node.fail(format!("cannot make a timer: {error}")));
+        let ticker = CpuTicker::for_this_thread(PERIOD).unwrap_or_else(|error| {
+            node.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
+        });
         Some(Profile {
             _ticker: ticker,
             booked: Duration::ZERO,

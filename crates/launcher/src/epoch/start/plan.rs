@@ -50,12 +50,16 @@ pub fn make(
         },
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
+        most_threads: reports.iter().map(|report| report.most_threads).fold(u32::MAX, u32::min),
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
     };
     // The guest has been told about its machine, and may rely on that.
-    let cluster =
-        Cluster { cpu_model: present.cpu_model.clone(), ..former.cloned().unwrap_or(present) };
+    let cluster = Cluster {
+        cpu_model: present.cpu_model.clone(),
+        most_threads: present.most_threads,
+        ..former.cloned().unwrap_or(present)
+    };
 
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();

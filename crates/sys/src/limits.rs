@@ -1,0 +1,53 @@
+//! What the host lets this process have.
+
+use std::fs;
+use std::path::Path;
+
+/// A guest thread's timers: one for the lease, and one for profiling.
+const TIMERS_PER_THREAD: u64 = 2;
+
+/// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
+/// and for the user's other processes, which count against it too.
+pub fn guest_threads() -> u32 {
+    let limits = crate::child::limits();
+    let soft = |resource| limits[resource as usize][0];
+    let tasks = soft(libc::RLIMIT_NPROC).min(cgroup("pids", "pids.max").unwrap_or(u64::MAX));
+    let most = tasks.min(soft(libc::RLIMIT_SIGPENDING) / TIMERS_PER_THREAD);
+    u32::try_from(most - most / 4).unwrap_or(u32::MAX)
+}
+
+/// The tightest limit of one controller on our cgroup. Version 1 keeps it in `old_file`.
+pub(crate) fn cgroup(controller: &str, old_file: &str) -> Option<u64> {
+    let memberships = fs::read_to_string("/proc/self/cgroup").ok()?;
+    tightest(&memberships, Path::new("/sys/fs/cgroup"), controller, old_file)
+}
+
+fn tightest(memberships: &str, root: &Path, controller: &str, old_file: &str) -> Option<u64> {
+    let limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, file) = match controllers {
+            "" => (root.to_owned(), format!("{controller}.max")),
+            _ if controllers == controller => (root.join(controller), old_file.to_owned()),
+            _ => return None,
+        };
+        let limits = Path::new(group).ancestors().map(|group| root.join(group).join(&file));
+        limits.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
+    };
+    memberships.lines().filter_map(limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parents_limit_counts() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("job/step")).unwrap();
+        fs::write(root.path().join("job/memory.max"), "4096\n").unwrap();
+        fs::write(root.path().join("job/step/memory.max"), "max\n").unwrap();
+        let limit = |memberships| tightest(memberships, root.path(), "memory", "unused");
+        assert_eq!(limit("3:cpu:/job\n0::/job/step"), Some(4096));
+        assert_eq!(limit("0::/"), None);
+    }
+}

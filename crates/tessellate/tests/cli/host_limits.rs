@@ -1,0 +1,21 @@
+//! A limit or an error of the host's is named, and the program sees only what Linux would show it.
+
+use tessellate_harness::Run;
+
+use crate::support::{TESSELLATE, assert_one_line, guest};
+
+#[test]
+fn one_thread_too_many_is_refused() {
+    // Timers are counted for each user, so the job gets a user of its own.
+    let alone = || Run::native("unshare").args(["--map-root-user", "prlimit", "--sigpending=200"]);
+    if !alone().args(["true"]).finish().is_ok_and(|it| it.succeeded()) {
+        return eprintln!("skipped: this machine allows no user namespaces");
+    }
+    for placement in ["auto", "spread"] {
+        let run = alone().args([TESSELLATE, "run", "--nodes", "2", "--placement", placement]);
+        let outcome = run.args([guest("host_limits")]).finish().unwrap();
+        assert!(outcome.succeeded(), "{outcome}");
+        assert_eq!(outcome.stdout, "75 threads: Resource temporarily unavailable\n");
+        assert_one_line(&outcome.stderr, &["75 threads", "ulimit -i"]);
+    }
+}
