@@ -2,7 +2,15 @@
 
 use tessellate_harness::Run;
 
-use crate::support::{TESSELLATE, assert_one_line, guest};
+use crate::support::{TESSELLATE, assert_one_line, assert_refused, guest};
+
+#[test]
+fn a_mapped_file_that_cannot_be_read_halts_the_job() {
+    // It looks like a regular file, and every read of it fails.
+    let run = Run::tessellate(["--nodes", "2"], guest("host_limits"));
+    let outcome = run.args(["/sys/class/net/lo/speed"]).finish().unwrap();
+    assert_refused(&outcome, 125, &["mapped", "Invalid argument"]);
+}
 
 #[test]
 fn one_thread_too_many_is_refused() {

@@ -174,7 +174,14 @@ impl Guest {
                 let region = region.clip(extent.span_of(run));
                 let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
                 let reply = self.call(self.caller, read_mapped(file, offset, region.span.len()));
-                let bytes = mapped_bytes(reply).unwrap_or_default();
+                // `SIGBUS` would end the program, and its checkpoints with it. A halt keeps them.
+                let bytes = mapped_bytes(reply).unwrap_or_else(|errno| {
+                    let error = std::io::Error::from_raw_os_error(errno.0);
+                    node.fail(format!(
+                        "cannot read the file mapped at {:#x}: {error}",
+                        page.addr().0
+                    ))
+                });
                 let content = Content::starting_at(region.span.start.page().slot(), bytes);
                 if !content.stored().contains(page.slot()) {
                     return Err(Setback::Final(Refusal::BeyondFile.into()));
