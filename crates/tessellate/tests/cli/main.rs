@@ -7,6 +7,7 @@ mod control;
 mod doctor;
 mod failures;
 mod file_loans;
+mod files;
 mod help;
 mod host_limits;
 mod hosts;

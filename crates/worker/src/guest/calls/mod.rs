@@ -194,7 +194,12 @@ impl Machine for Guest {
     }
 
     fn call(&mut self, caller: Caller, call: Call) -> Reply {
-        self.call_origin(caller, call, Patience::UntilDone).expect("it was not cancelled")
+        // Only an origin that has retired interrupts a call unasked. This worker is about to be ended.
+        self.call_origin(caller, call, Patience::UntilDone).unwrap_or_else(|Interrupted| {
+            loop {
+                self.mailbox.doze(None);
+            }
+        })
     }
 
     fn call_blocking(&mut self, caller: Caller, call: Call) -> Result<Reply, Interrupted> {
