@@ -54,6 +54,7 @@ pub struct Cut {
 impl Cut {
     /// The guest may run meanwhile.
     pub fn save(self, sink: &mut dyn Sink) -> Result<OriginImage> {
+        self.process.descriptors.rehearse().context("a descriptor could not be made again")?;
         let files = self.files.save(sink).context("saving the files that the job wrote")?;
         let mut outputs = BTreeMap::new();
         for (number, (output, end)) in self.outputs {

@@ -14,7 +14,7 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, RangeLock};
 use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
 
-use super::description::Kind;
+use super::description::{Kind, Made};
 use super::request::{Outcome, Request, done};
 
 impl Request<'_> {
@@ -144,6 +144,10 @@ impl Request<'_> {
             libc::SHUT_RDWR => Shutdown::Both,
             _ => return Err(Errno::EINVAL.into()),
         };
-        done(rustix::net::shutdown(self.file(fd)?, how))
+        let file = self.file(fd)?;
+        if let Some(Made::Socket { has_shut_writing, .. }) = &file.made {
+            has_shut_writing.fetch_or(how != Shutdown::Read, Relaxed);
+        }
+        done(rustix::net::shutdown(file, how))
     }
 }

@@ -2,12 +2,14 @@
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat};
 
+use super::epoll::Disarmed;
 use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
@@ -41,16 +43,16 @@ pub struct Description {
 }
 
 /// What a checkpoint must know of an object, and the kernel will not say.
-#[derive(Clone, Copy)]
 pub enum Made {
     /// With the number of the other end's inode.
     Socket {
         peer: u64,
+        has_shut_writing: AtomicBool,
     },
     Counter {
         is_semaphore: bool,
     },
-    Epoll,
+    Epoll(Disarmed),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@
 mod changes;
 mod control;
 mod description;
+mod epoll;
 mod guard;
 mod listing;
 mod loans;

@@ -52,7 +52,9 @@ impl Request<'_> {
         let flags = SocketFlags::from_bits_retain(kind & !0xf | CLOSE_ON_EXEC);
         let ends = socketpair(AddressFamily::UNIX, kind_alone, flags, None)?;
         let peers = (fstat(&ends.1)?.st_ino, fstat(&ends.0)?.st_ino);
-        let end = |real, peer| Description::made(real, Some(Made::Socket { peer }));
+        let end = |real, peer| {
+            Description::made(real, Some(Made::Socket { peer, has_shut_writing: false.into() }))
+        };
         self.install_pair((end(ends.0, peers.0)?, end(ends.1, peers.1)?), kind & CLOSE_ON_EXEC != 0)
     }
 
@@ -70,7 +72,7 @@ impl Request<'_> {
 
     pub fn epoll(&self, close_on_exec: bool) -> Outcome {
         let real = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        self.install(Description::made(real, Some(Made::Epoll))?, close_on_exec)
+        self.install(Description::made(real, Some(Made::Epoll(Default::default())))?, close_on_exec)
     }
 
     fn install(&self, file: Arc<Description>, close_on_exec: bool) -> Outcome {

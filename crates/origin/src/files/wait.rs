@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::buffer::spare_capacity;
-use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tessellate_linux::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use tessellate_linux::calls::{EpollEvent, Fd, FileReply};
 
 use super::Description;
@@ -43,14 +41,7 @@ impl Request<'_> {
     pub fn epoll_control(&self, set: Fd, operation: i32, fd: Fd, event: EpollEvent) -> Outcome {
         let (set, file) = (self.file(set)?, self.file(fd)?);
         self.files.will_read(&file);
-        let (data, events) =
-            (EventData::new_u64(event.data), EventFlags::from_bits_retain(event.events));
-        match operation {
-            libc::EPOLL_CTL_ADD => done(epoll::add(set, file, data, events)),
-            libc::EPOLL_CTL_MOD => done(epoll::modify(set, file, data, events)),
-            libc::EPOLL_CTL_DEL => done(epoll::delete(set, file)),
-            _ => Err(Errno::EINVAL.into()),
-        }
+        done(set.control_watch(operation, &file, event))
     }
 
     pub fn epoll_wait(&self, set: Fd, most: u32, timeout: Option<Duration>) -> Outcome {

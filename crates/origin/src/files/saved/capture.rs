@@ -9,8 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{FileType, fcntl_get_seals, fcntl_getfl, fstat, tell};
 use tessellate_types::Tid;
 
-use super::kernel::{self, Info};
-use super::{Index, Object, SavedDescription, SavedDescriptors, SavedPipe};
+use super::channels::{SavedPipe, SavedSocket};
+use super::kernel::Info;
+use super::{Index, Object, SavedDescription, SavedDescriptors};
 use crate::epoch::Rollback;
 use crate::files::description::Made;
 use crate::files::{Description, Files};
@@ -38,6 +39,7 @@ struct Capture<'a> {
     census: &'a Census,
     has_locks: bool,
     pipes: BTreeMap<u64, SavedPipe>,
+    sockets: BTreeMap<u64, SavedSocket>,
     open: OpenFiles,
 }
 
@@ -60,6 +62,7 @@ impl Files {
             census: &census,
             has_locks: self.has_locks.load(Relaxed),
             pipes: BTreeMap::new(),
+            sockets: BTreeMap::new(),
             open: OpenFiles { has_posix_locks: table.has_posix_locks, ..OpenFiles::default() },
         };
         // First, since it decides how other descriptions of the same file are saved.
@@ -68,6 +71,7 @@ impl Files {
         let saved = SavedDescriptors {
             descriptions: descriptions.collect::<Result<_>>()?,
             pipes: capture.pipes,
+            sockets: capture.sockets,
             slots,
             cwd,
             umask: table.umask,
@@ -123,22 +127,22 @@ impl Capture<'_> {
             return Ok(Object::Stream(number));
         }
         match file.made {
-            Some(Made::Socket { peer }) => return kernel::socket(file, peer),
+            Some(Made::Socket { peer, ref has_shut_writing }) => {
+                let saved = SavedSocket::of(file, peer, has_shut_writing.load(Relaxed))?;
+                self.sockets.insert(file.inode.number, saved);
+                return Ok(Object::Socket(file.inode.number));
+            }
             Some(Made::Counter { is_semaphore }) => {
                 return Info::of(file)?.counter(is_semaphore).context("an eventfd is unreadable");
             }
-            Some(Made::Epoll) => return self.epoll(file),
+            Some(Made::Epoll(_)) => return self.epoll(file),
             None => {}
         }
         match (file.file_type, Location::of(file)) {
             (FileType::RegularFile, name) => self.regular(file, name),
             (FileType::Fifo, Some(name)) => bail!("the named pipe {} is open", name.display()),
             (FileType::Fifo, None) if file.path()?.starts_with(b"pipe:") => {
-                if let std::collections::btree_map::Entry::Vacant(entry) =
-                    self.pipes.entry(file.inode.number)
-                {
-                    entry.insert(kernel::pipe_content(file)?);
-                }
+                self.pipes.insert(file.inode.number, SavedPipe::of(file)?);
                 Ok(Object::Pipe(file.inode.number))
             }
             (_, Some(name)) => Ok(Object::Named(name)),
@@ -165,8 +169,14 @@ impl Capture<'_> {
     }
 
     fn epoll(&self, set: &Description) -> Result<Object> {
-        let watched = Info::of(set)?.watched()?.into_iter();
-        let index = |(real, event)| Some((*self.census.by_real_number.get(&real)?, event));
+        let disarmed = set.disarmed_watches().into_iter();
+        let disarmed = disarmed.map(|(file, event)| (file.as_raw_fd(), file.inode.number, event));
+        // A watch outlives its number if the launcher has the file open too.
+        let index = |(real, inode, event)| {
+            let index = *self.census.by_real_number.get(&real)?;
+            (self.census.files[index].inode.number == inode).then_some((index, event))
+        };
+        let watched = Info::of(set)?.watched()?.into_iter().chain(disarmed);
         Ok(Object::Epoll(watched.filter_map(index).collect()))
     }
 }

@@ -1,15 +1,18 @@
 //! The descriptor table, as a checkpoint holds it.
 
 mod capture;
+mod channels;
 mod kernel;
 mod rebuild;
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
 
+use self::channels::{SavedPipe, SavedSocket};
 use crate::undo::{Key, Location};
 
 /// A place in [`SavedDescriptors::descriptions`].
@@ -20,6 +23,7 @@ pub struct SavedDescriptors {
     descriptions: Vec<SavedDescription>,
     /// Those within the job, by their inodes' numbers.
     pipes: BTreeMap<u64, SavedPipe>,
+    sockets: BTreeMap<u64, SavedSocket>,
     /// Each with its close-on-exec flag.
     slots: Vec<(Fd, Index, bool)>,
     cwd: Index,
@@ -54,17 +58,10 @@ enum Object {
     /// Our pipe for the launcher's stream of this number.
     Stream(i32),
     Pipe(u64),
-    /// One of a pair, known by its inode's number, with what is waiting to be read from it.
-    Socket { own: u64, peer: u64, kind: u32, bytes: ByteBuf, is_shut: bool },
+    Socket(u64),
     Counter { count: u64, is_semaphore: bool },
     Epoll(Vec<(Index, EpollEvent)>),
     MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct SavedPipe {
-    capacity: usize,
-    bytes: ByteBuf,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,6 +75,13 @@ struct Lock {
 }
 
 impl SavedDescriptors {
+    /// Makes each pipe and socket pair once, with the code that a recovery would use, so that it is
+    /// the checkpoint that fails if the kernel will not take one back.
+    pub fn rehearse(&self) -> Result<()> {
+        self.pipes.values().try_for_each(|pipe| pipe.make().map(drop))?;
+        self.sockets.values().try_for_each(|it| it.make(self.sockets.get(&it.peer)).map(drop))
+    }
+
     pub fn uses_stream(&self, number: i32) -> bool {
         self.descriptions.iter().any(|it| matches!(it.object, Object::Stream(n) if n == number))
     }

@@ -2,15 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::io::Write;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{self, FlockOperation, Mode, OFlags, SealFlags, SeekFrom};
-use rustix::net::{self, AddressFamily, SendFlags, Shutdown, SocketFlags, SocketType};
-use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use tessellate_linux::calls::Fd;
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
@@ -60,14 +57,17 @@ impl Files {
     }
 }
 
-/// Holds both ends of each pipe and socket pair, until the guest has those that it had.
+/// Holds a pipe or a socket only until the guest has it: it may have thousands.
 struct Builder<'a> {
     saved: &'a SavedDescriptors,
     host: &'a Host,
     tracker: &'a Tracker,
     streams: &'a Pipes,
-    pipes: BTreeMap<u64, (OwnedFd, OwnedFd)>,
-    sockets: BTreeMap<u64, OwnedFd>,
+    /// How many descriptions of each pipe are still to be opened.
+    ends_left: BTreeMap<u64, usize>,
+    pipes: BTreeMap<u64, OwnedFd>,
+    /// Each with the number of its peer's inode.
+    sockets: BTreeMap<u64, (OwnedFd, u64)>,
 }
 
 impl SavedDescriptors {
@@ -78,8 +78,14 @@ impl SavedDescriptors {
         streams: &Pipes,
         tracker: &Arc<Tracker>,
     ) -> Result<Files> {
-        let (pipes, sockets) = Default::default();
-        let mut builder = Builder { saved: self, host, tracker, streams, pipes, sockets };
+        let (ends_left, pipes, sockets) = Default::default();
+        let mut builder =
+            Builder { saved: self, host, tracker, streams, ends_left, pipes, sockets };
+        for saved in &self.descriptions {
+            if let Object::Pipe(id) = saved.object {
+                *builder.ends_left.entry(id).or_default() += 1;
+            }
+        }
         let all = self.descriptions.iter().map(|saved| builder.open(saved));
         let all = all.collect::<Result<Vec<_>>>()?;
         for (saved, file) in self.descriptions.iter().zip(&all) {
@@ -130,10 +136,11 @@ impl Builder<'_> {
             }
             Object::Passed(number) => return self.host.given.describe(number),
             Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
-            Object::Pipe(id) => (reopen(self.pipe(id)?, at_once)?, None),
-            Object::Socket { own, peer, kind, ref bytes, .. } => {
-                let (real, peer) = self.socket(own, peer, kind, bytes)?;
-                (real, Some(Made::Socket { peer }))
+            Object::Pipe(id) => (self.pipe_end(id, at_once)?, None),
+            Object::Socket(id) => {
+                let (real, peer) = self.socket(id)?;
+                let has_shut_writing = self.saved.sockets[&id].has_shut_writing.into();
+                (real, Some(Made::Socket { peer, has_shut_writing }))
             }
             Object::Counter { count, is_semaphore } => {
                 let mut flags = EventfdFlags::CLOEXEC;
@@ -142,7 +149,9 @@ impl Builder<'_> {
                 rustix::io::write(&real, &count.to_ne_bytes())?;
                 (real, Some(Made::Counter { is_semaphore }))
             }
-            Object::Epoll(_) => (epoll::create(epoll::CreateFlags::CLOEXEC)?, Some(Made::Epoll)),
+            Object::Epoll(_) => {
+                (epoll::create(epoll::CreateFlags::CLOEXEC)?, Some(Made::Epoll(Default::default())))
+            }
             Object::MadeUp { ref path, ref text, has_been_read } => {
                 return Ok(MadeUpFile::open(path.to_vec(), flags, text, has_been_read)?);
             }
@@ -150,33 +159,31 @@ impl Builder<'_> {
         Ok(Description::made(real, made)?)
     }
 
-    fn pipe(&mut self, id: u64) -> Result<&OwnedFd> {
-        Ok(match self.pipes.entry(id) {
-            Entry::Occupied(entry) => &entry.into_mut().0,
-            Entry::Vacant(entry) => {
-                let (saved, (reader, writer)) =
-                    (&self.saved.pipes[&id], pipe_with(PipeFlags::CLOEXEC)?);
-                fcntl_setpipe_size(&writer, saved.capacity)?;
-                let mut writer = std::fs::File::from(writer);
-                writer.write_all(&saved.bytes)?;
-                &entry.insert((reader, writer.into())).0
-            }
-        })
+    fn pipe_end(&mut self, id: u64, access: OFlags) -> Result<OwnedFd> {
+        let pipe = match self.pipes.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.saved.pipes[&id].make()?.0),
+        };
+        let end = reopen(pipe, access)?;
+        let left = self.ends_left.get_mut(&id).expect("they were counted");
+        *left -= 1;
+        if *left == 0 {
+            self.pipes.remove(&id);
+        }
+        Ok(end)
     }
 
     /// Returns the socket, and the number of its new peer's inode.
-    fn socket(&mut self, own: u64, peer: u64, kind: u32, bytes: &[u8]) -> Result<(OwnedFd, u64)> {
-        if !self.sockets.contains_key(&own) {
-            let kind = SocketType::from_raw(kind);
-            let ends = net::socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None)?;
-            self.sockets.extend([(own, ends.0), (peer, ends.1)]);
+    fn socket(&mut self, id: u64) -> Result<(OwnedFd, u64)> {
+        if let Some(made) = self.sockets.remove(&id) {
+            return Ok(made);
         }
-        let (own, peer) = (&self.sockets[&own], &self.sockets[&peer]);
-        if !bytes.is_empty() {
-            let count = net::send(peer, bytes, SendFlags::DONTWAIT)?;
-            ensure!(count == bytes.len(), "a socket has no room for what it held");
-        }
-        Ok((own.try_clone()?, fs::fstat(peer)?.st_ino))
+        let saved = &self.saved.sockets[&id];
+        let saved_peer = self.saved.sockets.get(&saved.peer);
+        let (own, peer) = saved.make(saved_peer)?;
+        let (own_number, peer_number) = (fs::fstat(&own)?.st_ino, fs::fstat(&peer)?.st_ino);
+        self.sockets.extend(saved_peer.map(|_| (saved.peer, (peer, own_number))));
+        Ok((own, peer_number))
     }
 }
 
@@ -195,12 +202,8 @@ impl SavedDescription {
                 // Only one that may write can add them, and only a memfd's were the guest's doing.
                 let _ = fs::fcntl_add_seals(file, SealFlags::from_bits_retain(seals));
             }
-            Object::Socket { is_shut: true, .. } => net::shutdown(file, Shutdown::Read)?,
             Object::Epoll(ref watched) => {
-                for &(index, event) in watched {
-                    let events = epoll::EventFlags::from_bits_retain(event.events);
-                    epoll::add(file, &all[index], epoll::EventData::new_u64(event.data), events)?;
-                }
+                watched.iter().try_for_each(|&(it, event)| file.restore_watch(&all[it], event))?;
             }
             _ => {}
         }

@@ -144,3 +144,84 @@ fn a_listing_that_is_under_way_gives_each_name_once() {
     seen.sort();
     assert_eq!((seen.len(), seen), (22, all));
 }
+
+fn socket_pair(job: &Job, kind: i32) -> (Fd, Fd) {
+    let kind = (kind | libc::SOCK_NONBLOCK) as u32;
+    let FileReply::Pair(near, far) = job.call(FileCall::SocketPair { kind }) else { panic!() };
+    (near, far)
+}
+
+#[test]
+fn a_full_socket_returns_however_it_was_filled() {
+    for piece in [1, 4096, 20_000, 32_768, 36_000, 100_000, 1 << 20] {
+        let mut job = Job::start(Vec::new());
+        let (near, far) = socket_pair(&job, libc::SOCK_STREAM);
+        let fill = |job: &Job, fd| {
+            std::iter::from_fn(|| job.number(write(fd, &vec![7; piece])).ok()).sum::<u64>()
+        };
+        let held = [(far, fill(&job, near)), (near, fill(&job, far))];
+        job.checkpoint();
+        job.recover().unwrap();
+        for (fd, count) in held {
+            assert_eq!(job.bytes(read(fd, 1 << 20)).len() as u64, count);
+        }
+        assert_eq!(fill(&job, near), held[0].1, "its limit is as it was");
+    }
+}
+
+#[test]
+fn a_reset_and_a_shut_datagram_socket_return() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let ((reset, closed), (shut, _)) =
+        (socket_pair(&job, libc::SOCK_STREAM), socket_pair(&job, libc::SOCK_DGRAM));
+    job.put(reset, b"never read");
+    job.number(FileCall::Close(closed)).unwrap();
+    job.number(FileCall::Shutdown { fd: shut, how: libc::SHUT_WR }).unwrap();
+    for _ in 0..2 {
+        job.checkpoint();
+        job.recover().unwrap();
+    }
+    assert_eq!(job.number(read(reset, 1)), Err(Errno(libc::ECONNRESET)));
+    assert_eq!(job.number(write(shut, b"x")), Err(Errno(libc::EPIPE)));
+}
+
+#[test]
+fn one_packet_in_a_pipe_delays_a_checkpoint() {
+    let job = Job::start(Vec::new());
+    let flags = libc::O_DIRECT as u32;
+    let FileReply::Pair(_, writer) = job.call(FileCall::Pipe { flags }) else { panic!() };
+    job.put(writer, b"packet");
+    job.number(FileCall::Close(writer)).unwrap();
+    assert!(job.origin.cut().is_err_and(|why| why.0.contains("packets")));
+}
+
+#[test]
+fn a_one_shot_watch_that_has_fired_stays_quiet_until_it_is_armed() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::start(Vec::new());
+    let (epoll, (fd, writer)) =
+        (new_fd(&job, FileCall::Epoll { close_on_exec: false }), job.pipe());
+    let event = EpollEvent { events: (libc::EPOLLIN | libc::EPOLLONESHOT) as u32, data: 1 };
+    let control =
+        |job: &Job, operation| job.number(FileCall::EpollControl { epoll, operation, fd, event });
+    let fired = |job: &Job| {
+        let wait = FileCall::EpollWait { epoll, most: 4, timeout: Some(Duration::ZERO) };
+        let FileReply::EpollEvents(events) = job.call(wait) else { panic!() };
+        events.len()
+    };
+    control(&job, libc::EPOLL_CTL_ADD).unwrap();
+    job.number(FileCall::Close(writer)).unwrap();
+    assert_eq!(fired(&job), 1);
+    for _ in 0..2 {
+        job.checkpoint();
+        job.recover().unwrap();
+        assert_eq!(fired(&job), 0);
+    }
+    assert_eq!(control(&job, libc::EPOLL_CTL_ADD), Err(Errno(libc::EEXIST)));
+    control(&job, libc::EPOLL_CTL_MOD).unwrap();
+    assert_eq!([fired(&job), fired(&job)], [1, 0]);
+    job.recover().unwrap();
+    control(&job, libc::EPOLL_CTL_DEL).unwrap();
+    assert_eq!(control(&job, libc::EPOLL_CTL_MOD), Err(Errno(libc::ENOENT)));
+}
