@@ -113,9 +113,8 @@ fn cluster_sequential() {
 }
 
 #[test]
-fn cluster_with_delegations_at_random() {
+fn cluster_checkpointing_while_migrating_in_little_memory() {
     let churn = "--migrate-every 5ms --memory-per-node 4M --checkpoint-every 100ms";
-    let stats =
-        passes_on_cluster(&format!("--nodes 4 --placement spread --delegation random {churn}"));
-    assert!(stats.delegations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+    let stats = passes_on_cluster(&format!("--nodes 4 --placement spread {churn}"));
+    assert!(stats.checkpoints_committed > 0, "{stats:?}");
 }

@@ -75,15 +75,15 @@ def numbers(pattern, text):
 def hot_page(program, options, cores):
     figures = {}
     for link in LINKS if program == "mutex" else ["fast"]:
-        settings = {"DELEGATION": "auto", "REPEATS": "1", "TIME": str(options.seconds)}
+        settings = {"REPEATS": "1", "TIME": str(options.seconds)}
         settings["OPTIONS"] = f"--placement spread {LINKS[link]}"
         pattern = "counters:20" if program == "counters" else program
         text = run([ROOT / "scripts/bench-hot-pages", pattern], cores, env=os.environ | settings)
         figures[f"{link}_native"] = numbers(r"native +(\d+) operations", text)
-        figures[link] = numbers(r"auto +(\d+) operations", text)
+        figures[link] = numbers(r"spread +(\d+) operations", text)
         figures[f"{link}_transfers"] = numbers(r"(\d+) pages/s", text)
         if program == "mutex":
-            figures[f"{link}_wait"] = numbers(r"auto .*longest wait ([\d.]+)", text)
+            figures[f"{link}_wait"] = numbers(r"spread .*longest wait ([\d.]+)", text)
     return {"seconds": options.seconds, "figures": figures}
 
 

@@ -118,7 +118,6 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
         "calls_on_loan": total(|node| node.calls_on_loan),
-        "delegations": total(|node| node.delegations),
         "input_bytes_saved": total(|node| node.input_bytes_saved),
         "calls_on_lines": total(|node| node.calls_on_lines),
         "evicted_pages": total(|node| node.evicted_pages),

@@ -4,7 +4,6 @@
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
 //! and are simulated with random ones.
 
-pub mod delegation;
 mod eviction;
 mod fetching;
 mod flood;

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Body, Goal, Host, Message, NoRoom, Outcome, Ran, Shard};
+use tessellate_protocol::coherence::{Body, Goal, Host, Message, NoRoom, Outcome, Shard};
 use tessellate_protocol::futex::Answer;
-use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet, Update, Word};
+use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, PageSet};
 
 const ROUNDS: usize = 50;
 
@@ -27,12 +27,6 @@ impl Host for Post {
     fn copy(&mut self, _: Extent, _: PageSet) {}
     fn remove(&mut self, _: Extent, _: PageSet) {}
     fn load(&mut self, _: Addr) -> u32 { 0 }
-    fn ran(&mut self, _: Ticket, _: Ran) {}
-    fn load_word(&mut self, _: Word) -> Option<u64> { None }
-    fn perform(&mut self, _: Addr, _: Update, _: &mut u64) -> Option<u64> { None }
-    fn word_in(_: &(), _: Word) -> u64 { 0 }
-    fn set_word_in(_: &mut (), _: Word, _: u64) {}
-    fn may_split(&mut self, _: Page) -> bool { false }
     fn preserve(&mut self, _: Extent, _: PageSet) {}
     fn withhold(&mut self, _: Extent, _: PageSet) -> PageSet { PageSet::EMPTY }
 }

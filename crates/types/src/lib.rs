@@ -10,7 +10,6 @@ mod segment;
 mod time;
 mod tree;
 mod usage;
-mod word;
 
 pub use address::{Addr, PAGE_SIZE, Span};
 pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
@@ -22,4 +21,3 @@ pub use segment::{Author, Block, Segment};
 pub use time::JobTime;
 pub use tree::Tree;
 pub use usage::{Capacity, Overhead, Usage};
-pub use word::{Change, Update, Word};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
 use serde::{Deserialize, Serialize};
-pub use shortcuts::{Consistency, Delegating, Placement, Shortcuts};
+pub use shortcuts::{Consistency, Placement, Shortcuts};
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Interrupted, Program};
 use tessellate_net::{Loss, Packing};
@@ -118,8 +118,6 @@ pub struct NodeStats {
     pub directory_requests: u64,
     /// Pages whose content arrived from another node.
     pub page_transfers: u64,
-    /// Accesses that were made without their page being mapped here.
-    pub delegations: u64,
     pub evicted_pages: u64,
     /// First touches that were answered with a huge frame.
     pub huge_first_touches: u64,

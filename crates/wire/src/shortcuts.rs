@@ -103,20 +103,6 @@ pub struct Shortcuts {
     /// Run the program's threads this much nicer than those that serve pages
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub guest_nice: u8,
-    /// When to send an access to its page instead of fetching the page
-    #[arg(long = "delegation", value_name = "WHEN", value_enum, default_value = "auto")]
-    #[arg(overrides_with = "delegating")]
-    pub delegating: Delegating,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
-pub enum Delegating {
-    /// For pages that keep bouncing, while it pays; a thread's own words are lent to its node
-    Auto,
-    /// Always fetch the page
-    Never,
-    /// For testing: whenever chance says so
-    Random,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

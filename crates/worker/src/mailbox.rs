@@ -9,7 +9,7 @@ use std::time::Duration;
 use antidote::{Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
-use tessellate_protocol::coherence::{Outcome, Ran};
+use tessellate_protocol::coherence::Outcome;
 use tessellate_protocol::{Ticket, futex};
 
 use crate::network::peer::Response;
@@ -23,7 +23,6 @@ const ROW: usize = 256;
 pub enum Mail {
     Pages(Outcome),
     Futex(futex::Answer),
-    Delegation(Ran),
     Peer(Response),
     Origin(Result<Reply, Interrupted>),
 }

@@ -16,7 +16,6 @@ pub struct Stats {
     #[serde(default)]
     pub placements: Vec<Placement>,
     #[serde(default)]
-    pub delegations: u64,
     pub nodes: Vec<NodeStats>,
 }
 

@@ -71,9 +71,3 @@ fn cluster_in_sequential_mode_stays_so_while_it_gathers_and_spreads() {
     // Gathered on one core, threads do not race, and get through 2,000 trials in one turn.
     obeys("sequential consistency", &format!("--trials 20000 -- {cluster}"));
 }
-
-#[test]
-fn cluster_with_delegations_at_random_is_sequentially_consistent() {
-    let cluster = "--nodes 3 --placement spread --migrate-every 5ms --consistency sequential";
-    obeys("sequential consistency", &format!("--trials 2000 -- {cluster} --delegation random"));
-}

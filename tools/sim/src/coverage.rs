@@ -63,16 +63,6 @@ pub enum Mark {
     VisitMissedOwner,
     WaitersMovedWithPage,
 
-    DelegationRanElsewhere,
-    DelegationRanOnBorrowedWord,
-    DelegationLoadedFromWholePage,
-    DelegationDeclined,
-    DelegationWithoutRights,
-    WordLent,
-    WordReturned,
-    ReclaimOvertookWord,
-    MendedForCut,
-
     RightsRevoked,
     RightsLostInFault,
     AccessRefused,

@@ -21,8 +21,6 @@ pub struct Sample {
     pub useful: f64,
     /// Spent spinning, polling, or in the runtime on a thread's behalf.
     pub wasted: f64,
-    /// The part of that which went on the traps of delegated accesses.
-    pub delegating: f64,
     /// Threads that are running or waiting for a core.
     pub awake: f64,
     /// Threads that are waiting for another node.
@@ -81,7 +79,6 @@ impl<'a> Sum<&'a Sample> for Sample {
         nodes.fold(Sample::default(), |mut all, node| {
             all.useful += node.useful;
             all.wasted += node.wasted;
-            all.delegating += node.delegating;
             all.awake += node.awake;
             all.stalled += node.stalled;
             all.cold_waits += node.cold_waits;

@@ -11,9 +11,6 @@ use super::{Sample, Spot};
 
 /// The scouts do well if they do this share of what they would at home.
 const EFFICIENT: f64 = 0.6;
-/// Traps for delegated accesses cost each node the same however many there are, so a job that only
-/// breaks even on two nodes gains on four. This share of them counts as work.
-const TRAPS_EXCUSED: f64 = 0.5;
 /// For how long they must do well. One tick would not do: a sample may be older than the move.
 const CONVINCING: f64 = 0.05;
 /// A job that keeps this speed is not being harmed.
@@ -110,8 +107,7 @@ impl Scouts {
         }
 
         let thrives = |threads: &Sample| {
-            let excused = threads.delegating.min(threads.wasted) * TRAPS_EXCUSED;
-            threads.running() * (threads.useful_share() + excused / threads.cpu().max(f64::EPSILON))
+            threads.running() * threads.useful_share()
                 > EFFICIENT * self.pace * (threads.awake + threads.stalled)
         };
         let is_gaining = is_crowded && thrives(away) && thrives(all);

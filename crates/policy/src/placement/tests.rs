@@ -96,7 +96,6 @@ impl Job {
         let cpu = (threads - stalled).min(8.0);
         let useful = if phase.spins { cpu * efficiency } else { cpu };
         Sample {
-            delegating: 0.0,
             useful,
             wasted: cpu - useful,
             awake: threads - stalled,

@@ -31,12 +31,10 @@ pub struct Piece {
 }
 
 impl<C> Shard<C> {
-    /// Whether this node awaits no pages, and has none split. Once that holds on every node, with nothing left to start
+    /// Whether this node awaits no pages. Once that holds on every node, with nothing left to start
     /// a transfer, each page has exactly one owner.
     pub fn awaits_nothing(&self) -> bool {
-        self.lines
-            .values()
-            .all(|line| line.transfers.is_empty() && line.parts.split_pages().is_empty())
+        self.lines.values().all(|line| line.transfers.is_empty())
     }
 
     /// Makes a cut. No thread runs and no transfer is under way on any node until all have done so,
@@ -46,8 +44,6 @@ impl<C> Shard<C> {
     pub fn cut(&mut self, can_reuse: impl Fn(Extent) -> bool) -> Vec<Piece> {
         let mut pieces = Vec::new();
         assert!(self.awaits_nothing(), "a cut during a transfer");
-        let is_whole = |line: &Line<C>| line.parts.split_pages().is_empty();
-        assert!(self.lines.values().all(is_whole), "a cut of a split page");
         for (&extent, standing) in &mut self.standings {
             let (has, last) = (standing.has, standing.last_cut);
             assert!(!last.owed, "a cut out of turn");

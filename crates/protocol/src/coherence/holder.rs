@@ -23,7 +23,7 @@ impl<C> Line<C> {
 
     fn pinned_against(&self, goal: Goal) -> PageSet {
         let pins = self.pins.iter().filter(|pin| goal != Goal::Read || pin.goal == Goal::Write);
-        self.parts.split_pages() | pins.map(|pin| pin.pages).collect()
+        pins.map(|pin| pin.pages).collect()
     }
 
     fn serve<H: Host<Content = C>>(&mut self, site: &mut Site<H>, recall: Recall, pinned: PageSet) {

@@ -1,6 +1,6 @@
-use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Update, Word};
+use tessellate_types::{Access, Addr, Extent, NodeId, PageSet};
 
-use super::{Message, Ran};
+use super::Message;
 use crate::Ticket;
 use crate::futex::Answer;
 
@@ -19,8 +19,6 @@ pub trait Host {
     fn resolve(&mut self, ticket: Ticket, outcome: Outcome);
     /// News of a futex operation that started here.
     fn answer(&mut self, ticket: Ticket, answer: Answer);
-    /// A delegation that started here has ended.
-    fn ran(&mut self, ticket: Ticket, ran: Ran);
 
     /// Takes at least `least` and at most `most` frames from the node's budget, and says how many.
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom>;
@@ -38,22 +36,12 @@ pub trait Host {
     /// The word is in an installed page.
     fn load(&mut self, word: Addr) -> u32;
 
-    /// One load from an installed page, unless this node has no right to read it.
-    fn load_word(&mut self, word: Word) -> Option<u64>;
-    /// Applies the update to a word's value, unless this node has no right to such an access there.
-    fn perform(&mut self, addr: Addr, update: Update, value: &mut u64) -> Option<u64>;
-    /// `content` is of the word's page alone.
-    fn word_in(content: &Self::Content, word: Word) -> u64;
-    fn set_word_in(content: &mut Self::Content, word: Word, value: u64);
-
     /// Saves these pages for the checkpoint that is being written. They are write-protected.
     fn preserve(&mut self, extent: Extent, pages: PageSet);
 
     /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;
-    /// Policy: whether this node would have its own threads trap at every access to the page.
-    fn may_split(&mut self, page: Page) -> bool;
 }
 
 /// How an `acquire` ended.

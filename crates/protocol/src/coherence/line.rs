@@ -5,7 +5,6 @@ use tessellate_types::{Access, PageSet};
 use super::cut::LastCut;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
-use super::split::Parts;
 use super::tree::Relay;
 use super::{Host, NoRoom, Site};
 use crate::Ticket;
@@ -77,7 +76,6 @@ pub(super) struct Line<C> {
     pub bequests: Vec<Recall>,
     pub relays: Vec<Relay>,
     pub last_cut: LastCut,
-    pub parts: Parts<C>,
 }
 
 impl<C> Default for Line<C> {
@@ -92,7 +90,6 @@ impl<C> Default for Line<C> {
             bequests: Vec::new(),
             relays: Vec::new(),
             last_cut: LastCut::default(),
-            parts: Parts::default(),
         }
     }
 }
@@ -208,7 +205,6 @@ impl<C> Line<C> {
             && self.recalls.is_empty()
             && self.bequests.is_empty()
             && self.relays.is_empty()
-            && !self.parts.holds_visits()
     }
 
     /// Whether its [`Standing`] says everything.
@@ -224,13 +220,12 @@ impl<C> Line<C> {
             recalls: _,
             bequests: _,
             relays: _,
-            parts,
         } = self;
-        self.is_settled() && pins.is_empty() && parts.is_empty() && *queue == Queue::default()
+        self.is_settled() && pins.is_empty() && *queue == Queue::default()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.is_settled() && self.has.held.is_empty() && !self.parts.borrows()
+        self.is_settled() && self.has.held.is_empty()
     }
 }
 

@@ -2,7 +2,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_types::{Access, Extent, NodeId, PageSet};
 
-use super::SplitMessage;
 use crate::Ticket;
 use crate::futex::{Answer, Queue, Visit};
 
@@ -53,17 +52,11 @@ pub enum Body<C> {
     /// Home to a requester: a recall of the page that it is waiting for, or has just been given.
     Bequest(Recall),
     /// Home to a sharer, for a read: answer in the owner's place, or else pass the recall on to it.
-    Supply {
-        owner: NodeId,
-        recall: Recall,
-    },
+    Supply { owner: NodeId, recall: Recall },
     /// Home or sharer to sharer.
     Branch(Branch),
     /// Sharer to the sharer that sent it a branch: every copy in it is gone, bar these.
-    Ack {
-        grant: Grant,
-        still_shared: PageSet,
-    },
+    Ack { grant: Grant, still_shared: PageSet },
     /// Holder to requester; or home to requester, if no holder has to be asked.
     Part(Part<C>),
     /// Requester to home.
@@ -74,7 +67,6 @@ pub enum Body<C> {
     Forwarded(NodeId, Box<Body<C>>),
     /// To the owner. If the page has moved on, it is routed again.
     Visit(Visit),
-    Split(SplitMessage),
     /// To the node where these futex operations started.
     Answer(SmallVec<[Ticket; 2]>, Answer),
 }

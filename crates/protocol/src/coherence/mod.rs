@@ -30,7 +30,6 @@
 //! Writers that queue for a page pass it straight on to their `heirs`.
 //!
 //! A job that runs on one node has that node do every home's work: see `custody`.
-//! An access can also go to the page, which its owner may then `split` into words.
 //!
 //! # Progress
 //!
@@ -48,7 +47,6 @@ mod host;
 mod line;
 mod message;
 mod requester;
-mod split;
 mod supply;
 mod tree;
 mod visit;
@@ -63,7 +61,6 @@ pub use host::{Host, NoRoom, Outcome};
 pub use line::Holdings;
 use line::{Line, Standing};
 pub use message::{Body, Goal, Message, Need, Request};
-pub use split::{Delegation, Ran, SplitMessage};
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -214,9 +211,6 @@ impl<C> Shard<C> {
             Body::Visit(visit) => {
                 self.with_line(host, extent, |line, site| line.visit(site, visit))
             }
-            Body::Split(news) => {
-                self.with_line(host, extent, |line, site| line.on_split_message(site, from, news));
-            }
             Body::Answer(tickets, answer) => {
                 tickets.into_iter().for_each(|ticket| host.answer(ticket, answer));
             }
@@ -233,9 +227,7 @@ impl<C> Shard<C> {
 
     /// Whether another node is waiting for a pin in this extent to be released.
     pub fn is_contended(&self, extent: Extent) -> bool {
-        self.lines
-            .get(&extent)
-            .is_some_and(|line| !line.recalls.is_empty() || line.parts.holds_visits())
+        self.lines.get(&extent).is_some_and(|line| !line.recalls.is_empty())
     }
 
     /// The extents from `first` to `last` that have been touched, and whose entries are here.
@@ -266,7 +258,6 @@ impl<C> Shard<C> {
         let line = self.lines.entry(extent).or_default();
         (line.has, line.last_cut) = (standing.has, standing.last_cut);
         let result = change(line, site);
-        line.serve_parts(site);
         line.serve_recalls(site);
         line.serve_waiters(site);
         line.check();

@@ -30,8 +30,7 @@ impl<C> Line<C> {
             return;
         }
         // No new pins on a page that another node is waiting for, or it might wait for ever.
-        let leaving =
-            self.parts.busy_pages() | self.recalls.iter().map(|recall| recall.pages).collect();
+        let leaving: PageSet = self.recalls.iter().map(|recall| recall.pages).collect();
         let mut blocked = leaving | self.asked();
 
         let mut waiting = std::mem::take(&mut self.waiting);

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
-use tessellate_types::{Addr, Change, NodeId, Update, Word};
+use tessellate_types::{Addr, NodeId};
 
 use super::line::Line;
 use super::message::Body;
-use super::{Host, Ran, Shard, Site};
+use super::{Host, Shard, Site};
 use crate::Ticket;
 use crate::futex::{ANY_BITSET, Answer, Op, Requeue, Visit, Waiter};
 
@@ -48,18 +48,12 @@ impl<C> Shard<C> {
 impl<C> Line<C> {
     pub fn visit<H: Host<Content = C>>(&mut self, site: &mut Site<H>, visit: Visit) {
         let Visit { node, ticket, word, op } = visit;
-        if self.hold_back(site, visit) {
-            return;
-        }
-        if let Op::Delegation(delegation) = op {
-            return self.run_delegation(site, visit, delegation);
-        }
         let resident = self.has.resident.contains(visit.slot());
 
         // Any copy holds the latest store, so any copy can turn a waiter away.
         if let Op::Wait { expected, .. } = op
             && resident
-            && self.load(site, word) != expected
+            && site.host.load(word) != expected
         {
             return site.answer(node, ticket, Answer::Mismatch);
         }
@@ -83,15 +77,6 @@ impl<C> Line<C> {
                     site.answer(node, ticket, Answer::Cancelled { hops });
                 }
             }
-            Op::Delegation(_) => unreachable!("it has been run"),
-        }
-    }
-
-    fn load<H: Host<Content = C>>(&self, site: &mut Site<H>, word: Addr) -> u32 {
-        let load = Update { bytes: 4, change: Change::Keep };
-        match self.unlent::<H>(Word::around(word)) {
-            Some(mut value) => load.apply(word, &mut value) as u32,
-            None => site.host.load(word),
         }
     }
 
@@ -129,7 +114,6 @@ impl Visit {
         match self.op {
             Op::Wait { .. } => site.answer(self.node, self.ticket, Answer::Blank),
             Op::Wake { .. } => site.answer(self.node, self.ticket, Answer::Woke(0)),
-            Op::Delegation(_) => site.report(self, Ran::Unable, None),
             Op::Cancel => {}
         }
     }

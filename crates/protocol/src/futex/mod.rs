@@ -14,7 +14,6 @@ pub use sleeper::{End, Sleeper, Step};
 use tessellate_types::{Addr, NodeId};
 
 use crate::Ticket;
-use crate::coherence::Delegation;
 
 pub const ANY_BITSET: u32 = u32::MAX;
 
@@ -27,8 +26,6 @@ pub enum Op {
     Wake { count: u32, bitset: u32, neighbours_first: bool },
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
-    /// No futex operation, but it finds the owner in the same way.
-    Delegation(Delegation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

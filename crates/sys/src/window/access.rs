@@ -11,16 +11,12 @@ use crate::{PageFault, PartialCopy};
 
 global_asm!(
     ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_access_end",
-    ".globl tessellate_load_wide",
     "tessellate_copy:",
     "    mov rcx, rdx",
     "    rep movsb",
     "    jmp tessellate_access_end",
     "tessellate_load:",
     "    mov ecx, [rdi]",
-    "    jmp tessellate_access_end",
-    "tessellate_load_wide:",
-    "    mov rcx, [rdi]",
     "    jmp tessellate_access_end",
     "tessellate_exchange:",
     "    mov eax, esi",
@@ -39,7 +35,6 @@ unsafe extern "C" {
     /// Returns how many bytes were left.
     fn tessellate_copy(to: u64, from: u64, len: usize, _: u64, fault: &mut Outcome) -> usize;
     fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
-    fn tessellate_load_wide(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u64;
     fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_access_end();
 }
@@ -68,11 +63,6 @@ pub fn read(window: Span, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy
 pub fn load(window: Span, word: Addr) -> Result<u32, PageFault> {
     // SAFETY: it only reads, and a fault is recovered.
     on_word(window, word, Access::Read, |fault| unsafe { tessellate_load(word.0, 0, 0, 0, fault) })
-}
-
-pub fn load_wide(window: Span, word: Addr) -> Result<u64, PageFault> {
-    // SAFETY: it only reads, and a fault is recovered.
-    on_word(window, word, Access::Read, |it| unsafe { tessellate_load_wide(word.0, 0, 0, 0, it) })
 }
 
 /// # Safety

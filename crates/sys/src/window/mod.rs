@@ -212,10 +212,6 @@ impl Window {
         access::load(self.span(), word)
     }
 
-    pub fn try_load_u64(&self, word: Addr) -> Result<u64, PageFault> {
-        access::load_wide(self.span(), word)
-    }
-
     /// Returns the value that it found. It needs the page writable even if that is not `expected`.
     pub fn try_compare_exchange_u32(
         &self,

@@ -13,18 +13,13 @@ fn spread(options: &str, command: &str) -> Stats {
 }
 
 #[test]
-fn counters_in_one_page_are_delegated_and_survive_cuts_and_migrations() {
+fn counters_in_one_page_survive_cuts_and_migrations() {
     let stats = spread("--checkpoint-every 200ms --migrate-every 50ms", "hot-page counters 4 2");
-    assert!(stats.delegations > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+    assert!(stats.checkpoints_committed > 0, "{stats:?}");
 }
 
 #[test]
-fn nothing_is_delegated_if_that_is_turned_off() {
-    assert_eq!(spread("--delegation never", "hot-page counters 4 1").delegations, 0);
-}
-
-#[test]
-fn a_barrier_holds_while_its_words_are_lent_at_random() {
-    let stats = spread("--delegation random --migrate-every 5ms", "crowd barrier 12 50");
-    assert!(stats.delegations > 0, "{stats:?}");
+fn a_barrier_holds_while_its_threads_migrate() {
+    let stats = spread("--migrate-every 5ms", "crowd barrier 12 50");
+    assert!(stats.migrations > 0, "{stats:?}");
 }

@@ -54,7 +54,6 @@ impl Keeper {
                 node.roster.await_arrivals(arrivals);
                 node.memory.refuse_offers(true);
                 node.surrender(None);
-                node.mend_split_pages();
                 while !(node.memory.awaits_nothing() && node.authority.lock().is_settled()) {
                     thread::sleep(SETTLE_POLL);
                 }

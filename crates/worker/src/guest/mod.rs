@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use calls::fork::UndoLog;
 use fault::Miss;
-use fault::delegate::Experience;
 use fault::grip::Grip;
 use fault::stall::Stall;
 use hosts::Host;
@@ -63,7 +62,6 @@ struct Guest {
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     is_spinning: bool,
     stall: Stall,
-    experience: Experience,
     /// The last thread that this one made over a line, which the launcher takes to start here, and
     /// how many pokes the node had missed before that.
     announced: Cell<Option<(Tid, u64)>>,
@@ -132,7 +130,6 @@ impl Guest {
             latency: Latency::default(),
             is_spinning: false,
             stall: Stall::default(),
-            experience: Experience::default(),
             announced: Cell::new(None),
             undo: None,
         }
@@ -198,9 +195,6 @@ impl Guest {
                 Flow::Resume
             }
             Trap::Stepped => Flow::Resume,
-            Trap::Fault(fault) if self.run_delegations(&mut thread.registers, fault) => {
-                Flow::Resume
-            }
             Trap::Fault(fault) => match self.on_fault(&thread.registers, fault) {
                 Ok(()) => {
                     self.stall.on_fault(&thread.registers, fault);

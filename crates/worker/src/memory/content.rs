@@ -2,7 +2,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tessellate_sys::Window;
-use tessellate_types::{Access, Extent, PAGE_SIZE, PageSet, Word};
+use tessellate_types::{Access, Extent, PAGE_SIZE, PageSet};
 
 const PAGE: usize = PAGE_SIZE as usize;
 
@@ -48,19 +48,6 @@ impl Content {
         }
         bytes.truncate(stored.count() as usize * PAGE);
         Content { stored, bytes }
-    }
-
-    /// This is the content of the word's page alone.
-    pub fn word(&self, word: Word) -> u64 {
-        let from = self.bytes.get(word.addr().offset_in_page() as usize..);
-        from.and_then(<[u8]>::first_chunk).map_or(0, |bytes| u64::from_le_bytes(*bytes))
-    }
-
-    pub fn set_word(&mut self, word: Word, value: u64) {
-        self.stored = word.addr().page().as_set();
-        self.bytes.resize(PAGE, 0);
-        let offset = word.addr().offset_in_page() as usize;
-        self.bytes[offset..][..size_of::<u64>()].copy_from_slice(&value.to_le_bytes());
     }
 
     pub fn install(&self, window: &Window, extent: Extent, pages: PageSet, access: Access) {

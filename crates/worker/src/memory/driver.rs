@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Body, Host, Message, NoRoom, Outcome, Ran};
+use tessellate_protocol::coherence::{Host, Message, NoRoom, Outcome};
 use tessellate_protocol::futex::Answer;
-use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet, Span, Update, Word};
+use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
 use super::{Content, Notes};
 use crate::mailbox::Mail;
@@ -20,7 +20,6 @@ pub struct Driver<'a> {
     pub(super) notes: &'a mut Notes,
     pub(super) last_taken: Option<(Extent, PageSet)>,
     pub(super) wakes: &'a mut u64,
-    pub(super) diverted: Option<Vec<(NodeId, Message<Content>)>>,
     /// The next pages to be installed are there already, in frames that were reserved.
     pub(super) in_place: bool,
     /// Delivered when the step is over.
@@ -32,13 +31,6 @@ fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
 }
 
 impl Driver<'_> {
-    /// Returns the visits that `steps` would have sent to other nodes.
-    pub fn divert(&mut self, steps: impl FnOnce(&mut Self)) -> Vec<(NodeId, Message<Content>)> {
-        self.diverted = Some(Vec::new());
-        steps(self);
-        self.diverted.take().unwrap_or_default()
-    }
-
     /// A page that is protected and then dropped was taken once.
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
@@ -69,11 +61,6 @@ impl Host for Driver<'_> {
             self.node.stats.note_arrival(&message);
             return self.to_self.push_back(message);
         }
-        if let (Some(diverted), Body::Visit(_) | Body::Route(_)) =
-            (&mut self.diverted, &message.body)
-        {
-            return diverted.push((to, message));
-        }
         self.node.stats.page_transfers.add(message.content_pages());
         errands::send(to, Peer::Coherence(message));
     }
@@ -85,10 +72,6 @@ impl Host for Driver<'_> {
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         *self.wakes += u64::from(answer == Answer::Woken);
         errands::wake(self.node.post.leave(ticket, Mail::Futex(answer)));
-    }
-
-    fn ran(&mut self, ticket: Ticket, ran: Ran) {
-        errands::wake(self.node.post.leave(ticket, Mail::Delegation(ran)));
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
@@ -139,28 +122,6 @@ impl Host for Driver<'_> {
             self.node.window.copy_out(word, &mut bytes);
             u32::from_ne_bytes(bytes)
         })
-    }
-
-    fn load_word(&mut self, word: Word) -> Option<u64> {
-        self.node.window.try_load_u64(word.addr()).ok()
-    }
-
-    /// A right that is revoked after this look cannot be seen to have been: whoever next wants
-    /// the word needs this shard.
-    fn perform(&mut self, addr: Addr, update: Update, value: &mut u64) -> Option<u64> {
-        self.node.view.allows(addr, update.access()).then(|| update.apply(addr, value))
-    }
-
-    fn word_in(content: &Content, word: Word) -> u64 {
-        content.word(word)
-    }
-
-    fn set_word_in(content: &mut Content, word: Word, value: u64) {
-        content.set_word(word, value);
-    }
-
-    fn may_split(&mut self, page: Page) -> bool {
-        self.node.may_split(page)
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {

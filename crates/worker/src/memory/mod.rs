@@ -2,7 +2,7 @@
 //!
 //! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
 //! - The [`view`] says which addresses may be touched, and [`frames`] how many pages may be here.
-//! - Pages are kept by [`holds`], and leave by [`eviction`] or [`discard`]. The [`hot`] ones may be split.
+//! - Pages are kept by [`holds`], and leave by [`eviction`] or [`discard`].
 //! - When a job is gathered, one node takes [`custody`] of the directory, and may [`mod@reclaim`] pages.
 
 mod content;
@@ -12,7 +12,6 @@ mod driver;
 mod eviction;
 mod frames;
 mod holds;
-mod hot;
 mod huge;
 mod reclaim;
 mod shard;
@@ -29,8 +28,6 @@ pub use eviction::{adopt, evict};
 use frames::Frames;
 use holds::Alarms;
 pub use holds::end_holds;
-use hot::HotPages;
-pub use hot::by_chance;
 use huge::Unsettled;
 pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
@@ -55,7 +52,6 @@ pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 pub struct Memory {
     shards: Vec<Mutex<ShardState>>,
     pub frames: Frames,
-    pub hot: HotPages,
     pub updates: Mutex<Updates>,
     pub lookups: Mutex<Lookups>,
     bets: Mutex<HugeBets>,
@@ -84,7 +80,6 @@ impl Memory {
         Memory {
             shards: (0..SHARDS).map(shard).collect(),
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
-            hot: HotPages::default(),
             updates: Mutex::default(),
             lookups: Mutex::default(),
             bets: Mutex::new(HugeBets::new(

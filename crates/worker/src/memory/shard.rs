@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::coherence::{Goal, Holdings, Shard};
-use tessellate_types::{Access, Addr, Extent, Page, PageSet};
+use tessellate_types::{Addr, Extent, Page, PageSet};
 
 use super::driver::Driver;
 use super::holds::Hold;
@@ -91,7 +91,6 @@ impl Locked {
             notes,
             wakes,
             last_taken: None,
-            diverted: None,
             in_place: false,
             to_self: VecDeque::new(),
         };
@@ -109,12 +108,6 @@ impl Locked {
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
         self.state.protocol.holdings(extent)
-    }
-
-    /// Whether this node may access the page in this way, and has not split it.
-    pub fn holds_whole(&self, page: Page, access: Access) -> bool {
-        let split = self.state.protocol.split_pages(page.extent());
-        (self.holdings(page.extent()).meeting(access.into()) - split).contains(page.slot())
     }
 
     pub fn wakes(&self) -> u64 {

@@ -3,7 +3,7 @@
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
-use tessellate_types::{Access, Addr, Mapping, Page, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Addr, Mapping, Page, Prot, Region, Sharing, Span, WINDOW};
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
@@ -43,10 +43,6 @@ impl View {
 
     pub fn region(&self, addr: Addr) -> Option<Region> {
         self.state.read().regions.at(addr)
-    }
-
-    pub fn allows(&self, addr: Addr, access: Access) -> bool {
-        self.region(addr).is_some_and(|region| region.mapping.prot.allows(access))
     }
 
     /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.

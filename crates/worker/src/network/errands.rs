@@ -66,10 +66,6 @@ pub fn wake(sleeper: Option<Thread>) {
     ERRANDS.with_borrow_mut(|errands| errands.sleepers.extend(sleeper));
 }
 
-pub fn run(node: &Node) {
-    ERRANDS.with_borrow_mut(|errands| errands.run(node));
-}
-
 /// A receiver has dealt with all that has come.
 pub fn on_lull(node: &Node) {
     ERRANDS.with_borrow_mut(|errands| errands.end_round(node));

@@ -13,11 +13,9 @@ use tessellate_types::JobTime;
 pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
-    delegating: Nanoseconds,
     cold_waits: Nanoseconds,
     table_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
-    curable_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
     fetches: Fetches,
 }
@@ -56,20 +54,6 @@ impl Meter {
         self.table_waits.add(waited);
     }
 
-    /// A thread waited for an access to be run on another node, as it will have to again.
-    pub fn on_delegation(&self, waited: Duration) {
-        self.repeat_waits.add(waited);
-    }
-
-    /// A wait that has been counted is of a kind that may end, so it is no repeat after all.
-    pub fn on_curable_wait(&self, waited: Duration) {
-        self.curable_waits.add(waited);
-    }
-
-    pub fn on_delegation_traps(&self, time: Duration) {
-        self.delegating.add(time);
-    }
-
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
         self.fetches.forget();
@@ -77,15 +61,12 @@ impl Meter {
 
     /// Fills in the sample's times and spots, and starts the next tick.
     pub fn read(&self, elapsed: Duration, sample: Sample) -> Sample {
-        let repeats = self.repeat_waits.take_over(elapsed);
-        let curable = self.curable_waits.take_over(elapsed).min(repeats);
         Sample {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
-            delegating: self.delegating.take_over(elapsed),
-            cold_waits: self.cold_waits.take_over(elapsed) + curable,
+            cold_waits: self.cold_waits.take_over(elapsed),
             table_waits: self.table_waits.take_over(elapsed),
-            repeat_waits: repeats - curable,
+            repeat_waits: self.repeat_waits.take_over(elapsed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample
         }

@@ -101,7 +101,6 @@ impl Node {
                 self.pass_width_down(width);
                 let era = placer.era.fetch_add(1, SeqCst) + 1;
                 placer.meter.iter().for_each(Meter::forget_fetches);
-                self.memory.hot.forget();
                 self.roster.forget_hands();
                 let before = placer.width.swap(width, SeqCst);
                 if width < before {

@@ -14,7 +14,6 @@ use tessellate_wire::{Decision, NodeStats};
 pub struct Stats {
     pub directory_requests: Counter,
     pub page_transfers: Counter,
-    pub delegations: Counter,
     pub evicted_pages: Counter,
     pub origin_calls: Counter,
     pub huge_first_touches: Counter,
@@ -68,7 +67,6 @@ impl Stats {
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),
             page_transfers: self.page_transfers.get(),
-            delegations: self.delegations.get(),
             evicted_pages: self.evicted_pages.get(),
             origin_calls: self.origin_calls.get(),
             input_bytes_saved: self.input_bytes_saved.get(),

@@ -79,7 +79,6 @@ fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     let mut options = vec![format!("--checkpoint-every={}ms", plan.checkpoint_every_ms)];
     options.extend(plan.migrates.then(|| "--migrate-every=20ms".into()));
     options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
-    options.extend(plan.delegates_at_random().then(|| "--delegation=random".into()));
     options.extend(plan.tree.options().iter().map(|&option| option.into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));
     options

@@ -130,11 +130,6 @@ impl Plan {
         self.workload == Workload::Ledger && self.nodes >= 4 && self.seed.is_multiple_of(2)
     }
 
-    /// Then pages are split, and words are on loan, when a cut or a fault comes.
-    pub fn delegates_at_random(&self) -> bool {
-        self.workload == Workload::Ledger && self.seed.is_multiple_of(3)
-    }
-
     pub fn has_clock_jumps(&self) -> bool {
         self.blows.iter().any(|blow| blow.fault == ClockJump)
     }

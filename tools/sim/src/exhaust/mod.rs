@@ -115,7 +115,7 @@ impl Model for Search {
             state.cluster.lend_rights();
         }
         let mut starts = scenario.plan.first_events().map(Memo::new);
-        let plain = Scenario { want: PageSet::EMPTY, delegations: None, ..scenario.clone() };
+        let plain = Scenario { want: PageSet::EMPTY, ..scenario.clone() };
         let mut parked = Vec::new();
         for start in starts.by_ref().take(scenario.setting_up) {
             state.pending.push(start);
@@ -204,10 +204,6 @@ impl Driver for Choices<'_> {
     /// The one store that could do harm, just after a copy, happens regardless.
     fn races(&mut self) -> bool {
         false
-    }
-
-    fn delegation(&mut self) -> Option<bool> {
-        self.scenario.delegations
     }
 
     fn dawdles(&mut self) -> bool {

@@ -19,8 +19,6 @@ pub struct Scenario {
     pub(super) want: PageSet,
     /// What a holder may choose to withhold, each time.
     pub(super) withholdings: Vec<PageSet>,
-    /// Whether every access that can be is a delegation, and whether those ask for their words.
-    pub(super) delegations: Option<bool>,
     pub(super) must_reach: Vec<Mark>,
 }
 
@@ -37,7 +35,6 @@ impl Scenario {
             rights_lent: true,
             want: PageSet::EMPTY,
             withholdings: vec![PageSet::EMPTY],
-            delegations: None,
             must_reach: Vec::new(),
         }
     }
@@ -88,10 +85,6 @@ impl Scenario {
     /// Every request wants these pages too, and every holder may keep them.
     pub(super) fn wanting(self, want: PageSet) -> Scenario {
         Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }
-    }
-
-    pub(super) fn borrowing_words(self) -> Scenario {
-        Scenario { delegations: Some(true), ..self }
     }
 
     pub(super) fn subletting(mut self) -> Scenario {

@@ -19,7 +19,7 @@ impl Step<'_> {
             let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
             frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
         };
-        let mapped = has.resident - node.shard.split_pages(extent);
+        let mapped = has.resident;
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
         // A cut leaves Modified pages protected.
         let agree = allowing(Access::Read) == mapped
@@ -31,7 +31,6 @@ impl Step<'_> {
             require!(self.oracle, met || !claim.pinned, "{me} lost a pinned page");
         }
 
-        self.check_keepers(me, extent);
         if had.held.covers(has.held)
             && had.owned.covers(has.owned)
             && had.writable.covers(has.writable)
@@ -74,8 +73,7 @@ impl Cluster {
             if !node.shard.is_settled() || !node.claims.is_empty() {
                 return Err(format!("a request at node {index} never finishes"));
             }
-            let split = self.plan.pages.iter().filter(|page| node.has_split(**page)).count();
-            if node.memory.reserved as usize != node.memory.frames.len() + split {
+            if node.memory.reserved as usize != node.memory.frames.len() {
                 return Err(format!("node {index} has leaked frames"));
             }
         }
@@ -97,9 +95,6 @@ impl Cluster {
         let mut nodes = self.nodes.iter();
         let owner =
             nodes.find(|node| node.shard.holdings(page.extent()).owned.contains(page.slot()));
-        match owner? {
-            owner if owner.has_split(page) => self.gather_words(page),
-            owner => Some(owner.memory.frames.get(&page)?.words),
-        }
+        Some(owner?.memory.frames.get(&page)?.words)
     }
 }

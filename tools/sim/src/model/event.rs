@@ -97,9 +97,6 @@ pub trait Driver {
     /// Whether a hold may end before the thread has retried its instruction.
     fn dawdles(&mut self) -> bool;
 
-    /// Whether a faulting access is sent to its page, and if so whether it asks for the word.
-    fn delegation(&mut self) -> Option<bool>;
-
     fn note_if(&mut self, happened: bool, mark: Mark) {
         if happened {
             self.note(mark);

@@ -109,15 +109,8 @@ impl Step<'_> {
 
     pub(super) fn evict(&mut self, from: NodeId, needed: &[Page]) {
         let node = &self.nodes[from.index()];
-        let split = self.plan.pages.iter().filter(|page| node.has_split(**page));
-        let victims: Vec<Page> = node
-            .memory
-            .frames
-            .keys()
-            .chain(split)
-            .copied()
-            .filter(|page| !needed.contains(page))
-            .collect();
+        let victims: Vec<Page> =
+            node.memory.frames.keys().copied().filter(|page| !needed.contains(page)).collect();
         if victims.is_empty() {
             return;
         }

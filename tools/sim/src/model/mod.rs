@@ -3,7 +3,6 @@
 //! It is a plain value, with no clock and no randomness: all choices are its [`Driver`]'s.
 
 mod audit;
-mod delegation;
 mod event;
 mod fault;
 mod futex;
@@ -26,7 +25,7 @@ use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
-use tessellate_protocol::coherence::{Body, Goal, Message, SEAT, Shard, SplitMessage};
+use tessellate_protocol::coherence::{Body, Goal, Message, SEAT, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
@@ -179,10 +178,6 @@ impl Step<'_> {
                 Mark::ForwardedToHome
             });
         }
-        if let Body::Split(SplitMessage::Reclaim(word)) = message.body {
-            let kept = self.nodes[to.index()].shard.kept::<ModelHost>(word);
-            self.driver.note_if(kept.is_none(), Mark::ReclaimOvertookWord);
-        }
         let is_recall = matches!(message.body, Body::Recall(_));
 
         self.call(to, &[extent], |shard, host| shard.receive(host, from, message));
@@ -242,7 +237,6 @@ impl Step<'_> {
             match news {
                 News::Resolved(ticket, outcome) => self.on_resolved(me, ticket, outcome),
                 News::Answered(ticket, answer) => self.on_answer(ticket, answer),
-                News::Ran(ticket, ran) => self.on_ran(ticket, ran),
             }
         }
         extents.iter().zip(before).for_each(|(extent, had)| self.check_holdings(me, *extent, had));

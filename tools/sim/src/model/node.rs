@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{
-    Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Ran, Shard, SplitMessage,
+    Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
 };
 use tessellate_protocol::futex::{Answer, Queue};
 use tessellate_protocol::mapping::{Authority, Regions, Tenant};
-use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet, Update, Word};
+use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
-use super::page::{Content, RACED_WORD, Words, index_of, pages_of, pair, word};
+use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
 use super::round::{Keeper, Part};
 use super::{Driver, Event, Memo};
 use crate::coverage::Mark;
@@ -113,7 +113,6 @@ impl Memory {
 pub enum News {
     Resolved(Ticket, Outcome),
     Answered(Ticket, Answer),
-    Ran(Ticket, Ran),
 }
 
 pub struct ModelHost<'a> {
@@ -257,43 +256,6 @@ impl Host for ModelHost<'_> {
         frame.map_or(0, |frame| frame.words[index_of(word)])
     }
 
-    fn ran(&mut self, ticket: Ticket, ran: Ran) {
-        self.news.push(News::Ran(ticket, ran));
-    }
-
-    fn load_word(&mut self, word: Word) -> Option<u64> {
-        let frame = self.memory.frames.get(&word.addr().page());
-        require!(self.oracle, frame.is_some(), "{} loaded {word:?} from no frame", self.me);
-        self.driver.note(Mark::DelegationLoadedFromWholePage);
-        frame.map(|frame| pair(frame.words, word))
-    }
-
-    fn perform(&mut self, addr: Addr, update: Update, value: &mut u64) -> Option<u64> {
-        if !self.memory.has_right(addr, update.access()) {
-            self.driver.note(Mark::DelegationWithoutRights);
-            return None;
-        }
-        let found = update.apply(addr, value);
-        self.oracle.on_load(addr, found as u32);
-        if update.access() == Access::Write {
-            self.oracle.on_store_in_part(addr, update.result(found) as u32);
-        }
-        Some(found)
-    }
-
-    fn word_in(content: &Content, word: Word) -> u64 {
-        pair(content[0].1, word)
-    }
-
-    fn set_word_in(content: &mut Content, word: Word, value: u64) {
-        let halves = [value as u32, (value >> 32) as u32];
-        content[0].1[index_of(word.addr())..][..2].copy_from_slice(&halves);
-    }
-
-    fn may_split(&mut self, _: Page) -> bool {
-        self.driver.pick(8) < 7
-    }
-
     fn withhold(&mut self, _: Extent, wanted: PageSet) -> PageSet {
         wanted & self.driver.withhold()
     }
@@ -336,10 +298,6 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(!part.still_shared.is_empty(), Mark::SharerWithheld);
             driver.note_if(part.queue != Queue::default(), Mark::WaitersMovedWithPage);
         }
-        Body::Split(SplitMessage::Ran(_, _, lent)) => {
-            driver.note_if(lent.is_some(), Mark::WordLent)
-        }
-        Body::Split(SplitMessage::Return(..)) => driver.note(Mark::WordReturned),
         Body::Visit(visit) => {
             driver.note_if(!has.owned.contains(visit.slot()), Mark::VisitMissedOwner);
         }

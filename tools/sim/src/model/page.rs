@@ -1,6 +1,6 @@
 //! Pages of four words.
 
-use tessellate_types::{Addr, Backing, Extent, Mapping, PAGE_SIZE, Page, PageSet, WINDOW, Word};
+use tessellate_types::{Addr, Backing, Extent, Mapping, PAGE_SIZE, Page, PageSet, WINDOW};
 
 pub type Words = [u32; 4];
 
@@ -16,12 +16,6 @@ pub fn word(page: Page, index: usize) -> Addr {
 
 pub fn index_of(word: Addr) -> usize {
     word.offset_in_page() as usize / 4
-}
-
-/// The two of them that make up a part of a split page.
-pub fn pair(words: Words, part: Word) -> u64 {
-    let index = index_of(part.addr());
-    u64::from(words[index]) | u64::from(words[index + 1]) << 32
 }
 
 pub fn pages_of(extent: Extent, pages: PageSet) -> impl Iterator<Item = Page> {

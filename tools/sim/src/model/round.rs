@@ -105,7 +105,6 @@ impl Step<'_> {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
             Order::Settle => {
                 self.surrender(me, None);
-                self.mend_all(me);
             }
             Order::Cut => self.cut(me),
             Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),

@@ -20,7 +20,7 @@ pub struct Thread {
     pub pins: Vec<Ticket>,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its last wait was answered `Blank`, or its delegation was declined.
+    /// Its last wait was answered `Blank`.
     pub must_fill: bool,
 }
 
@@ -36,7 +36,6 @@ pub enum State {
         bound_for: Option<NodeId>,
     },
     Waking,
-    OnDelegation,
     Changing(Change),
     Parked,
     Finished,
@@ -84,10 +83,7 @@ impl<'a> Step<'a> {
             Op::Wait { .. } | Op::Wake { .. } => thread.must_fill,
             _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
         };
-        let (has_pins, must_fill) = (!thread.pins.is_empty(), thread.must_fill);
-        if faults && !has_pins && !must_fill && self.send_delegation(id, op) {
-            return;
-        }
+        let has_pins = !thread.pins.is_empty();
         if faults || has_pins {
             if !self.pin_pages(id) {
                 return;

@@ -34,12 +34,6 @@ impl Oracle {
         self.truth(word.page()).words.get_or_insert_default()[index_of(word)] = value;
     }
 
-    pub fn on_store_in_part(&mut self, word: Addr, value: u32) {
-        let is_unmapped = self.truth(word.page()).frames == [0; 2];
-        require!(self, is_unmapped, "a delegation stored to {word:?}, which is mapped somewhere");
-        self.on_store(word, value);
-    }
-
     pub fn on_discarded(&mut self, extent: Extent, pages: PageSet) {
         let is_discarded = |page: Page| page.extent() == extent && pages.contains(page.slot());
         for (_, truth) in self.pages.iter_mut().filter(|(page, _)| is_discarded(**page)) {

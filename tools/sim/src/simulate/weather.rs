@@ -45,8 +45,6 @@ struct Climate {
     evict: f64,
     outage: f64,
     hand_over: f64,
-    delegation: f64,
-    borrow: f64,
 }
 
 /// The transport delivers exactly once, so a broken link only makes its messages late.
@@ -79,8 +77,6 @@ impl Climate {
             evict: chance(0.1),
             outage: chance(0.01),
             hand_over: chance(0.05),
-            delegation: chance(0.95),
-            borrow: chance(1.0),
         }
     }
 }
@@ -233,11 +229,6 @@ impl Driver for Weather {
 
     fn races(&mut self) -> bool {
         self.random.random_bool(self.climate.race)
-    }
-
-    fn delegation(&mut self) -> Option<bool> {
-        let Climate { delegation, borrow, .. } = self.climate;
-        self.random.random_bool(delegation).then(|| self.random.random_bool(borrow))
     }
 
     fn dawdles(&mut self) -> bool {

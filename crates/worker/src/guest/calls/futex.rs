@@ -33,18 +33,13 @@ impl Guest {
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
-            let wait = Op::Wait { expected, bitset };
-            if !self.wait_as_delegation(ticket, word, wait) {
-                self.send_futex(ticket, word, wait);
-            }
+            self.send_futex(ticket, word, Op::Wait { expected, bitset });
             drop(pins);
             self.let_go();
-            let began = self.node.now();
             let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
             let shown = self.attention.show(doing, word);
             let outcome = self.sleep_in_queue(ticket, deadline);
             drop(shown);
-            self.book_sleep(word.page(), began);
             match outcome {
                 (End::Woken, _) => {
                     self.take_over(word);

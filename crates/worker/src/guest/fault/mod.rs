@@ -1,6 +1,5 @@
 //! From a page fault to a page that the thread can use, or to the signal that Linux would send.
 
-pub mod delegate;
 pub mod grip;
 pub mod pins;
 pub mod stall;
@@ -77,7 +76,6 @@ impl Guest {
         let plan = self.plan_fault(registers, fault, region);
         let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
-        self.book_fetch(fault.addr.page(), began);
         if let Some(meter) = self.node.placer.meter.as_ref().filter(|_| plan.copies_table) {
             meter.on_table_copy(self.node.now().since(began));
         }

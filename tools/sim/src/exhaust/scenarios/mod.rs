@@ -4,7 +4,6 @@
 
 mod checkpoints;
 mod crowds;
-mod splits;
 
 use tessellate_protocol::coherence::{Goal, SEAT};
 use tessellate_protocol::futex::Requeue;
@@ -34,7 +33,6 @@ pub fn scenarios() -> Vec<Scenario> {
         futexes(),
         custody(),
         crowds::all(),
-        splits::all(),
         checkpoints::all(),
     ]
     .concat()

@@ -1,0 +1,13 @@
+# Mechanisms that were deleted
+
+A mechanism stays only if it gains 5% on two real programs or on the main job, or is needed for something else that we promise. Each
+of these failed that test by the journal's own earlier figures, which are quoted here. Nothing was timed again. `49ee6da` is the last
+reviewed commit that has them all.
+
+## Delegation and split pages
+
+A node that kept losing a page sent the faulting access to the page's owner, which could lend single words of it. That took an x86
+emulator and a second coherence protocol, about 1,700 lines, and either could have given a wrong answer. It gained 3.6 times on a
+micro-benchmark of counters that share a page. [Real programs gained nothing](delegation.md), bwa was slower in seven pairs of seven, and
+[the main job](main-job.md) took 95.4 s without it and 95.5 s with it (in a run that also had nice 19). Every access to a split page
+was a trap, and that cost cannot be tuned away. The gain on the micro-benchmark goes with it.
