@@ -11,3 +11,8 @@ emulator and a second coherence protocol, about 1,700 lines, and either could ha
 micro-benchmark of counters that share a page. [Real programs gained nothing](delegation.md), bwa was slower in seven pairs of seven, and
 [the main job](main-job.md) took 95.4 s without it and 95.5 s with it (in a run that also had nice 19). Every access to a split page
 was a trap, and that cost cannot be tuned away. The gain on the micro-benchmark goes with it.
+
+## Oversleep
+
+A thread that only polled other nodes' pages was let sleep up to 100 ms longer than it asked. That [cut wtpoa-cns's faults on its
+pollers' locks](programs-that-gain.md) from about 2,200 a second to 700, but the program still gained nothing from more nodes.

@@ -11,7 +11,6 @@ mod heat;
 mod holding;
 mod huge;
 pub mod placement;
-mod poller;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
@@ -19,4 +18,3 @@ pub use flood::Flood;
 pub use heat::Heat;
 pub use holding::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD, locks};
 pub use huge::HugeBets;
-pub use poller::Poller;

@@ -79,9 +79,6 @@ pub struct Shortcuts {
     /// Fetch neighbouring pages as readily where nodes keep taking pages from each other
     #[arg(long = "no-long-grudges", action = SetFalse)]
     pub long_grudges: bool,
-    /// Wake polling threads on time, even if they keep taking pages from busy ones
-    #[arg(long = "no-oversleep", action = SetFalse)]
-    pub oversleep: bool,
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse)]
     pub file_loans: bool,

@@ -26,7 +26,7 @@ pub use hosts::SpareHosts;
 use profile::Profile;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
-use tessellate_policy::{Latency, Poller, ReadAhead, Walks};
+use tessellate_policy::{Latency, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, NodeId, Page, Tid};
 use tessellate_wire::{ToLauncher, Traveller};
@@ -50,7 +50,6 @@ struct Guest {
     moves: u64,
     read_ahead: ReadAhead,
     walks: Walks,
-    poller: Poller,
     /// The page and instruction of the last fault, if it was served as a load.
     last_load: Option<(Page, Addr)>,
     last_fault: Addr,
@@ -122,7 +121,6 @@ impl Guest {
             moves,
             read_ahead: ReadAhead::default(),
             walks: Walks::default(),
-            poller: Poller::default(),
             last_load: None,
             last_fault: Addr::NULL,
             grip: None,

@@ -5,7 +5,6 @@ pub mod fork;
 mod futex;
 mod mappings;
 mod origin;
-mod poll;
 
 use std::time::Duration;
 
@@ -98,10 +97,7 @@ impl Machine for Guest {
         bitset: u32,
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
-        let deadline = self.begin_sleep(deadline);
-        let end = self.wait_on(word, expected, bitset, deadline)?;
-        self.end_sleep(end == WaitEnd::TimedOut);
-        Ok(end)
+        self.wait_on(word, expected, bitset, deadline)
     }
 
     fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
@@ -136,12 +132,8 @@ impl Machine for Guest {
     }
 
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {
-        let later = self.begin_sleep(deadline);
-        let shown = self.attention.show(Doing::Sleep, Addr::NULL);
-        let slept = self.sleep(Patience::UntilWanted, later);
-        drop(shown);
-        self.end_sleep(slept.is_ok());
-        slept
+        let _shown = self.attention.show(Doing::Sleep, Addr::NULL);
+        self.sleep(Patience::UntilWanted, deadline)
     }
 
     fn yield_now(&mut self) {

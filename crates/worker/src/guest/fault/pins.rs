@@ -121,7 +121,6 @@ impl Guest {
                 let ended = node.now();
                 node.stats.remote_fault(ended.since(began));
                 self.latency.record(ended.since(began));
-                self.poller.on_stall(ended.since(began));
                 node.placer.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
                 mail
             }
