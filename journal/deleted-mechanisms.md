@@ -16,3 +16,8 @@ was a trap, and that cost cannot be tuned away. The gain on the micro-benchmark 
 
 A thread that only polled other nodes' pages was let sleep up to 100 ms longer than it asked. That [cut wtpoa-cns's faults on its
 pollers' locks](programs-that-gain.md) from about 2,200 a second to 700, but the program still gained nothing from more nodes.
+
+## Long grudges
+
+Each time that nodes took an extent from each other, prefetching there stayed off for twice as long. [The evidence was weak](directory-rate.md):
+short runs moved 1.3 pages a request with it and without, and at 10 ms apart it was 1.5 against 1.7.

@@ -11,8 +11,6 @@ const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
 const GRUDGE: Duration = Duration::from_millis(250);
-const MOST_ROUNDS: u8 = 6;
-const LONGEST_GRUDGE: Duration = GRUDGE.saturating_mul(1 << MOST_ROUNDS);
 /// Faults this many pages apart may belong to one object.
 const ADJACENT: u32 = 4;
 /// A prime, because an extent's words share the count: if two are woken in turn, an even number
@@ -29,8 +27,6 @@ pub struct Heat {
     written: PageSet,
     /// When another node last took any but the bouncing page.
     disturbed_at: Option<JobTime>,
-    /// How many times in a row that has come after a fault here.
-    rounds_fought: u8,
     favours: u8,
     bouncing: Bouncing,
     /// Given up to another node's guess, at `lent_at`.
@@ -65,15 +61,6 @@ impl Heat {
         self.bouncing.on_taken(pages, now);
     }
 
-    /// Comes before [`Heat::on_taken`]. An extent that nodes keep using in turn has calm moments by
-    /// chance, so each round makes it take longer before a calm is believed.
-    pub fn count_round(&mut self, taken: PageSet, now: JobTime) {
-        if taken != self.bouncing.page() && !self.demanded.is_empty() {
-            let is_again = self.disturbed_at.is_some_and(|at| now.since(at) < LONGEST_GRUDGE);
-            self.rounds_fought = if is_again { MOST_ROUNDS.min(self.rounds_fought + 1) } else { 0 };
-        }
-    }
-
     /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
     /// they cannot starve.
     pub fn may_favour_neighbours(&mut self) -> bool {
@@ -90,7 +77,7 @@ impl Heat {
     /// goes a page at a time.
     pub fn neighbours(&self, slot: u32, access: Access) -> PageSet {
         let faults = (self.earlier(access) | PageSet::single(slot)).count();
-        let doublings = faults.saturating_sub(2 + u32::from(self.rounds_fought));
+        let doublings = faults.saturating_sub(2);
         let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
         let start = slot / size * size;
         PageSet::run(start..start + size) - self.bouncing.page()
@@ -101,10 +88,9 @@ impl Heat {
         let near =
             PageSet::run(slot.saturating_sub(ADJACENT)..EXTENT_PAGES.min(slot + ADJACENT + 1));
         let earlier = self.earlier(access);
-        let grudge = GRUDGE * (1 << self.rounds_fought);
         if self.bouncing.hot_page().contains(slot) {
             Visit::Inconclusive
-        } else if self.disturbed_at.is_some_and(|at| now.since(at) < grudge) {
+        } else if self.disturbed_at.is_some_and(|at| now.since(at) < GRUDGE) {
             Visit::Disturbed
         } else if earlier.is_empty() {
             Visit::First
@@ -180,26 +166,6 @@ mod tests {
             64
         );
         assert!(faults_to_read_all(|heat, _| heat.on_taken(PageSet::single(63), JobTime(0))) <= 10);
-    }
-
-    #[test]
-    fn a_short_calm_in_an_extent_that_is_fought_over_is_not_believed() {
-        let (mut heat, at) = (Heat::default(), |s| JobTime(0) + Duration::from_secs(s));
-        let read = |heat: &mut Heat, slot| {
-            heat.on_fault(PageSet::single(slot), Access::Read, false, at(0));
-        };
-        for slot in [10, 20, 30, 40, 50] {
-            read(&mut heat, slot);
-            heat.count_round(PageSet::run(slot..slot + 2), at(0));
-            heat.on_taken(PageSet::run(slot..slot + 2), at(0));
-        }
-        [1, 11, 21].into_iter().for_each(|slot| read(&mut heat, slot));
-        assert_eq!(heat.neighbours(60, Access::Read), PageSet::single(60));
-        assert_eq!(heat.visit(60, Access::Read, at(1)), Visit::Disturbed);
-
-        [31, 41, 51].into_iter().for_each(|slot| read(&mut heat, slot));
-        assert_eq!(heat.neighbours(60, Access::Read).count(), 2);
-        assert_eq!(heat.visit(60, Access::Read, at(5)), Visit::Scattered);
     }
 
     #[test]

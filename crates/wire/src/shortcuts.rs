@@ -76,9 +76,6 @@ pub struct Shortcuts {
     /// Copy a table that is read at random bit by bit
     #[arg(long = "no-copy-tables", action = SetFalse)]
     pub copy_tables: bool,
-    /// Fetch neighbouring pages as readily where nodes keep taking pages from each other
-    #[arg(long = "no-long-grudges", action = SetFalse)]
-    pub long_grudges: bool,
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse)]
     pub file_loans: bool,

@@ -35,11 +35,7 @@ impl Driver<'_> {
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
             if let Some(heat) = self.notes.heat.get_mut(&extent) {
-                let now = self.node.now();
-                if self.node.plan.shortcuts.long_grudges {
-                    heat.count_round(pages, now);
-                }
-                heat.on_taken(pages, now);
+                heat.on_taken(pages, self.node.now());
             }
             self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
         }
