@@ -21,3 +21,9 @@ pollers' locks](programs-that-gain.md) from about 2,200 a second to 700, but the
 
 Each time that nodes took an extent from each other, prefetching there stayed off for twice as long. [The evidence was weak](directory-rate.md):
 short runs moved 1.3 pages a request with it and without, and at 10 ms apart it was 1.5 against 1.7.
+
+## Spare tables
+
+A store's prefetch stopped at the allocator's tag for the next block, so that it took no table from that table's readers. It
+[removed 50 to 1,000 faults a second](keeping-blocks-apart.md) from the stand-in, and was never timed alone or on a real program. It scanned whole pages at
+each write miss, and worked only with our own allocator's tags.

@@ -28,9 +28,6 @@ pub struct Shortcuts {
     /// Copy long runs of pages on the threads that receive
     #[arg(long = "no-porters", action = SetFalse)]
     pub porters: bool,
-    /// Let a writer's read-ahead run on into the next block, though others are reading it
-    #[arg(long = "no-spare-tables", action = SetFalse)]
-    pub spare_tables: bool,
     /// Let a mutex's page leave in the middle of a critical section
     #[arg(long = "no-lock-holds", action = SetFalse)]
     pub lock_holds: bool,

@@ -13,11 +13,6 @@ unsafe extern "C" {
     static tessellate_padding_end: u8;
 }
 
-/// Whether a padded block seems to start in this page, or once did.
-pub fn has_tag(page: &[u8]) -> bool {
-    page.as_chunks::<16>().0.iter().any(|pair| pair[8..] == TAG.to_le_bytes())
-}
-
 /// It runs at any address. It starts with room for the addresses of `malloc`, `calloc`, `realloc`,
 /// `free`, `malloc_usable_size`, `mallopt` and `pthread_create`, which are followed by the offsets of their
 /// wrappers.

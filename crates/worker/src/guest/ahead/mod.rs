@@ -1,7 +1,6 @@
 //! Acting on policy's guesses about which pages a fault will be followed by.
 
 mod arrival;
-mod block;
 mod walk;
 
 use tessellate_policy::{Heat, HugeBets};
@@ -76,26 +75,7 @@ impl Guest {
             }
         }
         plan.need.want |= near & page.extent().pages_in(region.span);
-        if access == Access::Write
-            && self.node.plan.nodes > 1
-            && self.node.plan.shortcuts.spare_tables
-        {
-            self.spare_tables(&mut plan, page);
-        }
         plan
-    }
-
-    /// Cuts a store's guesses down to its own block.
-    fn spare_tables(&self, plan: &mut FaultPlan, page: Page) {
-        let (extent, pages) = (page.extent(), plan.need.want | plan.need.pages);
-        let slots = pages.slots().min().unwrap_or(0)..pages.slots().max().unwrap_or(0) + 1;
-        let mut guess = extent.span_of(slots);
-        if !plan.further.is_empty() {
-            guess.end = plan.further.end;
-        }
-        let block = self.within_block(page, guess);
-        plan.need.want &= extent.pages_in(block);
-        plan.further = plan.further.intersect(block);
     }
 
     fn is_lookup(&self, instruction: Addr, page: Page, access: Access, heat: &Heat) -> bool {
