@@ -27,3 +27,8 @@ short runs moved 1.3 pages a request with it and without, and at 10 ms apart it 
 A store's prefetch stopped at the allocator's tag for the next block, so that it took no table from that table's readers. It
 [removed 50 to 1,000 faults a second](keeping-blocks-apart.md) from the stand-in, and was never timed alone or on a real program. It scanned whole pages at
 each write miss, and worked only with our own allocator's tags.
+
+## The flood nap
+
+A crowded node that was flooded with messages let them pile up for 100 us between rounds. It made 189, 174 and 202 thousand accesses in
+3 s, against 176, 137 and 213 without, which is [within the noise](fault-path.md). It also made a thread that handles messages sleep.

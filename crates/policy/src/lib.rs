@@ -6,7 +6,6 @@
 
 mod eviction;
 mod fetching;
-mod flood;
 mod heat;
 mod holding;
 mod huge;
@@ -14,7 +13,6 @@ pub mod placement;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
-pub use flood::Flood;
 pub use heat::Heat;
 pub use holding::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD, locks};
 pub use huge::HugeBets;

@@ -1,8 +1,6 @@
 //! The user's choices of how a job runs, which go unchanged from the command line to every worker.
 //! The comments on the fields are their help.
 
-use std::time::Duration;
-
 use clap::ArgAction::SetFalse;
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
@@ -88,9 +86,6 @@ pub struct Shortcuts {
     /// Never look at what threads are doing
     #[arg(long = "no-sampling", action = SetFalse)]
     pub sampling: bool,
-    /// Let messages pile up for this long on a node that is flooded with them
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "100us")]
-    pub flood_nap: Duration,
     /// Run the program's threads this much nicer than those that serve pages
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub guest_nice: u8,

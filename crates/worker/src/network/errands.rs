@@ -12,7 +12,6 @@ use std::thread::{self, Thread};
 
 use antidote::Mutex;
 use tessellate_net::{Batch, Lane};
-use tessellate_policy::Flood;
 use tessellate_types::NodeId;
 
 use super::peer::Peer;
@@ -30,9 +29,6 @@ struct Errands {
     sleepers: Vec<Thread>,
     batch: Batch,
     saved_steps: u32,
-    /// In this round.
-    sent: u32,
-    flood: Flood,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -68,7 +64,7 @@ pub fn wake(sleeper: Option<Thread>) {
 
 /// A receiver has dealt with all that has come.
 pub fn on_lull(node: &Node) {
-    ERRANDS.with_borrow_mut(|errands| errands.end_round(node));
+    ERRANDS.with_borrow_mut(|errands| errands.run(node));
 }
 
 impl Drop for Due {
@@ -94,17 +90,7 @@ impl Errands {
         self.messages.iter().any(|(_, message)| lane_for(message) == Lane::Bulk)
     }
 
-    /// In a flood, each round costs less if the last was a while ago. Guests use the core meanwhile.
-    fn end_round(&mut self, node: &Node) {
-        self.run(node);
-        let is_flooded = self.flood.note(mem::take(&mut self.sent), node.now());
-        if is_flooded && node.is_crowded() && node.plan.shortcuts.batching {
-            thread::sleep(node.plan.shortcuts.flood_nap);
-        }
-    }
-
     fn queue_messages(&mut self, node: &Node) {
-        self.sent = self.sent.saturating_add(self.messages.len() as u32);
         for (to, message) in self.messages.drain(..) {
             node.queue(&mut self.batch, to, &message);
         }
@@ -133,7 +119,7 @@ pub fn carry(node: &'static Node) {
     let mut errands = Errands::default();
     loop {
         mem::swap(&mut errands.messages, &mut node.courier.bag.lock());
-        errands.end_round(node);
+        errands.run(node);
         thread::park();
     }
 }
