@@ -32,3 +32,9 @@ each write miss, and worked only with our own allocator's tags.
 
 A crowded node that was flooded with messages let them pile up for 100 us between rounds. It made 189, 174 and 202 thousand accesses in
 3 s, against 176, 137 and 213 without, which is [within the noise](fault-path.md). It also made a thread that handles messages sleep.
+
+## `--guest-nice`
+
+It ran the program's threads at a lower priority than ours, and was off by default. At nice 19 a receiver's wait for a core
+[fell from 267 us to 66](fault-path.md), and one short, overcrowded run took 61.6 s against 67.2, but [on 32 machines it made no difference](main-job.md).
+A thread cannot be made less nice again, so on a shared machine the job would starve.

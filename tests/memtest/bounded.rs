@@ -88,7 +88,7 @@ fn cluster_with_no_tree_and_no_suppliers() {
 
 #[test]
 fn cluster_so_crowded_that_couriers_send() {
-    passes_on_cluster("--nodes 2 --cores-per-node 1 --placement spread --guest-nice 1");
+    passes_on_cluster("--nodes 2 --cores-per-node 1 --placement spread");
 }
 
 #[test]

@@ -17,15 +17,6 @@ pub fn mark_latency_critical() {
     set_timer_slack(Duration::from_nanos(1));
 }
 
-/// Makes the thread this much nicer than the process's first. Without privilege that is for good.
-pub fn step_back(steps: u8) {
-    // SAFETY: the calls take only numbers.
-    unsafe {
-        let first = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
-        libc::setpriority(libc::PRIO_PROCESS, 0, first + i32::from(steps));
-    }
-}
-
 /// For bulk work: when it wakes it preempts nobody. Best effort.
 pub fn mark_batch() {
     set_policy(libc::SCHED_BATCH, Duration::ZERO);

@@ -86,9 +86,6 @@ pub struct Shortcuts {
     /// Never look at what threads are doing
     #[arg(long = "no-sampling", action = SetFalse)]
     pub sampling: bool,
-    /// Run the program's threads this much nicer than those that serve pages
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    pub guest_nice: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

@@ -103,7 +103,6 @@ impl Saving {
         replica: &str,
     ) -> Result<(Index, Part), String> {
         tessellate_sys::thread::mark_batch();
-        tessellate_sys::thread::step_back(node.plan.shortcuts.guest_nice);
         self.save_changed(node, pieces)?;
         node.memory.end_saving();
 

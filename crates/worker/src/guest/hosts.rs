@@ -27,9 +27,6 @@ impl Host {
     /// Sets up the calling thread.
     pub fn new(node: &'static Node) -> Host {
         sys::thread::mark_ordinary();
-        if node.plan.nodes > 1 {
-            sys::thread::step_back(node.plan.shortcuts.guest_nice);
-        }
         errands::take_role(Role::Guest);
         if node.plan.consistency == Consistency::Sequential
             && let Err(error) = sys::thread::pin(&node.cores[..1])
