@@ -17,6 +17,11 @@ pub enum Cause {
     /// The host's protection forbids the access, or the address is outside the window.
     /// This is checked first, so the page may be absent as well.
     Denied,
+    /// The page is split, and some of the `len` bytes at the address, all of which are in that page,
+    /// lack the permission.
+    Parts { len: u16 },
+    /// The page is split, and this instruction can use it only when it has been joined again.
+    NeedsWholePage,
 }
 
 /// A copy that stopped at a fault.

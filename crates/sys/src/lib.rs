@@ -1,7 +1,7 @@
 //! The thin layer between the runtime and the host's kernel and CPU. All of the project's `unsafe`
 //! is here, and everything that it exports is safe to call. None of it needs root.
 //!
-//! - [`Window`] is the guest's memory on this node.
+//! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
 //! - [`vdso`] lets it read the clock without trapping.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
@@ -22,6 +22,7 @@ pub mod descriptor;
 mod fault;
 pub mod idle;
 pub mod limits;
+mod mapped;
 pub mod memory;
 pub mod outsiders;
 pub mod padding;
@@ -29,6 +30,7 @@ pub mod resolver;
 mod self_test;
 mod signals;
 mod slate;
+mod split;
 pub mod thread;
 pub mod trace;
 mod vcpu;
@@ -39,6 +41,7 @@ pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
 pub use slate::Slate;
+pub use split::{CannotSplit, PART_SIZE, SplitPages};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, leave_room_for_window};
 

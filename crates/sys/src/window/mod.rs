@@ -5,6 +5,7 @@
 //! coherence protocol's, and gives [`Cause::Absent`]. Changing one never changes the other.
 
 pub(crate) mod access;
+mod as_guest;
 mod huge;
 mod nursery;
 mod reservation;
@@ -17,7 +18,7 @@ use std::os::unix::fs::FileExt;
 
 use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
 
-use crate::{Cause, PageFault, PartialCopy, signals};
+use crate::{Cause, PartialCopy, SplitPages, signals};
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
 pub use nursery::HugeFrame;
@@ -38,6 +39,7 @@ pub struct Window {
     zeroes: Box<[u8]>,
     huge: Option<Huge>,
     nursery: Option<Nursery>,
+    split: SplitPages,
 }
 
 /// The host allows this process no more separately protected ranges.
@@ -87,7 +89,8 @@ impl Window {
             let _ = reservation.advise(reservation.span(), libc::MADV_NOHUGEPAGE);
         }
         let nursery = Nursery::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
-        let window = Window { reservation, userfault, own_memory, zeroes, huge, nursery };
+        let split = SplitPages::default();
+        let window = Window { reservation, userfault, own_memory, zeroes, huge, nursery, split };
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
@@ -101,11 +104,17 @@ impl Window {
         self.reservation.span()
     }
 
+    pub fn split(&self) -> &SplitPages {
+        &self.split
+    }
+
     /// After an error, part of the span may have changed.
     pub fn set_prot(&self, span: Span, prot: Prot) -> Result<(), OutOfMappings> {
         // With protection keys, the kernel would make `EXEC` alone unreadable on some nodes only.
         let bits = if prot == Prot::NONE { prot.0 } else { prot.0 | Prot::READ.0 };
-        match self.reservation.protect(span, bits.into()) {
+        let result = self.reservation.protect(span, bits.into());
+        self.split.set_prot(span, if result.is_ok() { prot } else { Prot::NONE });
+        match result {
             Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Err(OutOfMappings),
             result => must("protect", span, result),
         }
@@ -186,7 +195,7 @@ impl Window {
     pub fn copy_out(&self, from: Addr, into: &mut [u8]) {
         let span = Span::at(from, into.len() as u64);
         assert!(self.span().covers(span), "{span:?} is outside the window");
-        if let Err(PartialCopy { done, fault }) = self.try_read(from, into) {
+        if let Err(PartialCopy { done, fault }) = access::read(self.span(), from, into) {
             assert_eq!(fault.cause, Cause::Denied, "{:?} should be present", fault.addr);
             must("copy out", span, self.read_forcibly(from + done as u64, &mut into[done..]));
         }
@@ -194,33 +203,6 @@ impl Window {
 
     pub(crate) fn read_forcibly(&self, from: Addr, into: &mut [u8]) -> io::Result<()> {
         self.own_memory.read_exact_at(into, from.0)
-    }
-
-    // The rest act as a guest instruction would, at any address, and return the fault if it faults.
-
-    pub fn try_read(&self, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
-        access::read(self.span(), from, into)
-    }
-
-    pub fn try_write(&self, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
-        // SAFETY: no Rust object lives in the reservation.
-        unsafe { access::write(self.span(), to, bytes) }
-    }
-
-    /// Atomic if the word is aligned.
-    pub fn try_load_u32(&self, word: Addr) -> Result<u32, PageFault> {
-        access::load(self.span(), word)
-    }
-
-    /// Returns the value that it found. It needs the page writable even if that is not `expected`.
-    pub fn try_compare_exchange_u32(
-        &self,
-        word: Addr,
-        expected: u32,
-        new: u32,
-    ) -> Result<u32, PageFault> {
-        // SAFETY: no Rust object lives in the reservation.
-        unsafe { access::exchange(self.span(), word, expected, new) }
     }
 }
 

@@ -1,0 +1,97 @@
+//! Accesses that act as a guest instruction would, at any address, and return the fault if it faults.
+
+use std::ops::Range;
+
+use tessellate_types::{Access, Addr, PAGE_SIZE};
+
+use super::{Window, access};
+use crate::{Cause, PageFault, PartialCopy};
+
+type Outcome<T> = Result<T, PageFault>;
+
+impl Window {
+    pub fn try_read(&self, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
+        self.copy(from, into.len(), |at, range| {
+            let rest = &mut into[range.start..];
+            match self.split.try_read(at, &mut rest[..range.len()]) {
+                Some(outcome) => Step::Split(outcome),
+                None => Step::Whole(access::read(self.span(), at, rest)),
+            }
+        })
+    }
+
+    pub fn try_write(&self, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
+        self.copy(to, bytes.len(), |at, range| {
+            let rest = &bytes[range.start..];
+            match self.split.try_write(at, &rest[..range.len()]) {
+                Some(outcome) => Step::Split(outcome),
+                // SAFETY: no Rust object lives in the reservation.
+                None => Step::Whole(unsafe { access::write(self.span(), at, rest) }),
+            }
+        })
+    }
+
+    /// Atomic if the word is aligned.
+    pub fn try_load_u32(&self, word: Addr) -> Outcome<u32> {
+        if self.split_end(word).is_none() {
+            return access::load(self.span(), word);
+        }
+        let mut bytes = [0; 4];
+        self.try_read(word, &mut bytes).map_err(|copy| copy.fault)?;
+        Ok(u32::from_le_bytes(bytes))
+    }
+
+    /// Returns the value that it found. It needs the word writable even if that is not `expected`.
+    pub fn try_compare_exchange_u32(&self, word: Addr, expected: u32, new: u32) -> Outcome<u32> {
+        let in_parts = match word.0.is_multiple_of(4) {
+            true => self.split.try_compare_exchange(word, expected, new),
+            false => self.split_end(word).map(|addr| Err(needs_whole_page(addr))),
+        };
+        // SAFETY: no Rust object lives in the reservation.
+        in_parts.unwrap_or_else(|| unsafe { access::exchange(self.span(), word, expected, new) })
+    }
+
+    /// `step` is given an address, and the part of the buffer that goes with the rest of its page.
+    fn copy(
+        &self,
+        start: Addr,
+        len: usize,
+        mut step: impl FnMut(Addr, Range<usize>) -> Step,
+    ) -> Result<(), PartialCopy> {
+        let mut done = 0;
+        while done < len {
+            let at = start + done as u64;
+            let page_end = len.min(done + (PAGE_SIZE - at.offset_in_page()) as usize);
+            done = match step(at, done..page_end) {
+                Step::Whole(Ok(())) => len,
+                Step::Split(Ok(())) => page_end,
+                Step::Whole(Err(stop))
+                    if self.split.contains(stop.fault.addr.page()) && stop.done > 0 =>
+                {
+                    done + stop.done
+                }
+                Step::Whole(Err(stop)) => {
+                    return Err(PartialCopy { done: done + stop.done, ..stop });
+                }
+                Step::Split(Err(fault)) => return Err(PartialCopy { done, fault }),
+            };
+        }
+        Ok(())
+    }
+
+    /// The first or last byte of a word, if that is on a split page.
+    fn split_end(&self, word: Addr) -> Option<Addr> {
+        [word, word + 3].into_iter().find(|end| self.split.contains(end.page()))
+    }
+}
+
+fn needs_whole_page(addr: Addr) -> PageFault {
+    PageFault { addr, access: Access::Write, fetch: false, cause: Cause::NeedsWholePage }
+}
+
+enum Step {
+    /// An attempt on the rest of one split page.
+    Split(Outcome<()>),
+    /// An attempt on all that remains.
+    Whole(Result<(), PartialCopy>),
+}
