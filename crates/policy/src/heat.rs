@@ -10,7 +10,7 @@ use crate::{Bouncing, Visit};
 const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
-const GRUDGE: Duration = Duration::from_millis(250);
+const BACK_OFF: Duration = Duration::from_millis(250);
 /// Faults this many pages apart may belong to one object.
 const ADJACENT: u32 = 4;
 /// A prime, because an extent's words share the count: if two are woken in turn, an even number
@@ -90,7 +90,7 @@ impl Heat {
         let earlier = self.earlier(access);
         if self.bouncing.hot_page().contains(slot) {
             Visit::Inconclusive
-        } else if self.disturbed_at.is_some_and(|at| now.since(at) < GRUDGE) {
+        } else if self.disturbed_at.is_some_and(|at| now.since(at) < BACK_OFF) {
             Visit::Disturbed
         } else if earlier.is_empty() {
             Visit::First
@@ -103,7 +103,7 @@ impl Heat {
 
     /// Of the pages that another node merely guesses it will want, those that should stay.
     pub fn withhold(&mut self, wanted: PageSet, now: JobTime) -> PageSet {
-        if now.since(self.lent_at) > GRUDGE {
+        if now.since(self.lent_at) > BACK_OFF {
             self.regretted = PageSet::EMPTY;
         }
         let kept = wanted & (self.warm(now) | self.regretted | self.bouncing.hot_page());

@@ -1,6 +1,6 @@
 //! Whether a first touch should be answered with a huge frame.
 //!
-//! That is a bet that the rest of the block will be used. Few bets may be open at once, and one is
+//! That speculates that the rest of the block will be used. Few such blocks may be open at once, and one is
 //! closed only when the block is seen to be full, so sparse memory wastes a bounded amount.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use tessellate_types::{Addr, Backing, JobTime, Prot, Region};
 
 /// Threads' stacks are mappings of up to this size as a rule, and are mostly never used.
 const LARGEST_STACK: u64 = 8 << 20;
-/// Open bets may cover this share of the node's memory.
+/// Open speculations may cover this share of the node's memory.
 const BUDGET_SHARE: u64 = 64;
 /// About what a block costs in small frames. A huge one is five times cheaper, unless the kernel
 /// has to compact memory or a hypervisor has to find the frame.
@@ -20,7 +20,7 @@ const MOST_SAVED: Duration = Duration::from_millis(20);
 /// Beyond that, slow frames lose no more than one part in this many of one thread's time.
 const REST_PER_LOSS: u32 = 64;
 
-pub struct HugeBets {
+pub struct HugeSpeculation {
     /// The next to be looked at comes first.
     open: VecDeque<Addr>,
     most_open: usize,
@@ -28,16 +28,16 @@ pub struct HugeBets {
     rests_until: JobTime,
 }
 
-impl HugeBets {
+impl HugeSpeculation {
     /// Whether the region could be a heap.
     pub fn suits(region: Region) -> bool {
         (region.mapping.backing, region.mapping.prot) == (Backing::Zeroes, Prot::READ_WRITE)
             && region.span.len() > LARGEST_STACK
     }
 
-    pub fn new(budget_blocks: u64) -> HugeBets {
+    pub fn new(budget_blocks: u64) -> HugeSpeculation {
         let most_open = (budget_blocks / BUDGET_SHARE) as usize;
-        HugeBets {
+        HugeSpeculation {
             open: VecDeque::new(),
             most_open,
             saved: Duration::ZERO,
@@ -45,11 +45,11 @@ impl HugeBets {
         }
     }
 
-    pub fn may_bet(&self, now: JobTime) -> bool {
+    pub fn may_speculate(&self, now: JobTime) -> bool {
         self.open.len() < self.most_open && now >= self.rests_until
     }
 
-    pub fn on_bet(&mut self, block: Addr, cost: Duration, now: JobTime) {
+    pub fn on_speculation(&mut self, block: Addr, cost: Duration, now: JobTime) {
         self.open.push_back(block);
         let income = self.saved + FAIR_COST;
         self.saved = income.saturating_sub(cost).min(MOST_SAVED);
@@ -69,29 +69,29 @@ impl HugeBets {
 mod tests {
     use super::*;
 
-    /// Offers a block every millisecond for ten seconds, and returns how many were bet on.
-    fn bets_made(cost: Duration, fill_up: bool) -> u32 {
-        let (mut bets, mut made) = (HugeBets::new(10 * BUDGET_SHARE), 0);
+    /// Offers a block every millisecond for ten seconds, and returns how many got huge frames.
+    fn speculations_made(cost: Duration, fill_up: bool) -> u32 {
+        let (mut speculations, mut made) = (HugeSpeculation::new(10 * BUDGET_SHARE), 0);
         for step in 0..10_000 {
             let now = JobTime(0) + Duration::from_millis(step);
-            if bets.may_bet(now) {
-                bets.on_bet(Addr(step), cost, now);
+            if speculations.may_speculate(now) {
+                speculations.on_speculation(Addr(step), cost, now);
                 made += 1;
             }
-            bets.review(1, |_| fill_up);
+            speculations.review(1, |_| fill_up);
         }
         made
     }
 
     #[test]
-    fn betting_goes_on_only_while_blocks_fill_up() {
-        assert_eq!(bets_made(FAIR_COST / 2, true), 10_000);
-        assert_eq!(bets_made(FAIR_COST / 2, false), 10);
+    fn speculation_goes_on_only_while_blocks_fill_up() {
+        assert_eq!(speculations_made(FAIR_COST / 2, true), 10_000);
+        assert_eq!(speculations_made(FAIR_COST / 2, false), 10);
     }
 
     #[test]
     fn slow_frames_lose_little_time() {
-        let lost = bets_made(FAIR_COST * 11, true) * FAIR_COST * 10;
+        let lost = speculations_made(FAIR_COST * 11, true) * FAIR_COST * 10;
         assert!((100..200).contains(&lost.as_millis()), "{lost:?}");
     }
 }

@@ -15,4 +15,4 @@ pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
 pub use heat::Heat;
 pub use holding::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD, locks};
-pub use huge::HugeBets;
+pub use huge::HugeSpeculation;

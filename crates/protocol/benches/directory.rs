@@ -10,7 +10,7 @@ use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, PageSet};
 
 const ROUNDS: usize = 50;
 
-/// Every page stays blank, so this need only carry messages.
+/// Every page stays unpopulated, so this need only carry messages.
 struct Post(VecDeque<(NodeId, NodeId, Message<()>)>, NodeId);
 
 #[rustfmt::skip]

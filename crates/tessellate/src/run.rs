@@ -158,7 +158,7 @@ fn has_several(nodes: &Nodes) -> bool {
 
 fn fan_out(arguments: &RunArguments) -> FanOut {
     let recalls = if arguments.fan_out == 0 { FanOut::FLAT.recalls } else { arguments.fan_out };
-    FanOut { recalls, supplied_pages: arguments.supply_pages, heirs: arguments.heirs }
+    FanOut { recalls, supplied_pages: arguments.supply_pages, successors: arguments.successors }
 }
 
 fn limits(arguments: &RunArguments) -> Limits {

@@ -9,16 +9,16 @@ pub struct FanOut {
     /// send. With zero there is no limit, and the owner serves them all.
     pub supplied_pages: u32,
     /// How many queued writers of a page are told in advance whom to pass it to.
-    pub heirs: u8,
+    pub successors: u8,
 }
 
 impl FanOut {
-    /// The home invalidates every sharer, starts every turn, and has the owner serve every reader.
-    pub const FLAT: FanOut = FanOut { recalls: u16::MAX, supplied_pages: 0, heirs: 0 };
+    /// The home invalidates every sharer, starts every transaction, and has the owner serve every reader.
+    pub const FLAT: FanOut = FanOut { recalls: u16::MAX, supplied_pages: 0, successors: 0 };
 }
 
 impl Default for FanOut {
     fn default() -> FanOut {
-        FanOut { recalls: 32, supplied_pages: 128, heirs: 6 }
+        FanOut { recalls: 32, supplied_pages: 128, successors: 6 }
     }
 }

@@ -41,7 +41,7 @@ pub enum Step {
     /// What this node is to load. What does not fit its budget is passed on to others.
     Shares(Vec<Share>),
     Load(Box<Load>),
-    Start(Vec<Traveller>),
+    Start(Vec<ThreadImage>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,14 +53,14 @@ pub enum Progress {
     },
     Settled,
     Cut(NodeImage),
-    Saved(Result<Part, String>),
+    Saved(Result<SavedPages, String>),
     /// Also names the copies that turned out to be damaged, each with its store.
     Loaded(Result<BTreeSet<(Segment, String)>, String>),
 }
 
 /// The whole of a stopped thread: new, migrating, or in a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Traveller {
+pub struct ThreadImage {
     pub thread: Thread,
     pub vector_state: VectorState,
     pub cpu_time: Duration,
@@ -73,7 +73,7 @@ pub struct Traveller {
 /// All that one node holds at a cut, bar its pages. No thread is in a futex queue by then.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeImage {
-    pub threads: Vec<Traveller>,
+    pub threads: Vec<ThreadImage>,
     pub regions: Vec<Region>,
     /// Only node 0's counts.
     pub heap: Span,
@@ -83,7 +83,7 @@ pub struct NodeImage {
 
 /// The pages that one node owned at a cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
+pub struct SavedPages {
     /// Says where each page is.
     pub index: Block,
     /// All that must be kept, the index's own among them.

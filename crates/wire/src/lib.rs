@@ -12,7 +12,7 @@ pub mod tree;
 
 use std::time::Duration;
 
-pub use checkpoint::{Load, NodeImage, Part, Progress, Share, Step, Traveller};
+pub use checkpoint::{Load, NodeImage, Progress, SavedPages, Share, Step, ThreadImage};
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Consistency, Placement, Shortcuts};
 use tessellate_linux::calls::{Call, Caller, Reply};
@@ -45,7 +45,7 @@ pub enum ToWorker {
     /// Ignored if the thread has left.
     Migrate(Tid, NodeId),
     /// The same, for `--migrate-every`. Also ignored if the thread has had no chance to work.
-    Jostle(Tid, NodeId),
+    RandomMigrate(Tid, NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -30,8 +30,8 @@ pub struct Shortcuts {
     #[arg(long = "no-lock-holds", action = SetFalse)]
     pub lock_holds: bool,
     /// Wake a hot mutex's waiters strictly one at a time
-    #[arg(long = "no-rousing", action = SetFalse)]
-    pub rousing: bool,
+    #[arg(long = "no-wake-all", action = SetFalse)]
+    pub wake_all: bool,
     /// Pack mappings that mremap has moved with the rest
     #[arg(long = "no-room-to-grow", action = SetFalse)]
     pub room_to_grow: bool,
@@ -45,8 +45,8 @@ pub struct Shortcuts {
     #[arg(long = "no-compression", action = SetFalse)]
     pub compression: bool,
     /// Leave the directory on all nodes while threads are gathered
-    #[arg(long = "no-custody", action = SetFalse)]
-    pub custody: bool,
+    #[arg(long = "no-directory-migration", action = SetFalse)]
+    pub directory_migration: bool,
     /// Wait for each step of munmap and mprotect in turn
     #[arg(long = "no-pipelined-mappings", action = SetFalse)]
     pub pipelined_mappings: bool,

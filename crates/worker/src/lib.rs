@@ -11,7 +11,7 @@
 //! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
 //! Whatever handles a message finishes without waiting.
 //!
-//! Lock order: the mapping authority, shards in ascending order, the view, the roster, mailboxes.
+//! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table, mailboxes.
 
 mod checkpoint;
 #[cfg(any(test, fuzzing))]

@@ -12,7 +12,7 @@ use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::Outcome;
 use tessellate_protocol::{Ticket, futex};
 
-use crate::network::peer::Response;
+use crate::network::peer::PeerReply;
 
 /// A ticket's low bits say which mailbox it belongs to, and the rest count up.
 const SLOT_BITS: u32 = u16::BITS;
@@ -23,7 +23,7 @@ const ROW: usize = 256;
 pub enum Mail {
     Pages(Outcome),
     Futex(futex::Answer),
-    Peer(Response),
+    Peer(PeerReply),
     Origin(Result<Reply, Interrupted>),
 }
 
@@ -39,7 +39,7 @@ macro_rules! unpack {
 pub(crate) use unpack;
 
 /// All of a node's mailboxes.
-pub struct PostOffice {
+pub struct Mailboxes {
     rows: Vec<OnceLock<Vec<Slot>>>,
     vacant: Mutex<Vec<u16>>,
     awake: AtomicUsize,
@@ -48,10 +48,10 @@ pub struct PostOffice {
 /// Aligned so that two threads' slots share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Slot(Mutex<Letters>);
+struct Slot(Mutex<MailQueue>);
 
 #[derive(Default)]
-struct Letters {
+struct MailQueue {
     /// It outlasts the slot's owner, so the next one never gets mail that was meant for the last.
     serial: u64,
     mail: VecDeque<Mail>,
@@ -63,26 +63,26 @@ struct Letters {
     weight: usize,
 }
 
-impl Default for PostOffice {
-    fn default() -> PostOffice {
+impl Default for Mailboxes {
+    fn default() -> Mailboxes {
         let rows = (0..(1 << SLOT_BITS) / ROW).map(|_| OnceLock::new()).collect();
-        PostOffice { rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()), awake: 0.into() }
+        Mailboxes { rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()), awake: 0.into() }
     }
 }
 
-impl PostOffice {
+impl Mailboxes {
     /// A mailbox for the calling thread.
     pub fn open(&self) -> Mailbox<'_> {
         let index = self.vacant.lock().pop().expect("too many threads on one node");
-        let mailbox = Mailbox { office: self, index, letters: self.letters(index) };
+        let mailbox = Mailbox { office: self, index, queue: self.queue(index) };
         mailbox.ticket();
         mailbox
     }
 
-    /// The same, for a thread that [`PostOffice::awake`] counts.
+    /// The same, for a thread that [`Mailboxes::awake`] counts.
     pub fn open_for_guest(&self) -> Mailbox<'_> {
         let mailbox = self.open();
-        mailbox.letters.lock().weight = 1;
+        mailbox.queue.lock().weight = 1;
         self.awake.fetch_add(1, Ordering::Relaxed);
         mailbox
     }
@@ -95,12 +95,12 @@ impl PostOffice {
     /// The same, but it is for the caller to unpark the thread that this returns.
     #[must_use]
     pub fn leave(&self, ticket: Ticket, mail: Mail) -> Option<Thread> {
-        let mut letters = self.letters(ticket.0 as u16).lock();
-        if letters.serial != ticket.0 >> SLOT_BITS {
+        let mut queue = self.queue(ticket.0 as u16).lock();
+        if queue.serial != ticket.0 >> SLOT_BITS {
             return None;
         }
-        letters.mail.push_back(mail);
-        self.rouse(&mut letters)
+        queue.mail.push_back(mail);
+        self.rouse(&mut queue)
     }
 
     /// How many guest threads are running, or waiting for a core.
@@ -108,15 +108,12 @@ impl PostOffice {
         self.awake.load(Ordering::Relaxed)
     }
 
-    fn rouse(&self, letters: &mut Letters) -> Option<Thread> {
-        letters.dozing.store(false, Ordering::Relaxed);
-        letters
-            .sleeper
-            .take()
-            .inspect(|_| _ = self.awake.fetch_add(letters.weight, Ordering::Relaxed))
+    fn rouse(&self, queue: &mut MailQueue) -> Option<Thread> {
+        queue.dozing.store(false, Ordering::Relaxed);
+        queue.sleeper.take().inspect(|_| _ = self.awake.fetch_add(queue.weight, Ordering::Relaxed))
     }
 
-    fn letters(&self, index: u16) -> &Mutex<Letters> {
+    fn queue(&self, index: u16) -> &Mutex<MailQueue> {
         let new_row = || (0..ROW).map(|_| Slot::default()).collect();
         &self.rows[usize::from(index) / ROW].get_or_init(new_row)[usize::from(index) % ROW].0
     }
@@ -124,28 +121,28 @@ impl PostOffice {
 
 /// One thread's mail. It awaits answers to one ticket at a time.
 pub struct Mailbox<'a> {
-    office: &'a PostOffice,
+    office: &'a Mailboxes,
     index: u16,
-    letters: &'a Mutex<Letters>,
+    queue: &'a Mutex<MailQueue>,
 }
 
 impl Mailbox<'_> {
     /// Starts a new operation, and loses interest in the last.
     pub fn ticket(&self) -> Ticket {
-        let mut letters = self.letters.lock();
-        letters.serial += 1;
-        letters.mail.clear();
-        Ticket(letters.serial << SLOT_BITS | u64::from(self.index))
+        let mut queue = self.queue.lock();
+        queue.serial += 1;
+        queue.mail.clear();
+        Ticket(queue.serial << SLOT_BITS | u64::from(self.index))
     }
 
     pub fn take(&self) -> Option<Mail> {
-        self.letters.lock().mail.pop_front()
+        self.queue.lock().mail.pop_front()
     }
 
     /// For mail that should come soon: may save the thread from sleeping for it.
     pub fn linger(&self) {
-        if self.letters.lock().mail.is_empty() {
-            tessellate_sys::idle::poll(&mut || !self.letters.lock().mail.is_empty());
+        if self.queue.lock().mail.is_empty() {
+            tessellate_sys::idle::poll(&mut || !self.queue.lock().mail.is_empty());
         }
     }
 
@@ -159,41 +156,41 @@ impl Mailbox<'_> {
         }
     }
 
-    pub fn response(&self) -> Response {
+    pub fn response(&self) -> PeerReply {
         unpack!(self.wait(), Mail::Peer(response) => response)
     }
 
     /// Sleeps until there is mail, the thread is unparked or `limit` passes. May return early.
     pub fn doze(&self, limit: Option<Duration>) {
-        let letters = self.letters.lock();
-        if letters.mail.is_empty() {
-            self.doze_in(letters, || limit.map_or_else(thread::park, thread::park_timeout));
+        let queue = self.queue.lock();
+        if queue.mail.is_empty() {
+            self.doze_in(queue, || limit.map_or_else(thread::park, thread::park_timeout));
         }
     }
 
     /// The thread counts as dozing during a sleep that is not for mail.
     pub fn doze_elsewhere<T>(&self, sleep: impl FnOnce() -> T) -> T {
-        self.doze_in(self.letters.lock(), sleep)
+        self.doze_in(self.queue.lock(), sleep)
     }
 
-    fn doze_in<T>(&self, mut letters: MutexGuard<Letters>, sleep: impl FnOnce() -> T) -> T {
-        letters.sleeper = Some(thread::current());
-        letters.dozing.store(true, Ordering::Relaxed);
-        self.office.awake.fetch_sub(letters.weight, Ordering::Relaxed);
-        drop(letters);
+    fn doze_in<T>(&self, mut queue: MutexGuard<MailQueue>, sleep: impl FnOnce() -> T) -> T {
+        queue.sleeper = Some(thread::current());
+        queue.dozing.store(true, Ordering::Relaxed);
+        self.office.awake.fetch_sub(queue.weight, Ordering::Relaxed);
+        drop(queue);
         let result = sleep();
-        self.office.rouse(&mut self.letters.lock());
+        self.office.rouse(&mut self.queue.lock());
         result
     }
 
     pub fn dozing(&self) -> Arc<AtomicBool> {
-        self.letters.lock().dozing.clone()
+        self.queue.lock().dozing.clone()
     }
 }
 
 impl Drop for Mailbox<'_> {
     fn drop(&mut self) {
-        let weight = std::mem::take(&mut self.letters.lock().weight);
+        let weight = std::mem::take(&mut self.queue.lock().weight);
         self.office.awake.fetch_sub(weight, Ordering::Relaxed);
         self.office.vacant.lock().push(self.index);
     }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tessellate_net::{Batch, Lane, Mesh};
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Asker, Authority, Tenant};
+use tessellate_protocol::mapping::{Asker, Authority, Leaseholder};
 use tessellate_store::Home;
 use tessellate_sys::Window;
 use tessellate_types::{JobTime, NodeId, PAGE_SIZE, Usage};
@@ -18,13 +18,13 @@ use tessellate_wire::{Plan, Step, ToLauncher};
 use crate::checkpoint;
 use crate::guest::SpareHosts;
 use crate::lease::Lease;
-use crate::mailbox::PostOffice;
-use crate::memory::{self, Memory, View};
-use crate::network::canvass::Canvasses;
+use crate::mailbox::Mailboxes;
+use crate::memory::{self, CachedMappings, Memory};
 use crate::network::errands::{self, Courier};
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
 use crate::network::porters::Porters;
 use crate::network::postponed::Postponed;
+use crate::network::query::Queries;
 use crate::network::relay::Relay;
 use crate::origin::lines::Lines;
 use crate::origin::loans::Loans;
@@ -32,7 +32,7 @@ use crate::placement::{self, Placer};
 use crate::sampler::{self, Sampler};
 use crate::stats::Stats;
 use crate::stats::overhead;
-use crate::threads::Roster;
+use crate::threads::ThreadTable;
 
 /// A message with more pages than this would hold up the faults behind it.
 pub const MOST_URGENT_PAGES: u32 = 4;
@@ -63,12 +63,12 @@ pub struct Node {
     pub cores: Vec<usize>,
     pub window: &'static Window,
     pub authority: Mutex<Authority>,
-    pub tenant: Mutex<Tenant>,
-    pub view: View,
+    pub leaseholder: Mutex<Leaseholder>,
+    pub cached_mappings: CachedMappings,
     pub memory: Memory,
-    pub roster: Roster,
+    pub threads: ThreadTable,
     pub placer: Placer,
-    pub post: PostOffice,
+    pub mailboxes: Mailboxes,
     pub courier: Courier,
     pub porters: Porters,
     pub loans: Loans,
@@ -78,7 +78,7 @@ pub struct Node {
     pub sampler: Sampler,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
-    pub canvasses: Canvasses,
+    pub queries: Queries,
     pub postponed: Postponed,
     pub checkpoint_steps: Sender<Step>,
     pub sweeps: SyncSender<memory::Sweep>,
@@ -98,12 +98,12 @@ impl Node {
             cores,
             window,
             authority: Mutex::new(Authority::new(id, plan.nodes)),
-            tenant: Mutex::default(),
-            view: View::new(window),
+            leaseholder: Mutex::default(),
+            cached_mappings: CachedMappings::new(window),
             memory: Memory::new(id, &plan),
-            roster: Roster::new(plan.nodes),
+            threads: ThreadTable::new(plan.nodes),
             placer: Placer::new(&plan),
-            post: PostOffice::default(),
+            mailboxes: Mailboxes::default(),
             porters: Porters::default(),
             courier: Courier::default(),
             loans: Loans::default(),
@@ -113,7 +113,7 @@ impl Node {
             sampler: Sampler::default(),
             lease,
             relay,
-            canvasses: Canvasses::default(),
+            queries: Queries::default(),
             postponed: Postponed::default(),
             checkpoint_steps,
             sweeps,
@@ -195,15 +195,15 @@ impl Node {
 
     /// Whether threads are waiting for a core at this moment.
     pub fn is_crowded(&self) -> bool {
-        self.post.awake() > self.cores.len()
+        self.mailboxes.awake() > self.cores.len()
     }
 
     pub fn probe(&self, peer: NodeId) {
         self.mesh.probe(peer);
     }
 
-    pub fn respond(&'static self, asker: Asker, response: Response) {
-        self.tell(asker.node, Peer::Response(asker.ticket, response));
+    pub fn respond(&'static self, asker: Asker, response: PeerReply) {
+        self.tell(asker.node, Peer::Reply(asker.ticket, response));
     }
 
     pub fn tell_launcher(&self, message: &ToLauncher) {
@@ -235,7 +235,7 @@ impl Node {
     pub fn usage(&self) -> Usage {
         let (resident, peak) = self.memory.frames.resident_and_peak();
         Usage {
-            cpu: self.roster.cpu_time(),
+            cpu: self.threads.cpu_time(),
             resident_bytes: resident * PAGE_SIZE,
             peak_resident_bytes: peak * PAGE_SIZE,
             peak_overhead: *self.stats.peak_overhead.lock(),

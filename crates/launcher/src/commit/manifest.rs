@@ -7,7 +7,7 @@ use tessellate_linux::Cluster;
 use tessellate_origin::{OriginImage, SavedTail};
 use tessellate_store::Reader;
 use tessellate_types::{Block, JobTime, Segment};
-use tessellate_wire::{NodeImage, Part};
+use tessellate_wire::{NodeImage, SavedPages};
 
 use crate::pool::Name;
 use crate::record;
@@ -32,7 +32,7 @@ pub struct Manifest {
 pub struct SavedNode {
     pub name: Name,
     pub image: NodeImage,
-    pub part: Part,
+    pub part: SavedPages,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,7 +18,9 @@ use tessellate_origin::{CallKey, Origin};
 use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{NodeId, Segment, Tid, Usage};
 use tessellate_wire::tree::{self, Answer, Beat, Down, Up};
-use tessellate_wire::{CallId, NodeReport, NodeStats, Part, Progress, Step, ToLauncher, ToWorker};
+use tessellate_wire::{
+    CallId, NodeReport, NodeStats, Progress, SavedPages, Step, ToLauncher, ToWorker,
+};
 
 use super::leases::Leases;
 use super::origin::bulk::BulkSender;
@@ -60,7 +62,7 @@ pub struct Post {
     /// `None` only wakes it.
     pub answers: Sender<Option<(NodeId, Progress)>>,
     /// Apart, since one node's can overtake another's answer to the cut.
-    pub parts: Sender<(NodeId, Result<Part, String>)>,
+    pub parts: Sender<(NodeId, Result<SavedPages, String>)>,
 }
 
 pub struct Job {
@@ -132,7 +134,7 @@ impl Job {
         let chosen = self.roster.lock().threads().choose(&mut rng);
         if let Some((thread, from)) = chosen.filter(|_| nodes > 1) {
             let to = (u32::from(from.0) + rng.random_range(1..nodes)) % nodes;
-            self.tell(from, ToWorker::Jostle(thread, NodeId(to as u16)));
+            self.tell(from, ToWorker::RandomMigrate(thread, NodeId(to as u16)));
         }
     }
 

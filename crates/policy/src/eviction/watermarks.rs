@@ -27,7 +27,7 @@ impl Watermarks {
 
     /// How full a node will make itself with another's pages. Normally it stops short of having to
     /// evict in turn, or pages would circle. For a node whose threads are stuck it goes further.
-    pub fn hospitality(self, stuck: bool) -> u64 {
+    pub fn adoption_limit(self, stuck: bool) -> u64 {
         if stuck { self.budget - self.budget / 32 } else { self.low() }
     }
 }

@@ -36,19 +36,19 @@ pub struct Worth {
 impl Worth {
     /// Returns those of the `resident` pages that should go in this lap.
     ///
-    /// The `precious` ones have no other copy. They must be sent to a node that then has less room
+    /// The `dirty` ones have no other copy. They must be sent to a node that then has less room
     /// itself, so they go in fewer laps, and only after the cheap ones have had their turn.
     pub fn visit(
         &mut self,
         extent: Extent,
         lap: Lap,
         resident: PageSet,
-        precious: PageSet,
+        dirty: PageSet,
     ) -> PageSet {
         self.rerank(self.evicted & resident, self.evicted - resident);
-        let mut victims = self.due(extent, lap.0) & (resident - precious);
+        let mut victims = self.due(extent, lap.0) & (resident - dirty);
         if lap.0.is_multiple_of(Lap::CYCLE) {
-            victims |= self.due(extent, lap.0 / Lap::CYCLE) & precious;
+            victims |= self.due(extent, lap.0 / Lap::CYCLE) & dirty;
         }
         (self.evicted, self.visited) = (PageSet::EMPTY, lap);
         victims
@@ -85,12 +85,12 @@ mod tests {
     use super::*;
 
     /// How often each of two pages is evicted in 640 laps, if only the first always comes back.
-    fn evictions(precious: PageSet) -> [u32; 2] {
+    fn evictions(dirty: PageSet) -> [u32; 2] {
         let (mut worth, mut lap, mut counts) = (Worth::default(), Lap::default(), [0; 2]);
         let mut resident = PageSet::run(0..2);
         for _ in 0..640 {
             lap = lap.next();
-            let victims = worth.visit(Extent(7), lap, resident, precious & resident);
+            let victims = worth.visit(Extent(7), lap, resident, dirty & resident);
             worth.on_evicted(victims);
             victims.slots().for_each(|slot| counts[slot as usize] += 1);
             resident = PageSet::run(0..2) - (victims & PageSet::single(1));

@@ -6,18 +6,18 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_types::{NodeId, PageSet};
 
-use super::heirs::{self, Heir, Heirs};
 use super::holders::Holders;
-use super::message::{Body, Done, Goal, Grant, Part, Recall, Request};
+use super::message::{Body, Done, Goal, Grant, Recall, Request, Response};
+use super::successors::{self, Successor, Successors};
 use super::supply::Supply;
-use super::{Host, Site, tree};
-use crate::futex::Visit;
+use super::{Context, Host, tree};
+use crate::futex::FutexRequest;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Entry {
     holders: Holders,
     /// Granted, and not yet done. In order of requester.
-    active: Vec<Turn>,
+    active: Vec<Transaction>,
     /// The pages of the active transfers that are not reads.
     moving: PageSet,
     /// In order of arrival.
@@ -25,13 +25,13 @@ pub(super) struct Entry {
     /// At least what the queued requests need.
     awaited: Awaited,
     /// Futex operations on pages that are between owners.
-    visits: Vec<Visit>,
+    futex_requests: Vec<FutexRequest>,
     /// Most entries never have any.
-    heirs: Option<Box<Heirs>>,
+    successors: Option<Box<Successors>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Turn {
+struct Transaction {
     grant: Grant,
     /// The pages of the grant whose content the requester must be sent.
     lacks: PageSet,
@@ -65,16 +65,16 @@ impl Entry {
         self.awaited.add(request);
     }
 
-    pub fn on_route(&mut self, visit: Visit) {
-        self.visits.push(visit);
+    pub fn on_route(&mut self, request: FutexRequest) {
+        self.futex_requests.push(request);
     }
 
     pub fn on_done(&mut self, from: NodeId, done: Done) {
-        if self.heirs.as_mut().is_some_and(|heirs| heirs.keep(from, done)) {
+        if self.successors.as_mut().is_some_and(|successors| successors.keep(from, done)) {
             return;
         }
         let index = self.find(from, done.need).expect("done with a transfer that was not granted");
-        let Turn { grant, supply, .. } = self.active.remove(index);
+        let Transaction { grant, supply, .. } = self.active.remove(index);
         assert!(grant.pages.covers(done.gained) && done.gained.covers(grant.need | done.sole));
 
         if let Some(supply) = supply {
@@ -83,40 +83,45 @@ impl Entry {
         self.moving -= grant.pages;
         self.holders.record(from, grant.goal, done);
 
-        if let Some(heir) = self.heirs.as_mut().and_then(|heirs| heirs.take_next(done.need)) {
-            let Heir { grant, done } = heir;
-            self.activate(Turn { grant, lacks: grant.pages, supply: None });
+        if let Some(successor) =
+            self.successors.as_mut().and_then(|successors| successors.take_next(done.need))
+        {
+            let Successor { grant, done } = successor;
+            self.activate(Transaction { grant, lacks: grant.pages, supply: None });
             done.into_iter().for_each(|done| self.on_done(grant.requester, done));
         }
     }
 
-    pub fn route_visits<H: Host>(&mut self, site: &mut Site<H>) {
-        for visit in self.visits.extract_if(.., |visit| !self.moving.contains(visit.slot())) {
-            match self.holders.owner_of(PageSet::single(visit.slot())) {
-                Some((owner, _)) => site.send(owner, Body::Visit(visit)),
-                None => visit.answer_untouched(site),
+    pub fn route_futex_requests<H: Host>(&mut self, cx: &mut Context<H>) {
+        for request in
+            self.futex_requests.extract_if(.., |request| !self.moving.contains(request.slot()))
+        {
+            match self.holders.owner_of(PageSet::single(request.slot())) {
+                Some((owner, _)) => cx.send(owner, Body::Futex(request)),
+                None => request.answer_untouched(cx),
             }
         }
-        if !self.visits.is_empty() || self.heirs.is_some() {
-            let waiting = self.visits.iter().map(|visit| PageSet::single(visit.slot())).collect();
+        if !self.futex_requests.is_empty() || self.successors.is_some() {
+            let waiting =
+                self.futex_requests.iter().map(|request| PageSet::single(request.slot())).collect();
             let busy = self.moving | self.awaited.all();
-            self.heirs.get_or_insert_default().note_visits(waiting, busy);
+            self.successors.get_or_insert_default().note_futex_requests(waiting, busy);
         }
     }
 
     /// Grants every request that conflicts with no active transfer and no earlier request.
-    pub fn start_transfers<H: Host>(&mut self, site: &mut Site<H>) {
+    pub fn start_transfers<H: Host>(&mut self, cx: &mut Context<H>) {
         let (mut index, mut passed) = (0, Awaited::default());
         while let Some(&(requester, request)) = self.queued.get(index) {
             if !passed.all().overlaps(request.need)
                 && let Some(grant) = self.decide(requester, request)
-                && let Some(turn) = self.find_content(site, grant, request.has)
+                && let Some(transaction) = self.find_content(cx, grant, request.has)
             {
                 self.queued.remove(index);
-                self.start(site, turn);
+                self.start(cx, transaction);
                 continue;
             }
-            if !passed.all().overlaps(request.need) && self.name_heir(site, index) {
+            if !passed.all().overlaps(request.need) && self.name_successor(cx, index) {
                 self.queued.remove(index);
                 continue;
             }
@@ -131,16 +136,17 @@ impl Entry {
     }
 
     /// Returns whether the queued request has been put in line behind a write of its page.
-    fn name_heir<H: Host>(&mut self, site: &mut Site<H>, index: usize) -> bool {
+    fn name_successor<H: Host>(&mut self, cx: &mut Context<H>, index: usize) -> bool {
         let (node, request) = self.queued[index];
         if request.need.count() > 1 || !self.moving.covers(request.need) {
             return false;
         }
-        let writes = |it: &&Turn| (it.grant.goal, it.grant.need) == (Goal::Write, request.need);
+        let writes =
+            |it: &&Transaction| (it.grant.goal, it.grant.need) == (Goal::Write, request.need);
         let Some(writer) = self.active.iter().find(writes) else { return false };
         let owner = self.holders.owner_of(request.need).map(|(owner, _)| owner);
-        heirs::suits(request, self.queued.range(index + 1..).map(|(_, request)| request))
-            && self.heirs.get_or_insert_default().name(site, node, writer.grant, owner)
+        successors::suits(request, self.queued.range(index + 1..).map(|(_, request)| request))
+            && self.successors.get_or_insert_default().name(cx, node, writer.grant, owner)
     }
 
     /// Chooses the goal and the pages, or returns `None` if the request has to wait. Wanted pages
@@ -158,24 +164,24 @@ impl Entry {
 
         // Reads can overlap, but not one node's: its `Done` may have been overtaken.
         let (rivals, awaited) = match goal {
-            Goal::Read => (self.turns_of(requester), self.awaited.to_take),
+            Goal::Read => (self.transactions_of(requester), self.awaited.to_take),
             _ => (&self.active[..], self.awaited.all()),
         };
-        let busy = rivals.iter().map(|turn| turn.grant.pages).chain([self.moving]);
+        let busy = rivals.iter().map(|transaction| transaction.grant.pages).chain([self.moving]);
         if busy.clone().any(|pages| pages.overlaps(need)) {
             return None;
         }
         let pages = need | (want - busy.collect() - awaited);
-        Some(Grant { requester, goal, need, pages, still_shared: PageSet::EMPTY, parts: 0 })
+        Some(Grant { requester, goal, need, pages, still_shared: PageSet::EMPTY, responses: 0 })
     }
 
     /// Works out what the requester lacks. Returns `None` if a read has to wait for a supplier.
     fn find_content<H: Host>(
         &self,
-        site: &Site<H>,
+        cx: &Context<H>,
         mut grant: Grant,
         claimed: PageSet,
-    ) -> Option<Turn> {
+    ) -> Option<Transaction> {
         let requester = grant.requester;
         let listed = self.holders.get(requester).map_or(PageSet::EMPTY, |holder| holder.copies);
         let lacks = match grant.goal {
@@ -187,47 +193,47 @@ impl Entry {
 
         let mut supply = None;
         if grant.goal == Goal::Read
-            && site.fan_out.supplied_pages > 0
+            && cx.fan_out.supplied_pages > 0
             && let Some((owner, owns)) = self.holders.owner_of(lacks & grant.need)
         {
             let pages = (lacks & owns & grant.need, lacks & owns);
-            let chosen = self.holders.choose_supplier(site, requester, owner, pages)?;
+            let chosen = self.holders.choose_supplier(cx, requester, owner, pages)?;
             grant.pages -= (lacks & owns) - chosen.pages;
             supply = Some(chosen);
         }
-        Some(Turn { grant, lacks: lacks & grant.pages, supply })
+        Some(Transaction { grant, lacks: lacks & grant.pages, supply })
     }
 
-    fn start<H: Host>(&mut self, site: &mut Site<H>, turn: Turn) {
-        let Turn { mut grant, lacks, supply } = turn;
+    fn start<H: Host>(&mut self, cx: &mut Context<H>, transaction: Transaction) {
+        let Transaction { mut grant, lacks, supply } = transaction;
         let (owners, sharers) = self.to_recall(&mut grant, lacks);
-        let branches = tree::branches(&sharers, site.fan_out.recalls);
-        let parts = owners.len() + branches.len();
-        grant.parts = parts.max(1).try_into().expect("a node holds an extent once");
+        let branches = tree::branches(&sharers, cx.fan_out.recalls);
+        let responses = owners.len() + branches.len();
+        grant.responses = responses.max(1).try_into().expect("a node holds an extent once");
 
-        self.activate(Turn { grant, ..turn });
+        self.activate(Transaction { grant, ..transaction });
         if let Some(supply) = supply {
             *self.holders.load_mut(supply.supplier) += supply.weight();
         }
 
-        if parts == 0 {
-            site.send(grant.requester, Body::Part(Part::empty(grant)));
+        if responses == 0 {
+            cx.send(grant.requester, Body::Response(Response::empty(grant)));
         }
         for (owner, pages) in owners {
             let send = pages & self.holders.owned_by(owner) & lacks;
             let recall = Recall { grant, pages, send };
             match supply.filter(|supply| supply.owner == owner && supply.supplier != owner) {
-                Some(supply) => site.send(supply.supplier, Body::Supply { owner, recall }),
-                None => site.send(owner, Body::Recall(recall)),
+                Some(supply) => cx.send(supply.supplier, Body::Supply { owner, recall }),
+                None => cx.send(owner, Body::Recall(recall)),
             }
         }
-        branches.for_each(|branch| site.send_branch(grant, None, branch));
+        branches.for_each(|branch| cx.send_branch(grant, None, branch));
     }
 
-    fn activate(&mut self, turn: Turn) {
-        let grant = turn.grant;
+    fn activate(&mut self, transaction: Transaction) {
+        let grant = transaction.grant;
         let index = self.find(grant.requester, grant.need).expect_err("a page was granted twice");
-        self.active.insert(index, turn);
+        self.active.insert(index, transaction);
         if grant.goal != Goal::Read {
             self.moving |= grant.pages;
         }
@@ -263,24 +269,25 @@ impl Entry {
     }
 
     fn find(&self, requester: NodeId, need: PageSet) -> Result<usize, usize> {
-        let name = |turn: &Turn| (turn.grant.requester, turn.grant.need);
+        let name =
+            |transaction: &Transaction| (transaction.grant.requester, transaction.grant.need);
         self.active.binary_search_by_key(&(requester, need), name)
     }
 
-    fn turns_of(&self, node: NodeId) -> &[Turn] {
-        let start = self.active.partition_point(|turn| turn.grant.requester < node);
-        let end = self.active.partition_point(|turn| turn.grant.requester <= node);
+    fn transactions_of(&self, node: NodeId) -> &[Transaction] {
+        let start = self.active.partition_point(|transaction| transaction.grant.requester < node);
+        let end = self.active.partition_point(|transaction| transaction.grant.requester <= node);
         &self.active[start..end]
     }
 
     pub fn is_settled(&self) -> bool {
-        self.active.is_empty() && self.queued.is_empty() && self.visits.is_empty()
+        self.active.is_empty() && self.queued.is_empty() && self.futex_requests.is_empty()
     }
 
     /// Most entries are used a few times and then only kept.
     pub fn shrink(&mut self) {
         if self.is_settled() {
-            (self.active, self.queued, self.visits, self.heirs) = Default::default();
+            (self.active, self.queued, self.futex_requests, self.successors) = Default::default();
         }
     }
 

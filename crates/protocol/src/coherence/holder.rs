@@ -1,14 +1,14 @@
-//! The holder's side: sharing pages and giving them up.
+//! The holder's side: a recall downgrades its pages for a read, and otherwise invalidates them.
 
 use tessellate_types::PageSet;
 
-use super::line::Line;
-use super::message::{Body, Goal, Part, Recall};
-use super::{Host, Site};
+use super::extent_state::ExtentState;
+use super::message::{Body, Goal, Recall, Response};
+use super::{Context, Host};
 
-impl<C> Line<C> {
+impl<C> ExtentState<C> {
     /// Answers every recall that no pin stands in the way of.
-    pub fn serve_recalls<H: Host<Content = C>>(&mut self, site: &mut Site<H>) {
+    pub fn serve_recalls<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
         let mut index = 0;
         while let Some(&recall) = self.recalls.get(index) {
             let pinned = recall.pages & self.pinned_against(recall.grant.goal);
@@ -16,7 +16,7 @@ impl<C> Line<C> {
                 index += 1;
             } else {
                 self.recalls.remove(index);
-                self.serve(site, recall, pinned);
+                self.serve(cx, recall, pinned);
             }
         }
     }
@@ -26,7 +26,12 @@ impl<C> Line<C> {
         pins.map(|pin| pin.pages).collect()
     }
 
-    fn serve<H: Host<Content = C>>(&mut self, site: &mut Site<H>, recall: Recall, pinned: PageSet) {
+    fn serve<H: Host<Content = C>>(
+        &mut self,
+        cx: &mut Context<H>,
+        recall: Recall,
+        pinned: PageSet,
+    ) {
         let grant = recall.grant;
         assert!(self.has.owned.covers(recall.send), "asked to send a page that it does not own");
 
@@ -36,30 +41,30 @@ impl<C> Line<C> {
         let in_use = pinned | self.asked();
         let kept = match optional.is_empty() {
             true => optional,
-            false => optional & (in_use | site.host.withhold(site.extent, optional)),
+            false => optional & (in_use | cx.host.withhold(cx.extent, optional)),
         };
         let pages = recall.pages - kept;
 
-        let mut part = Part::empty(grant);
-        part.refused = kept & self.has.owned;
-        part.still_shared = kept - self.has.owned;
+        let mut response = Response::empty(grant);
+        response.refused = kept & self.has.owned;
+        response.still_shared = kept - self.has.owned;
 
         // Protect before copying, or a store could land in a copy that is about to be dropped.
         let send = pages & recall.send;
-        self.stop_writes(site, send);
-        part.content = self.content(site, send);
+        self.stop_writes(cx, send);
+        response.content = self.content(cx, send);
 
         if grant.goal != Goal::Read {
-            self.invalidate(site, pages);
+            self.invalidate(cx, pages);
             let queue = self.queue.take_pages(pages);
             match grant.goal {
-                Goal::Discard => _ = site.wake(queue.into_waiters()),
-                _ => part.queue = queue,
+                Goal::Discard => _ = cx.wake(queue.into_waiters()),
+                _ => response.queue = queue,
             }
         }
-        match self.relays.iter().any(|relay| relay.grant == grant) {
-            true => self.on_ack(site, grant, part.still_shared),
-            false => site.send(grant.requester, Body::Part(part)),
+        match self.pending_branches.iter().any(|pending| pending.grant == grant) {
+            true => self.on_ack(cx, grant, response.still_shared),
+            false => cx.send(grant.requester, Body::Response(response)),
         }
     }
 }

@@ -47,7 +47,7 @@ pub trait Host {
 /// How an `acquire` ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
-    /// The pages are held, though perhaps blank, and stay so until the ticket is released.
+    /// The pages are held, though perhaps unpopulated, and stay so until the ticket is released.
     Pinned,
     /// No copy of the pages is left anywhere.
     Discarded,

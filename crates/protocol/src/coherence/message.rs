@@ -3,7 +3,7 @@ use smallvec::SmallVec;
 use tessellate_types::{Access, Extent, NodeId, PageSet};
 
 use crate::Ticket;
-use crate::futex::{Answer, Queue, Visit};
+use crate::futex::{Answer, FutexRequest, Queue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Goal {
@@ -50,7 +50,7 @@ pub enum Body<C> {
     /// Home to holder.
     Recall(Recall),
     /// Home to a requester: a recall of the page that it is waiting for, or has just been given.
-    Bequest(Recall),
+    ForwardedRecall(Recall),
     /// Home to a sharer, for a read: answer in the owner's place, or else pass the recall on to it.
     Supply { owner: NodeId, recall: Recall },
     /// Home or sharer to sharer.
@@ -58,15 +58,15 @@ pub enum Body<C> {
     /// Sharer to the sharer that sent it a branch: every copy in it is gone, bar these.
     Ack { grant: Grant, still_shared: PageSet },
     /// Holder to requester; or home to requester, if no holder has to be asked.
-    Part(Part<C>),
+    Response(Response<C>),
     /// Requester to home.
     Done(Done),
     /// To the home: pass this on to the page's owner.
-    Route(Visit),
-    /// Between a home and the seat: one of the three messages for a home, and who sent it.
-    Forwarded(NodeId, Box<Body<C>>),
+    Route(FutexRequest),
+    /// Between a home and the central node: one of the three messages for a home, and who sent it.
+    Redirected(NodeId, Box<Body<C>>),
     /// To the owner. If the page has moved on, it is routed again.
-    Visit(Visit),
+    Futex(FutexRequest),
     /// To the node where these futex operations started.
     Answer(SmallVec<[Ticket; 2]>, Answer),
 }
@@ -86,7 +86,7 @@ impl<C> Message<C> {
     /// How many pages' content it carries.
     pub fn content_pages(&self) -> u32 {
         match &self.body {
-            Body::Part(Part { content: Some((pages, _)), .. }) => pages.count(),
+            Body::Response(Response { content: Some((pages, _)), .. }) => pages.count(),
             _ => 0,
         }
     }
@@ -102,7 +102,7 @@ pub struct Request {
     pub has: PageSet,
 }
 
-/// The home's decision. It rides on every recall and part, so it needs no message of its own.
+/// The home's decision. It rides on every recall and response, so it needs no message of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub requester: NodeId,
@@ -112,8 +112,8 @@ pub struct Grant {
     pub pages: PageSet,
     /// Those of `pages` that have sharers who are not being recalled.
     pub still_shared: PageSet,
-    /// How many parts the requester must wait for.
-    pub parts: u16,
+    /// How many responses the requester must wait for.
+    pub responses: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,28 +129,34 @@ pub struct Recall {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Branch {
     pub grant: Grant,
-    /// Who collects the acknowledgement. Without one, it goes to the requester as a part.
+    /// Who collects the acknowledgement. Without one, it goes to the requester as a response.
     pub parent: Option<NodeId>,
     pub sharers: Vec<(NodeId, PageSet)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Part<C> {
+pub struct Response<C> {
     pub grant: Grant,
     /// Pages that their owner kept back: the requester gains nothing.
     pub refused: PageSet,
     /// Pages that a sharer kept back: the requester may own them, but not write them.
     pub still_shared: PageSet,
-    /// Pages that were to be sent and are not in here are blank.
+    /// Pages that were to be sent and are not in here are unpopulated.
     pub content: Option<(PageSet, C)>,
     /// The futex waiters on pages whose owner changes.
     pub queue: Queue,
 }
 
-impl<C> Part<C> {
+impl<C> Response<C> {
     pub(super) fn empty(grant: Grant) -> Self {
         let none = PageSet::EMPTY;
-        Part { grant, refused: none, still_shared: none, content: None, queue: Queue::default() }
+        Response {
+            grant,
+            refused: none,
+            still_shared: none,
+            content: None,
+            queue: Queue::default(),
+        }
     }
 }
 

@@ -1,4 +1,5 @@
-//! Write-invalidate coherence for pages, and the futex queues that travel with them.
+//! The distributed shared memory: a directory-based, write-invalidate MSI protocol for pages, and the
+//! futex queues that travel with them.
 //!
 //! # States
 //!
@@ -7,18 +8,18 @@
 //! Shared. The owner supplies the content and keeps the page's futex queue, so it never drops its
 //! copy unasked; a sharer may do so silently, and the directory's list of sharers is a superset.
 //!
-//! A copy may be *blank*: held, but with no frame behind it, because nobody has given the page
-//! content yet. Blank pages cost no memory and travel without data. One that is filled
-//! while it is Shared is *clean* until it is next Modified, and may be made blank again.
+//! A copy may be *unpopulated*: held, but with no frame behind it, because nobody has given the page
+//! content yet. Unpopulated pages cost no memory and travel without data. One that is filled
+//! while it is Shared is *clean* until it is next Modified, and may be made unpopulated again.
 //!
 //! # A transfer
 //!
 //! ```text
-//! requester --Request--> home --Recall--> each holder --Part--> requester --Done--> home
+//! requester --Request--> home --Recall--> each holder --Response--> requester --Done--> home
 //! ```
 //!
 //! From `Recall` to `Done` the home keeps conflicting requests for those pages waiting. The
-//! requester gains nothing until it has every `Part`, so a write is allowed only once each other
+//! requester gains nothing until it has every `Response`, so a write is allowed only once each other
 //! copy is gone. Messages may overtake each other freely, but must arrive exactly once.
 //!
 //! A request names pages of one extent: some that it *needs*, and more that it *wants*, which the
@@ -27,9 +28,9 @@
 //! No node deals with every sharer of a widely read page: they are recalled over a `tree`, and they
 //! `supply` further readers. [`FanOut`] sets the limits.
 //!
-//! Writers that queue for a page pass it straight on to their `heirs`.
+//! Writers that queue for a page pass it straight on to their `successors`.
 //!
-//! A job that runs on one node has that node do every home's work: see `custody`.
+//! A job that runs on one node has that node do every home's work: see `migration`.
 //!
 //! # Progress
 //!
@@ -37,30 +38,30 @@
 //! deadlock as long as whoever waits in an extent holds pins only in lower extents: every wait in
 //! the highest extent depends only on pins whose holders are not waiting at all.
 
-mod custody;
 mod cut;
 mod directory;
-mod heirs;
+mod extent_state;
+mod futex;
 mod holder;
 mod holders;
 mod host;
-mod line;
 mod message;
+mod migration;
 mod requester;
+mod successors;
 mod supply;
 mod tree;
-mod visit;
 
 use std::collections::BTreeMap;
 
-use custody::Custody;
-pub use custody::{Ledger, SEAT, towards};
-pub use cut::Piece;
+pub use cut::ExtentSnapshot;
 use directory::Entry;
+pub use extent_state::Holdings;
+use extent_state::{ExtentState, StableState};
 pub use host::{Host, NoRoom, Outcome};
-pub use line::Holdings;
-use line::{Line, Standing};
 pub use message::{Body, Goal, Message, Need, Request};
+use migration::ServedHomes;
+pub use migration::{CENTRAL, HomeEntries, towards};
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -75,15 +76,15 @@ pub struct Shard<C> {
     nodes: u16,
     fan_out: FanOut,
     /// For every extent that is held. With a large heap this is most of the runtime's memory.
-    standings: BTreeMap<Extent, Standing>,
-    /// Only those with something under way. Their standings count, rather than their own copies.
-    lines: BTreeMap<Extent, Line<C>>,
+    stable_states: BTreeMap<Extent, StableState>,
+    /// Only those with something under way. Their stable states count, rather than their own copies.
+    active: BTreeMap<Extent, ExtentState<C>>,
     directory: BTreeMap<Extent, Entry>,
-    custody: Custody,
+    served_homes: ServedHomes,
 }
 
 /// A host, and what each step of the protocol needs to know about where it is.
-struct Site<'a, H> {
+struct Context<'a, H> {
     host: &'a mut H,
     me: NodeId,
     /// This node, if it keeps the extent's entry.
@@ -92,7 +93,7 @@ struct Site<'a, H> {
     extent: Extent,
 }
 
-impl<H: Host> Site<'_, H> {
+impl<H: Host> Context<'_, H> {
     fn send(&mut self, to: NodeId, body: Body<H::Content>) {
         self.host.send(to, Message { extent: self.extent, body });
     }
@@ -100,24 +101,24 @@ impl<H: Host> Site<'_, H> {
 
 impl<C> Shard<C> {
     pub fn new(me: NodeId, nodes: u16, fan_out: FanOut) -> Self {
-        let custody = Custody::of_own(me);
-        let (standings, lines, directory) = Default::default();
-        Shard { me, nodes, fan_out, standings, lines, directory, custody }
+        let served_homes = ServedHomes::of_own(me);
+        let (stable_states, active, directory) = Default::default();
+        Shard { me, nodes, fan_out, stable_states, active, directory, served_homes }
     }
 
     /// Asks for pages. The host's `resolve` tells when they are here, perhaps before this returns.
     /// Waiters for the same pages share one request.
     pub fn acquire(&mut self, host: &mut impl Host<Content = C>, ticket: Ticket, need: Need) {
         assert!(!need.pages.is_empty());
-        self.with_line(host, need.extent, |line, _| line.waiting.push((ticket, need)));
+        self.with_extent(host, need.extent, |state, _| state.waiting.push((ticket, need)));
     }
 
     /// Ends an `acquire`: unpins its pages, or stops waiting for them. A transfer under way still
     /// completes. A discard cannot be given up.
     pub fn release(&mut self, host: &mut impl Host<Content = C>, extent: Extent, ticket: Ticket) {
-        self.with_line(host, extent, |line, _| {
-            line.pins.retain(|pin| pin.ticket != ticket);
-            line.waiting.retain(|(waiter, _)| *waiter != ticket);
+        self.with_extent(host, extent, |state, _| {
+            state.pins.retain(|pin| pin.ticket != ticket);
+            state.waiting.retain(|(waiter, _)| *waiter != ticket);
         });
     }
 
@@ -131,11 +132,11 @@ impl<C> Shard<C> {
         pages: PageSet,
     ) -> PageSet {
         assert_ne!(goal, Goal::Discard);
-        self.with_line(host, extent, |line, site| line.prefetch(site, goal, pages))
+        self.with_extent(host, extent, |state, cx| state.prefetch(cx, goal, pages))
     }
 
-    /// Gives blank pages their first content: those in `need`, and those in `want` for which there
-    /// is room. `content` must cover both. Pages that are not held, or not blank, are left alone.
+    /// Gives unpopulated pages their first content: those in `need`, and those in `want` for which there
+    /// is room. `content` must cover both. Pages that are not held, or populated already, are left alone.
     pub fn fill(
         &mut self,
         host: &mut impl Host<Content = C>,
@@ -144,10 +145,10 @@ impl<C> Shard<C> {
         want: PageSet,
         content: &C,
     ) -> Result<(), NoRoom> {
-        self.with_line(host, extent, |line, site| line.fill(site, need, want, content))
+        self.with_extent(host, extent, |state, cx| state.fill(cx, need, want, content))
     }
 
-    /// Gives up the right to write those of `pages` that are blank, so that they are clean once
+    /// Gives up the right to write those of `pages` that are unpopulated, so that they are clean once
     /// they are filled. A store to one then costs a request.
     pub fn expect_only_reads(
         &mut self,
@@ -155,11 +156,11 @@ impl<C> Shard<C> {
         extent: Extent,
         pages: PageSet,
     ) {
-        self.with_line(host, extent, |line, _| line.expect_only_reads(pages));
+        self.with_extent(host, extent, |state, _| state.expect_only_reads(pages));
     }
 
     /// Of the `pages` that nobody here is using, drops those that another node owns, makes clean
-    /// ones blank again, and returns both. To be rid of any other page, a node has another one
+    /// ones unpopulated again, and returns both. To be rid of any other page, a node has another one
     /// prefetch it with [`Goal::Adopt`].
     pub fn drop_spares(
         &mut self,
@@ -167,7 +168,7 @@ impl<C> Shard<C> {
         extent: Extent,
         pages: PageSet,
     ) -> PageSet {
-        self.with_line(host, extent, |line, site| line.drop_spares(site, pages))
+        self.with_extent(host, extent, |state, cx| state.drop_spares(cx, pages))
     }
 
     pub fn receive(
@@ -179,37 +180,39 @@ impl<C> Shard<C> {
         let extent = message.extent;
         let home = extent.home(self.nodes);
         match message.body {
-            Body::Forwarded(from, body) => {
+            Body::Redirected(from, body) => {
                 self.receive(host, from, Message { extent, body: *body })
             }
             body @ (Body::Request(_) | Body::Done(_) | Body::Route(_)) if !self.keeps(home) => {
-                let body = Body::Forwarded(from, Box::new(body));
+                let body = Body::Redirected(from, Box::new(body));
                 host.send(towards(home, self.me), Message { extent, body });
             }
             Body::Request(request) => {
                 self.with_entry(host, extent, |entry| entry.on_request(from, request));
             }
             Body::Done(done) => self.with_entry(host, extent, |entry| entry.on_done(from, done)),
-            Body::Route(visit) => self.with_entry(host, extent, |entry| entry.on_route(visit)),
+            Body::Route(request) => self.with_entry(host, extent, |entry| entry.on_route(request)),
             Body::Recall(recall) => {
-                self.with_line(host, extent, |line, _| line.recalls.push(recall))
+                self.with_extent(host, extent, |state, _| state.recalls.push(recall))
             }
-            Body::Bequest(recall) => self.with_line(host, extent, |line, _| {
-                line.bequests.push(recall);
-                line.honour_bequests();
+            Body::ForwardedRecall(recall) => self.with_extent(host, extent, |state, _| {
+                state.forwarded_recalls.push(recall);
+                state.activate_forwarded_recalls();
             }),
             Body::Supply { owner, recall } => {
-                self.with_line(host, extent, |line, site| line.on_supply(site, owner, recall));
+                self.with_extent(host, extent, |state, cx| state.on_supply(cx, owner, recall));
             }
             Body::Branch(branch) => {
-                self.with_line(host, extent, |line, site| line.on_branch(site, branch));
+                self.with_extent(host, extent, |state, cx| state.on_branch(cx, branch));
             }
             Body::Ack { grant, still_shared } => {
-                self.with_line(host, extent, |line, site| line.on_ack(site, grant, still_shared));
+                self.with_extent(host, extent, |state, cx| state.on_ack(cx, grant, still_shared));
             }
-            Body::Part(part) => self.with_line(host, extent, |line, site| line.on_part(site, part)),
-            Body::Visit(visit) => {
-                self.with_line(host, extent, |line, site| line.visit(site, visit))
+            Body::Response(response) => {
+                self.with_extent(host, extent, |state, cx| state.on_response(cx, response))
+            }
+            Body::Futex(request) => {
+                self.with_extent(host, extent, |state, cx| state.run_futex(cx, request))
             }
             Body::Answer(tickets, answer) => {
                 tickets.into_iter().for_each(|ticket| host.answer(ticket, answer));
@@ -218,16 +221,16 @@ impl<C> Shard<C> {
     }
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
-        self.standings.get(&extent).map(|standing| standing.has).unwrap_or_default()
+        self.stable_states.get(&extent).map(|stable| stable.has).unwrap_or_default()
     }
 
     pub fn all_holdings(&self) -> impl Iterator<Item = (Extent, Holdings)> {
-        self.standings.iter().map(|(extent, standing)| (*extent, standing.has))
+        self.stable_states.iter().map(|(extent, stable)| (*extent, stable.has))
     }
 
     /// Whether another node is waiting for a pin in this extent to be released.
     pub fn is_contended(&self, extent: Extent) -> bool {
-        self.lines.get(&extent).is_some_and(|line| !line.recalls.is_empty())
+        self.active.get(&extent).is_some_and(|state| !state.recalls.is_empty())
     }
 
     /// The extents from `first` to `last` that have been touched, and whose entries are here.
@@ -237,36 +240,37 @@ impl<C> Shard<C> {
 
     /// Whether no transfer, recall or request is under way here.
     pub fn is_settled(&self) -> bool {
-        self.lines.values().all(Line::is_settled) && self.directory.values().all(Entry::is_settled)
+        self.active.values().all(ExtentState::is_settled)
+            && self.directory.values().all(Entry::is_settled)
     }
 
-    fn site<'a, H>(&self, host: &'a mut H, extent: Extent) -> Site<'a, H> {
+    fn cx<'a, H>(&self, host: &'a mut H, extent: Extent) -> Context<'a, H> {
         let home = extent.home(self.nodes);
         let home = if self.keeps(home) { self.me } else { home };
-        Site { host, me: self.me, home, fan_out: self.fan_out, extent }
+        Context { host, me: self.me, home, fan_out: self.fan_out, extent }
     }
 
-    /// Makes a change to a line, and then does whatever that has made possible.
-    fn with_line<H: Host<Content = C>, T>(
+    /// Makes a change to an extent's state, and then does whatever that has made possible.
+    fn with_extent<H: Host<Content = C>, T>(
         &mut self,
         host: &mut H,
         extent: Extent,
-        change: impl FnOnce(&mut Line<C>, &mut Site<H>) -> T,
+        change: impl FnOnce(&mut ExtentState<C>, &mut Context<H>) -> T,
     ) -> T {
-        let site = &mut self.site(host, extent);
-        let standing = self.standings.entry(extent).or_default();
-        let line = self.lines.entry(extent).or_default();
-        (line.has, line.last_cut) = (standing.has, standing.last_cut);
-        let result = change(line, site);
-        line.serve_recalls(site);
-        line.serve_waiters(site);
-        line.check();
-        *standing = Standing { has: line.has, last_cut: line.last_cut };
-        if line.is_empty() {
-            self.standings.remove(&extent);
+        let cx = &mut self.cx(host, extent);
+        let stable = self.stable_states.entry(extent).or_default();
+        let state = self.active.entry(extent).or_default();
+        (state.has, state.last_cut) = (stable.has, stable.last_cut);
+        let result = change(state, cx);
+        state.serve_recalls(cx);
+        state.serve_waiters(cx);
+        state.check();
+        *stable = StableState { has: state.has, last_cut: state.last_cut };
+        if state.is_empty() {
+            self.stable_states.remove(&extent);
         }
-        if line.is_at_rest() {
-            self.lines.remove(&extent);
+        if state.is_at_rest() {
+            self.active.remove(&extent);
         }
         result
     }
@@ -278,12 +282,12 @@ impl<C> Shard<C> {
         extent: Extent,
         change: impl FnOnce(&mut Entry),
     ) {
-        let site = &mut self.site(host, extent);
+        let cx = &mut self.cx(host, extent);
         let entry = self.directory.entry(extent).or_default();
         change(entry);
-        // Visits go first, or they would chase a page that is always about to leave.
-        entry.route_visits(site);
-        entry.start_transfers(site);
+        // Futex requests go first, or they would chase a page that is always about to leave.
+        entry.route_futex_requests(cx);
+        entry.start_transfers(cx);
         if entry.is_empty() {
             self.directory.remove(&extent);
         } else {

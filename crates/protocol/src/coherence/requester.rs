@@ -1,14 +1,14 @@
-//! The requester's side: turning waiters into requests, and parts into pages.
+//! The requester's side: turning waiters into requests, and responses into pages.
 
 use tessellate_types::PageSet;
 
-use super::line::{Line, Pin};
-use super::message::{Body, Done, Goal, Grant, Need, Part, Request};
-use super::{Host, NoRoom, Outcome, Site};
+use super::extent_state::{ExtentState, Pin};
+use super::message::{Body, Done, Goal, Grant, Need, Request, Response};
+use super::{Context, Host, NoRoom, Outcome};
 use crate::Ticket;
 use crate::futex::Queue;
 
-/// A request that has been sent, with the parts that have come back so far.
+/// A request that has been sent, with the responses that have come back so far.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Transfer<C> {
     need: PageSet,
@@ -16,16 +16,16 @@ pub(super) struct Transfer<C> {
     /// are here now, since they may be taken away before the request's turn comes.
     pub asked: PageSet,
     discarder: Option<Ticket>,
-    parts: u16,
+    responses: u16,
     refused: PageSet,
     still_shared: PageSet,
     content: Vec<(PageSet, C)>,
     queue: Queue,
 }
 
-impl<C> Line<C> {
+impl<C> ExtentState<C> {
     /// Pins pages for the waiters that can have them, and sends requests for those that cannot.
-    pub fn serve_waiters<H: Host<Content = C>>(&mut self, site: &mut Site<H>) {
+    pub fn serve_waiters<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
         if self.waiting.is_empty() {
             return;
         }
@@ -38,10 +38,10 @@ impl<C> Line<C> {
             let Need { goal, pages, .. } = need;
             if (self.has.meeting(goal) - leaving).covers(pages) {
                 if goal == Goal::Write {
-                    self.unseal(site);
+                    self.stop_tracking(cx);
                 }
                 self.pins.push(Pin { ticket, goal, pages });
-                site.host.resolve(ticket, Outcome::Pinned);
+                cx.host.resolve(ticket, Outcome::Pinned);
                 return false;
             }
             if blocked.overlaps(pages) {
@@ -50,16 +50,16 @@ impl<C> Line<C> {
             }
             if goal == Goal::Discard {
                 blocked |= pages;
-                self.send_request(site, goal, pages, pages, Some(ticket));
+                self.send_request(cx, goal, pages, pages, Some(ticket));
                 return false;
             }
-            match self.request(site, goal, pages, need.want - blocked) {
+            match self.request(cx, goal, pages, need.want - blocked) {
                 Ok(asked) => {
                     blocked |= asked;
                     true
                 }
                 Err(NoRoom) => {
-                    site.host.resolve(ticket, Outcome::NoRoom);
+                    cx.host.resolve(ticket, Outcome::NoRoom);
                     false
                 }
             }
@@ -67,31 +67,36 @@ impl<C> Line<C> {
         self.waiting = waiting;
     }
 
-    pub fn prefetch<H: Host>(&mut self, site: &mut Site<H>, goal: Goal, pages: PageSet) -> PageSet {
+    pub fn prefetch<H: Host>(
+        &mut self,
+        cx: &mut Context<H>,
+        goal: Goal,
+        pages: PageSet,
+    ) -> PageSet {
         let awaited = self.waiting.iter().map(|(_, need)| need.pages).collect();
         let pages = pages - self.has.meeting(goal) - self.asked() - awaited;
         if pages.is_empty() {
             return pages;
         }
-        self.request(site, goal, pages.take(1), pages).unwrap_or_default()
+        self.request(cx, goal, pages.take(1), pages).unwrap_or_default()
     }
 
     /// Returns the pages that it asked for.
     fn request<H: Host>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         goal: Goal,
         need: PageSet,
         want: PageSet,
     ) -> Result<PageSet, NoRoom> {
-        let asked = site.reserve(need, want - self.has.meeting(goal))?;
-        self.send_request(site, goal, need, asked, None);
+        let asked = cx.reserve(need, want - self.has.meeting(goal))?;
+        self.send_request(cx, goal, need, asked, None);
         Ok(asked)
     }
 
     fn send_request<H: Host>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         goal: Goal,
         need: PageSet,
         asked: PageSet,
@@ -102,37 +107,41 @@ impl<C> Line<C> {
             need,
             asked,
             discarder,
-            parts: 0,
+            responses: 0,
             refused: PageSet::EMPTY,
             still_shared: PageSet::EMPTY,
             content: Vec::new(),
             queue: Queue::default(),
         });
         let request = Request { goal, need, want: asked - need, has: asked & self.has.held };
-        site.send(site.home, Body::Request(request));
+        cx.send(cx.home, Body::Request(request));
     }
 
-    pub fn on_part<H: Host<Content = C>>(&mut self, site: &mut Site<H>, part: Part<C>) {
-        let grant = part.grant;
-        assert_eq!(grant.requester, site.me);
+    pub fn on_response<H: Host<Content = C>>(
+        &mut self,
+        cx: &mut Context<H>,
+        response: Response<C>,
+    ) {
+        let grant = response.grant;
+        assert_eq!(grant.requester, cx.me);
         let index = self.transfers.iter().position(|transfer| transfer.need == grant.need);
-        let index = index.expect("a part of a transfer that was not requested");
+        let index = index.expect("a response of a transfer that was not requested");
 
         let transfer = &mut self.transfers[index];
-        transfer.parts += 1;
-        transfer.refused |= part.refused;
-        transfer.still_shared |= part.still_shared;
-        transfer.content.extend(part.content);
-        transfer.queue.append(part.queue);
-        if transfer.parts == grant.parts {
+        transfer.responses += 1;
+        transfer.refused |= response.refused;
+        transfer.still_shared |= response.still_shared;
+        transfer.content.extend(response.content);
+        transfer.queue.append(response.queue);
+        if transfer.responses == grant.responses {
             let transfer = self.transfers.remove(index);
-            self.complete(site, grant, transfer);
+            self.complete(cx, grant, transfer);
         }
     }
 
     fn complete<H: Host<Content = C>>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         grant: Grant,
         transfer: Transfer<C>,
     ) {
@@ -143,7 +152,7 @@ impl<C> Line<C> {
         };
 
         if let Some(ticket) = transfer.discarder {
-            site.host.resolve(ticket, Outcome::Discarded);
+            cx.host.resolve(ticket, Outcome::Discarded);
         } else {
             let mut spare_frames = transfer.asked;
             let had = self.has.held;
@@ -152,17 +161,17 @@ impl<C> Line<C> {
                 self.has.owned |= gained;
                 self.queue.append(transfer.queue);
             }
-            self.allow_writes(site, sole);
+            self.allow_writes(cx, sole);
             for (pages, content) in &transfer.content {
                 assert!(!pages.overlaps(had) && spare_frames.covers(*pages));
-                self.install(site, *pages, content);
+                self.install(cx, *pages, content);
                 spare_frames -= *pages;
             }
-            site.host.unreserve(spare_frames.count());
+            cx.host.unreserve(spare_frames.count());
         }
         // The waiters go first: they can run while `Done` is being sent.
-        self.serve_waiters(site);
-        self.honour_bequests();
-        site.send(site.home, Body::Done(Done { need: grant.need, gained, sole }));
+        self.serve_waiters(cx);
+        self.activate_forwarded_recalls();
+        cx.send(cx.home, Body::Done(Done { need: grant.need, gained, sole }));
     }
 }

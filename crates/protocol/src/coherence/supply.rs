@@ -1,7 +1,7 @@
 //! Reads of widely read pages, supplied by their sharers.
 //!
 //! ```text
-//! requester --Request--> home --Supply--> sharer --Part--> requester
+//! requester --Request--> home --Supply--> sharer --Response--> requester
 //!                                           \--Recall--> owner, if its copy is gone
 //! ```
 //!
@@ -12,10 +12,10 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, PageSet};
 
+use super::extent_state::ExtentState;
 use super::holders::{Holder, Holders};
-use super::line::Line;
-use super::message::{Body, Part, Recall};
-use super::{Host, Site};
+use super::message::{Body, Recall, Response};
+use super::{Context, Host};
 
 /// What a read costs its supplier besides the pages, in pages.
 const OVERHEAD: u32 = 3;
@@ -45,7 +45,7 @@ impl Holders {
     /// a large table.
     pub fn choose_supplier<H: Host>(
         &self,
-        site: &Site<H>,
+        cx: &Context<H>,
         reader: NodeId,
         owner: NodeId,
         (needed, pages): (PageSet, PageSet),
@@ -53,31 +53,31 @@ impl Holders {
         let is_near = |node: NodeId| node.0 / NEIGHBOURHOOD == reader.0 / NEIGHBOURHOOD;
         let will_do = |node| node != owner && (pages.count() >= BULK_PAGES || is_near(node));
         let sharers = || self.round_from(reader).filter(|holder| will_do(holder.node));
-        let candidates = || self.get(site.me).into_iter().chain(sharers()).chain(self.get(owner));
+        let candidates = || self.get(cx.me).into_iter().chain(sharers()).chain(self.get(owner));
         let is_free =
-            |holder: &&Holder| holder.node != reader && holder.load < site.fan_out.supplied_pages;
+            |holder: &&Holder| holder.node != reader && holder.load < cx.fan_out.supplied_pages;
         let having = |pages| candidates().filter(is_free).find(|it| it.copies.covers(pages));
         let supplier = having(pages).or_else(|| having(needed))?;
         Some(Supply { supplier: supplier.node, owner, pages: pages & supplier.copies })
     }
 }
 
-impl<C> Line<C> {
+impl<C> ExtentState<C> {
     /// Nothing can be in the way: a mere copy is protected already, and never pinned for writing.
     pub fn on_supply<H: Host<Content = C>>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         owner: NodeId,
         recall: Recall,
     ) {
         assert!(!self.has.owned.overlaps(recall.send), "asked to stand in for itself");
         if !self.has.held.covers(recall.send) {
-            return site.send(owner, Body::Recall(recall));
+            return cx.send(owner, Body::Recall(recall));
         }
-        let content = self.content(site, recall.send);
-        site.send(
+        let content = self.content(cx, recall.send);
+        cx.send(
             recall.grant.requester,
-            Body::Part(Part { content, ..Part::empty(recall.grant) }),
+            Body::Response(Response { content, ..Response::empty(recall.grant) }),
         );
     }
 }

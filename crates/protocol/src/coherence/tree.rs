@@ -1,7 +1,7 @@
 //! Recalling many sharers over a tree, with their acknowledgements merged on the way back.
 //!
 //! ```text
-//! home --Branch--> sharer --Branch--> sharers --Ack--> sharer --Part--> requester
+//! home --Branch--> sharer --Branch--> sharers --Ack--> sharer --Response--> requester
 //! ```
 //!
 //! Owners stay out of the tree, so an acknowledgement carries neither content nor waiters. A sharer
@@ -9,13 +9,13 @@
 
 use tessellate_types::{NodeId, PageSet};
 
-use super::line::Line;
-use super::message::{Body, Branch, Grant, Part, Recall};
-use super::{Host, Site};
+use super::extent_state::ExtentState;
+use super::message::{Body, Branch, Grant, Recall, Response};
+use super::{Context, Host};
 
 /// A branch whose acknowledgements are being collected here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Relay {
+pub(super) struct PendingBranch {
     pub grant: Grant,
     parent: Option<NodeId>,
     /// One for each child, and one for this node's own copies.
@@ -33,7 +33,7 @@ pub(super) fn branches<T>(sharers: &[T], fan_out: u16) -> impl ExactSizeIterator
     sharers.chunks(count.div_ceil(width))
 }
 
-impl<H: Host> Site<'_, H> {
+impl<H: Host> Context<'_, H> {
     pub(super) fn send_branch(
         &mut self,
         grant: Grant,
@@ -48,34 +48,35 @@ impl<H: Host> Site<'_, H> {
     }
 }
 
-impl<C> Line<C> {
-    pub fn on_branch<H: Host>(&mut self, site: &mut Site<H>, branch: Branch) {
+impl<C> ExtentState<C> {
+    pub fn on_branch<H: Host>(&mut self, cx: &mut Context<H>, branch: Branch) {
         let Branch { grant, parent, sharers } = branch;
         let (&(first, pages), rest) = sharers.split_first().expect("a branch has a sharer");
-        assert!(first == site.me && !self.has.owned.overlaps(pages), "a branch went astray");
+        assert!(first == cx.me && !self.has.owned.overlaps(pages), "a branch went astray");
 
-        let children = branches(rest, site.fan_out.recalls);
+        let children = branches(rest, cx.fan_out.recalls);
         let (awaited, still_shared) = (children.len() + 1, PageSet::EMPTY);
-        self.relays.push(Relay { grant, parent, awaited, still_shared });
-        children.for_each(|child| site.send_branch(grant, Some(site.me), child));
+        self.pending_branches.push(PendingBranch { grant, parent, awaited, still_shared });
+        children.for_each(|child| cx.send_branch(grant, Some(cx.me), child));
         self.recalls.push(Recall { grant, pages, send: PageSet::EMPTY });
     }
 
-    pub fn on_ack<H: Host>(&mut self, site: &mut Site<H>, grant: Grant, still_shared: PageSet) {
-        let index = self.relays.iter().position(|relay| relay.grant == grant);
+    pub fn on_ack<H: Host>(&mut self, cx: &mut Context<H>, grant: Grant, still_shared: PageSet) {
+        let index = self.pending_branches.iter().position(|pending| pending.grant == grant);
         let index = index.expect("an acknowledgement of a branch that was not passed on");
-        let relay = &mut self.relays[index];
-        relay.awaited -= 1;
-        relay.still_shared |= still_shared;
-        if relay.awaited > 0 {
+        let pending = &mut self.pending_branches[index];
+        pending.awaited -= 1;
+        pending.still_shared |= still_shared;
+        if pending.awaited > 0 {
             return;
         }
-        let Relay { parent, still_shared, .. } = self.relays.remove(index);
+        let PendingBranch { parent, still_shared, .. } = self.pending_branches.remove(index);
         match parent {
-            Some(parent) => site.send(parent, Body::Ack { grant, still_shared }),
-            None => {
-                site.send(grant.requester, Body::Part(Part { still_shared, ..Part::empty(grant) }))
-            }
+            Some(parent) => cx.send(parent, Body::Ack { grant, still_shared }),
+            None => cx.send(
+                grant.requester,
+                Body::Response(Response { still_shared, ..Response::empty(grant) }),
+            ),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A page's queue of waiters is kept by the page's owner and moves with ownership, so comparing
 //! the word and queueing are one step there. A thread that waits or wakes has usually just written
-//! the word, so it is usually the owner and sends nothing. Otherwise its operation *visits* the
+//! the word, so it is usually the owner and sends nothing. Otherwise its operation goes to the
 //! owner; the page does not move. [`crate::coherence`] does the routing.
 
 mod queue;
@@ -38,7 +38,7 @@ pub enum Answer {
     Mismatch,
     /// The owner cannot compare the word, since the page has no content yet. The waiter should
     /// acquire it for writing, fill it and try again.
-    Blank,
+    Unpopulated,
     Woken,
     /// Says how many times the waiter had been requeued.
     Cancelled {
@@ -50,14 +50,14 @@ pub enum Answer {
 
 /// An operation on its way to the page's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Visit {
+pub struct FutexRequest {
     pub node: NodeId,
     pub ticket: Ticket,
     pub word: Addr,
     pub op: Op,
 }
 
-impl Visit {
+impl FutexRequest {
     pub fn slot(self) -> u32 {
         self.word.page().slot()
     }

@@ -30,8 +30,8 @@ pub enum End {
     Woken,
     Cancelled,
     Mismatch,
-    /// See [`Answer::Blank`].
-    Blank,
+    /// See [`Answer::Unpopulated`].
+    Unpopulated,
 }
 
 impl Sleeper {
@@ -45,7 +45,7 @@ impl Sleeper {
             Answer::Woken => Step::End(End::Woken),
             Answer::Cancelled { .. } => Step::End(End::Cancelled),
             Answer::Mismatch => Step::End(End::Mismatch),
-            Answer::Blank => Step::End(End::Blank),
+            Answer::Unpopulated => Step::End(End::Unpopulated),
             Answer::Woke(_) => panic!("a wait was answered as if it were a wake"),
         }
     }

@@ -20,14 +20,14 @@
 //! must arrive in order, so that a revocation cannot overtake the rights that it revokes.
 
 mod authority;
+mod leaseholder;
 mod regions;
-mod tenant;
 mod zones;
 
 pub use authority::{Authority, Effect};
+pub use leaseholder::{LeaseReturn, Leaseholder};
 pub use regions::Regions;
 use serde::{Deserialize, Serialize};
-pub use tenant::{Surrender, Tenant};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span};
 pub use zones::{COMMONS, authorities};
 
@@ -68,7 +68,7 @@ pub enum Request {
     /// Which parts of the span can have content.
     Exposed(Span),
     /// Leave to the asker the region without rights that goes on from here. This never has to wait.
-    Sublet(Addr),
+    RangeLease(Addr),
     Heap,
     SetHeap(Span),
 }
@@ -79,7 +79,7 @@ pub enum Reply {
     Rights(Option<Region>),
     Regions(Vec<Region>),
     Mapped(Addr),
-    Sublet(Region),
+    RangeLease(Region),
     Spans(Vec<Span>),
     /// The asker must wait for this many `Revoked`, discard these spans, and send `Finish`.
     Begun {

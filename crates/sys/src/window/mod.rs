@@ -6,8 +6,8 @@
 
 pub(crate) mod access;
 mod as_guest;
+mod frame_pool;
 mod huge;
-mod nursery;
 mod reservation;
 mod userfault;
 
@@ -19,10 +19,10 @@ use std::os::unix::fs::FileExt;
 use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
 
 use crate::{Cause, PartialCopy, SplitPages, signals};
+pub use frame_pool::HugeFrame;
+use frame_pool::HugeFramePool;
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
-pub use nursery::HugeFrame;
-use nursery::Nursery;
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
@@ -38,7 +38,7 @@ pub struct Window {
     own_memory: File,
     zeroes: Box<[u8]>,
     huge: Option<Huge>,
-    nursery: Option<Nursery>,
+    frame_pool: Option<HugeFramePool>,
     split: SplitPages,
 }
 
@@ -88,9 +88,10 @@ impl Window {
             // Or the kernel might make some of its own accord. Only one without them refuses.
             let _ = reservation.advise(reservation.span(), libc::MADV_NOHUGEPAGE);
         }
-        let nursery = Nursery::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
+        let frame_pool =
+            HugeFramePool::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
         let split = SplitPages::default();
-        let window = Window { reservation, userfault, own_memory, zeroes, huge, nursery, split };
+        let window = Window { reservation, userfault, own_memory, zeroes, huge, frame_pool, split };
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
@@ -170,7 +171,7 @@ impl Window {
 
     /// `None` if the kernel could not install it whole. This is the slow part, at 0.1 ms or more.
     pub fn fresh_huge_frame(&self) -> Option<HugeFrame<'_>> {
-        self.nursery.as_ref()?.take()
+        self.frame_pool.as_ref()?.take()
     }
 
     /// Fills an aligned [`HUGE_PAGE_SIZE`] of absent pages with writable zeroes, in small frames

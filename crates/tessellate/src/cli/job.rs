@@ -118,10 +118,10 @@ pub struct RunArguments {
     #[arg(long, value_name = "N", default_value_t = FanOut::default().supplied_pages)]
     #[arg(help_heading = MEASURING)]
     pub supply_pages: u32,
-    /// Let this many nodes that queue for a page pass it straight on; 0 has its home start each turn
-    #[arg(long, value_name = "N", default_value_t = FanOut::default().heirs)]
+    /// Let this many nodes that queue for a page pass it straight on; 0 has its home start each transaction
+    #[arg(long, value_name = "N", default_value_t = FanOut::default().successors)]
     #[arg(help_heading = MEASURING)]
-    pub heirs: u8,
+    pub successors: u8,
     /// Close idle connections when a node has more than this
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections)]
     #[arg(help_heading = MEASURING)]

@@ -74,7 +74,7 @@ pub fn load(
 }
 
 fn install(node: &'static Node, extent: Extent, mut left: PageSet, content: &Content) {
-    let mailbox = node.post.open();
+    let mailbox = node.mailboxes.open();
     while !left.is_empty() {
         let (ticket, pages) = (mailbox.ticket(), left.take(MOST_NEEDED_PAGES));
         let need = Need { extent, goal: Goal::Write, pages, want: left };
@@ -84,7 +84,7 @@ fn install(node: &'static Node, extent: Extent, mut left: PageSet, content: &Con
         let filled = node.shard(extent).step(extent, |shard, host| {
             let has = shard.holdings(extent);
             assert!(!has.resident.overlaps(left), "two parts hold the same page");
-            // Only what no other node has a blank copy of.
+            // Only what no other node has an unpopulated copy of.
             let want = left & has.writable;
             let filled = match outcome {
                 Outcome::Pinned => shard.fill(host, extent, pages, want, content),

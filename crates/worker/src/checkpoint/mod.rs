@@ -12,7 +12,7 @@ use std::time::Duration;
 use index::Index;
 use parking_lot::Mutex;
 pub use save::Saving;
-use tessellate_protocol::coherence::Piece;
+use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_store::{Home, Writer};
 use tessellate_types::Checkpoint;
 use tessellate_wire::{Answer, NodeImage, Progress, Share, Step};
@@ -25,12 +25,12 @@ const SETTLE_POLL: Duration = Duration::from_micros(100);
 
 /// The thread that takes the launcher's steps, one after another.
 pub fn serve(node: &'static Node, store: Home, steps: Receiver<Step>) {
-    let mut keeper =
-        Keeper { node, store, round: None, shares: Vec::new(), last_saved: Arc::default() };
-    steps.into_iter().for_each(|step| keeper.take(step));
+    let mut checkpointer =
+        Checkpointer { node, store, round: None, shares: Vec::new(), last_saved: Arc::default() };
+    steps.into_iter().for_each(|step| checkpointer.take(step));
 }
 
-struct Keeper {
+struct Checkpointer {
     node: &'static Node,
     store: Home,
     /// From `Stop` until `Cut`.
@@ -41,19 +41,19 @@ struct Keeper {
     last_saved: Arc<Mutex<Option<(Checkpoint, Index)>>>,
 }
 
-impl Keeper {
+impl Checkpointer {
     fn take(&mut self, step: Step) {
         let node = self.node;
         match step {
             Step::Stop(checkpoint) => {
                 let writer = self.store.writer(checkpoint).map_err(|error| error.to_string());
                 self.round = Some((checkpoint, writer));
-                report(node, Progress::Stopped { sent: node.roster.stop_all() });
+                report(node, Progress::Stopped { sent: node.threads.stop_all() });
             }
             Step::Settle { arrivals } => {
-                node.roster.await_arrivals(arrivals);
+                node.threads.await_arrivals(arrivals);
                 node.memory.refuse_offers(true);
-                node.surrender(None);
+                node.return_leases(None);
                 while !(node.memory.awaits_nothing() && node.authority.lock().is_settled()) {
                     thread::sleep(SETTLE_POLL);
                 }
@@ -67,7 +67,7 @@ impl Keeper {
             Step::Resume => {
                 self.round = None;
                 node.memory.refuse_offers(false);
-                node.roster.resume_all();
+                node.threads.resume_all();
             }
             Step::Shares(shares) => self.shares = shares,
             Step::Load(load) => {
@@ -88,18 +88,19 @@ impl Keeper {
 
         let started = writer.map(|writer| {
             let saving = Arc::new(Saving::new(writer));
-            let pieces: Vec<Piece> = node.cut(saving.clone(), |extent| previous.has(extent));
-            (saving, pieces)
+            let snapshots: Vec<ExtentSnapshot> =
+                node.cut(saving.clone(), |extent| previous.has(extent));
+            (saving, snapshots)
         });
         let (regions, heap) = node.authority.lock().save();
-        let threads = node.roster.parked_threads();
+        let threads = node.threads.parked_threads();
         let cpu_time = node.lifetime_usage().cpu;
         report(node, Progress::Cut(NodeImage { threads, regions, heap, cpu_time }));
 
         let last_saved = self.last_saved.clone();
         node.spawn("saver", move || {
-            let saved = started.and_then(|(saving, pieces)| {
-                let (index, part) = saving.finish(node, &pieces, previous, &replica)?;
+            let saved = started.and_then(|(saving, snapshots)| {
+                let (index, part) = saving.finish(node, &snapshots, previous, &replica)?;
                 *last_saved.lock() = Some((checkpoint, index));
                 Ok(part)
             });

@@ -2,10 +2,10 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tessellate_net::{Packing, pack};
-use tessellate_protocol::coherence::Piece;
+use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_store::Writer;
 use tessellate_types::{Extent, PAGE_SIZE, PageSet};
-use tessellate_wire::Part;
+use tessellate_wire::SavedPages;
 
 use super::in_parallel;
 use super::index::{Chunk, Index};
@@ -78,15 +78,19 @@ impl Saving {
     }
 
     /// Saves whatever the guest has not already forced out.
-    fn save_changed(&self, node: &'static Node, pieces: &[Piece]) -> Result<(), String> {
-        let changed: Vec<_> = pieces.iter().filter(|piece| !piece.unchanged).collect();
-        let pages: u64 = changed.iter().map(|piece| u64::from(piece.pages.count())).sum();
+    fn save_changed(
+        &self,
+        node: &'static Node,
+        snapshots: &[ExtentSnapshot],
+    ) -> Result<(), String> {
+        let changed: Vec<_> = snapshots.iter().filter(|snapshot| !snapshot.unchanged).collect();
+        let pages: u64 = changed.iter().map(|snapshot| u64::from(snapshot.pages.count())).sum();
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
         self.packs.get_or_init(|| node.plan.shortcuts.compression && is_large);
 
         // Each extent is last copied before its own turn here ends, so none is left waiting.
-        in_parallel(node.cores.len().div_ceil(CORES_PER_SAVER), &changed, |piece| {
-            let extent = piece.extent;
+        in_parallel(node.cores.len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
+            let extent = snapshot.extent;
             node.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
             self.write_waiting();
             self.writer.pace();
@@ -98,26 +102,26 @@ impl Saving {
     pub(super) fn finish(
         &self,
         node: &'static Node,
-        pieces: &[Piece],
+        snapshots: &[ExtentSnapshot],
         previous: Index,
         replica: &str,
-    ) -> Result<(Index, Part), String> {
+    ) -> Result<(Index, SavedPages), String> {
         tessellate_sys::thread::mark_batch();
-        self.save_changed(node, pieces)?;
+        self.save_changed(node, snapshots)?;
         node.memory.end_saving();
 
         let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;
         let written_bytes = written.iter().map(|(_, chunk)| chunk.block.len).sum();
-        let unchanged = pieces.iter().filter(|piece| piece.unchanged);
-        let kept = unchanged.map(|piece| (piece.extent, previous.chunks[&piece.extent]));
+        let unchanged = snapshots.iter().filter(|snapshot| snapshot.unchanged);
+        let kept = unchanged.map(|snapshot| (snapshot.extent, previous.chunks[&snapshot.extent]));
         let mut index = Index { chunks: kept.chain(written).collect(), ..Index::default() };
         index.segment_bytes = previous.segment_bytes;
         index.segment_bytes.insert(self.writer.segment(), written_bytes);
 
-        let is_saved = |piece: &Piece| {
-            index.chunks.get(&piece.extent).is_some_and(|chunk| chunk.pages == piece.pages)
+        let is_saved = |snapshot: &ExtentSnapshot| {
+            index.chunks.get(&snapshot.extent).is_some_and(|chunk| chunk.pages == snapshot.pages)
         };
-        assert!(index.chunks.len() == pieces.len() && pieces.iter().all(is_saved));
+        assert!(index.chunks.len() == snapshots.len() && snapshots.iter().all(is_saved));
 
         let bytes = postcard::to_stdvec(&index).expect("an index can be serialized");
         let block = self.writer.append(&bytes).map_err(|error| error.to_string())?;
@@ -126,6 +130,6 @@ impl Saving {
         let mut segments = index.segments();
         segments.insert(block.segment);
         let resident_bytes = index.resident_bytes();
-        Ok((index, Part { index: block, segments, resident_bytes, written_bytes }))
+        Ok((index, SavedPages { index: block, segments, resident_bytes, written_bytes }))
     }
 }

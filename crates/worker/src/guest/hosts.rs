@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
 use tessellate_sys::{self as sys, Deadline, Vcpu};
-use tessellate_wire::{Consistency, Traveller};
+use tessellate_wire::{Consistency, ThreadImage};
 
 use super::Guest;
 use crate::network::errands::{self, Role};
@@ -15,17 +15,17 @@ const MOST_SPARES: usize = 256;
 
 /// A channel to each host thread that has no guest. The last is the most likely to be in a cache.
 #[derive(Default)]
-pub struct SpareHosts(Mutex<Vec<Sender<Traveller>>>);
+pub struct SpareHosts(Mutex<Vec<Sender<ThreadImage>>>);
 
 /// What a host thread keeps from one guest to the next.
-pub(super) struct Host {
+pub(super) struct HostThread {
     pub vcpu: Vcpu,
     pub lease_end: Deadline,
 }
 
-impl Host {
+impl HostThread {
     /// Sets up the calling thread.
-    pub fn new(node: &'static Node) -> Host {
+    pub fn new(node: &'static Node) -> HostThread {
         sys::thread::mark_ordinary();
         errands::take_role(Role::Guest);
         if node.plan.consistency == Consistency::Sequential
@@ -37,22 +37,22 @@ impl Host {
         let lease_end = Deadline::for_this_thread().unwrap_or_else(|error| {
             node.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
         });
-        Host { vcpu, lease_end }
+        HostThread { vcpu, lease_end }
     }
 }
 
-/// The roster must be expecting the thread.
-pub fn lodge(node: &'static Node, traveller: Traveller) {
+/// The thread table must be expecting the thread.
+pub fn lodge(node: &'static Node, image: ThreadImage) {
     let spare = node.spare_hosts.0.lock().pop();
     match spare {
-        Some(spare) => spare.send(traveller).expect("a spare host waits for ever"),
-        None => node.spawn("guest", move || keep_house(node, traveller)),
+        Some(spare) => spare.send(image).expect("a spare host waits for ever"),
+        None => node.spawn("guest", move || keep_house(node, image)),
     }
 }
 
-fn keep_house(node: &'static Node, first: Traveller) {
+fn keep_house(node: &'static Node, first: ThreadImage) {
     let (door, arrivals) = mpsc::channel();
-    let mut host = Guest::carry_on(node, Host::new(node), first);
+    let mut host = Guest::carry_on(node, HostThread::new(node), first);
     loop {
         let mut spares = node.spare_hosts.0.lock();
         if spares.len() == MOST_SPARES || !node.plan.shortcuts.spare_threads {
@@ -60,8 +60,8 @@ fn keep_house(node: &'static Node, first: Traveller) {
         }
         spares.push(door.clone());
         drop(spares);
-        let traveller = arrivals.recv().expect("we have a sender");
+        let image = arrivals.recv().expect("we have a sender");
         host.vcpu.start_afresh();
-        host = Guest::carry_on(node, host, traveller);
+        host = Guest::carry_on(node, host, image);
     }
 }

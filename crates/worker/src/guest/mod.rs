@@ -21,7 +21,7 @@ use calls::fork::UndoLog;
 use fault::Miss;
 use fault::grip::Grip;
 use fault::stall::Stall;
-use hosts::Host;
+use hosts::HostThread;
 pub use hosts::SpareHosts;
 use profile::Profile;
 use tessellate_linux::calls::Caller;
@@ -29,13 +29,13 @@ use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::{Latency, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
 use tessellate_types::{Addr, NodeId, Page, Tid};
-use tessellate_wire::{ToLauncher, Traveller};
+use tessellate_wire::{ThreadImage, ToLauncher};
 use wait::Patience;
 
 use crate::mailbox::Mailbox;
 use crate::network::peer::Peer;
 use crate::node::Node;
-use crate::threads::{Activity, Attention};
+use crate::threads::{Activity, ThreadHandle};
 
 struct Guest {
     node: &'static Node,
@@ -45,7 +45,7 @@ struct Guest {
     profile: Option<Profile>,
     vcpu: Vcpu,
     mailbox: Mailbox<'static>,
-    attention: Arc<Attention>,
+    attention: Arc<ThreadHandle>,
     cpu_time_elsewhere: Duration,
     moves: u64,
     read_ahead: ReadAhead,
@@ -70,50 +70,50 @@ struct Guest {
 
 /// Loads the program, and runs its first thread.
 pub fn launch(node: &'static Node, program: Program) {
-    node.roster.expect(false);
+    node.threads.expect(false);
     node.spawn("guest", move || {
         let caller = Caller { process: program.pid, thread: program.pid };
-        let mut guest = Guest::new(node, Host::new(node), caller, false, 0);
+        let mut guest = Guest::new(node, HostThread::new(node), caller, false, 0);
         let thread = Thread::launch(&program, &mut guest);
         guest.run(thread);
     });
 }
 
 /// Runs a thread that a node has sent: a new one, or one that is migrating.
-pub fn receive(node: &'static Node, traveller: Traveller) {
-    node.roster.expect(true);
-    node.stats.migrations.add(u32::from(traveller.moves > 0));
+pub fn receive(node: &'static Node, image: ThreadImage) {
+    node.threads.expect(true);
+    node.stats.migrations.add(u32::from(image.moves > 0));
     // They come while its host thread wakes. A stop waits for the thread, and then for its
     // transfers, so they cannot cross a cut.
-    node.fetch_belongings(&traveller.thread.registers);
-    hosts::lodge(node, traveller);
+    node.fetch_stack_and_tls(&image.thread.registers);
+    hosts::lodge(node, image);
 }
 
 /// Runs a thread from a checkpoint.
-pub fn restore(node: &'static Node, traveller: Traveller) {
-    node.roster.expect(false);
-    hosts::lodge(node, traveller);
+pub fn restore(node: &'static Node, image: ThreadImage) {
+    node.threads.expect(false);
+    hosts::lodge(node, image);
 }
 
 impl Guest {
     fn new(
         node: &'static Node,
-        host: Host,
+        host: HostThread,
         caller: Caller,
         placed_by_hand: bool,
         moves: u64,
     ) -> Guest {
-        let Host { mut vcpu, lease_end } = host;
+        let HostThread { mut vcpu, lease_end } = host;
         if node.plan.shortcuts.direct_calls {
             vcpu.allow_direct_calls();
         }
-        let mailbox = node.post.open_for_guest();
+        let mailbox = node.mailboxes.open_for_guest();
         let activity = Activity::new(mailbox.dozing(), placed_by_hand, moves);
         Guest {
             node,
             caller,
             lease_end,
-            attention: node.roster.join(caller.thread, vcpu.kicker(), activity),
+            attention: node.threads.join(caller.thread, vcpu.kicker(), activity),
             profile: Profile::start(node),
             vcpu,
             mailbox,
@@ -134,15 +134,15 @@ impl Guest {
     }
 
     /// Returns when the thread has left this node.
-    fn carry_on(node: &'static Node, host: Host, traveller: Traveller) -> Host {
-        let Traveller { thread, vector_state, cpu_time, moves, placed_by_hand } = traveller;
+    fn carry_on(node: &'static Node, host: HostThread, image: ThreadImage) -> HostThread {
+        let ThreadImage { thread, vector_state, cpu_time, moves, placed_by_hand } = image;
         let mut guest = Guest::new(node, host, thread.caller(), placed_by_hand, moves);
         guest.cpu_time_elsewhere = cpu_time;
         if guest.vcpu.set_vector_state(&vector_state).is_err() {
             node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
         }
         guest.run(thread);
-        Host { vcpu: guest.vcpu, lease_end: guest.lease_end }
+        HostThread { vcpu: guest.vcpu, lease_end: guest.lease_end }
     }
 
     fn tid(&self) -> Tid {
@@ -151,13 +151,13 @@ impl Guest {
 
     fn run(&mut self, mut thread: Thread) {
         let node = self.node;
-        if node.roster.must_report(self.tid()) {
+        if node.threads.must_report(self.tid()) {
             node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
         }
         self.check_lease();
         loop {
             if self.attention.must_stop() {
-                node.roster.park(node, &self.attention, self.capture(thread.clone()));
+                node.threads.park(node, &self.attention, self.capture(thread.clone()));
             }
             // A forked child's undo log cannot move, so it ignores the request.
             if let Some(to) = self.attention.take_destination()
@@ -171,7 +171,7 @@ impl Guest {
             };
             if flow == Flow::Exit {
                 self.book_cpu_time();
-                node.roster.leave(node, self.tid());
+                node.threads.leave(node, self.tid());
                 return;
             }
         }
@@ -183,7 +183,7 @@ impl Guest {
             true => self.force_one_instruction(&mut thread.registers),
             false => self.vcpu.run(&mut thread.registers),
         };
-        self.attention.activity.beacon.on_trap(&thread.registers);
+        self.attention.activity.wait_state.on_trap(&thread.registers);
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
@@ -205,18 +205,18 @@ impl Guest {
         }
     }
 
-    fn capture(&self, thread: Thread) -> Traveller {
+    fn capture(&self, thread: Thread) -> ThreadImage {
         let (vector_state, cpu_time) = (self.vcpu.vector_state(), self.thread_cpu_time());
         let placed_by_hand = self.attention.activity.placed_by_hand.load(SeqCst);
-        Traveller { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
+        ThreadImage { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
     }
 
     fn depart(&mut self, thread: Thread, to: NodeId) {
         self.moves += 1;
-        let traveller = Box::new(self.capture(thread));
-        self.node.roster.note_sent(to);
-        self.node.roster.leave(self.node, self.tid());
-        self.node.tell(to, Peer::Thread(traveller));
+        let image = Box::new(self.capture(thread));
+        self.node.threads.note_sent(to);
+        self.node.threads.leave(self.node, self.tid());
+        self.node.tell(to, Peer::Thread(image));
     }
 
     /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.

@@ -21,8 +21,8 @@ pub struct Profile {
     was_useful: bool,
     last_found: Registers,
     /// A thread that is watched closely must not outweigh the others.
-    next_sighting: Duration,
-    next_fault_sighting: JobTime,
+    next_sample: Duration,
+    next_fault_sample: JobTime,
     spinning: Spinning,
 }
 
@@ -38,8 +38,8 @@ impl Profile {
             booked: Duration::ZERO,
             was_useful: false,
             last_found: Registers::default(),
-            next_sighting: Duration::ZERO,
-            next_fault_sighting: JobTime(0),
+            next_sample: Duration::ZERO,
+            next_fault_sample: JobTime(0),
             spinning: Spinning::default(),
         })
     }
@@ -62,9 +62,9 @@ impl Guest {
         let must_yield = profile.spinning.on_look(spins, self.node.placer.is_crowded());
 
         self.book_cpu_time();
-        if let Some(profile) = self.profile.as_mut().filter(|it| it.booked >= it.next_sighting) {
-            profile.next_sighting = profile.booked + PERIOD / 2;
-            meter.on_sighting(Spot::of(found.rip));
+        if let Some(profile) = self.profile.as_mut().filter(|it| it.booked >= it.next_sample) {
+            profile.next_sample = profile.booked + PERIOD / 2;
+            meter.on_sample(Spot::of(found.rip));
         }
         if must_yield {
             std::thread::yield_now();
@@ -72,13 +72,13 @@ impl Guest {
     }
 
     /// A thread that only waits for pages uses no CPU time, and would never be found.
-    pub fn sight_fault(&mut self, registers: &Registers) {
+    pub fn sample_fault(&mut self, registers: &Registers) {
         if let (Some(profile), Some(meter)) = (&mut self.profile, &self.node.placer.meter)
             && self.node.placer.is_spread()
-            && self.node.now() >= profile.next_fault_sighting
+            && self.node.now() >= profile.next_fault_sample
         {
-            profile.next_fault_sighting = self.node.now() + TICK;
-            meter.on_sighting(Spot::of(registers.rip));
+            profile.next_fault_sample = self.node.now() + TICK;
+            meter.on_sample(Spot::of(registers.rip));
         }
     }
 

@@ -6,10 +6,10 @@ use tessellate_protocol::coherence::{Goal, Need, Outcome};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
-use super::custody::Search;
+use super::migration::Search;
 use crate::mailbox::{Mail, Mailbox, unpack};
-use crate::network::canvass::Question;
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
+use crate::network::query::Question;
 use crate::node::Node;
 
 /// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
@@ -28,7 +28,7 @@ pub struct Sweep {
 
 /// The thread that does them. Those that have queued up share their round trips.
 pub fn sweep(node: &'static Node, sweeps: Receiver<Sweep>) {
-    let mailbox = node.post.open();
+    let mailbox = node.mailboxes.open();
     while let Ok(first) = sweeps.recv() {
         let batch: Vec<Sweep> =
             [first].into_iter().chain(sweeps.try_iter().take(MOST_SWEEPS)).collect();
@@ -70,13 +70,13 @@ impl Node {
                     homes.iter().copied().map(|home| Search::of(home, span)).collect();
                 left += Search::size(&searches);
                 match homes.len() > self.mesh.limits().fan_out.into() && !self.keeps_directory() {
-                    true => self.canvass(asker, Question::Touched(span), homes),
+                    true => self.query(asker, Question::Touched(span), homes),
                     false => self.list_touched(asker, span, searches),
                 }
             }
         }
         while left > 0 {
-            unpack!(mailbox.response(), Response::Touched { extents, searched } => {
+            unpack!(mailbox.response(), PeerReply::Touched { extents, searched } => {
                 touched.extend(extents);
                 left -= searched;
             });

@@ -62,12 +62,12 @@ impl Host for Driver<'_> {
     }
 
     fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
-        errands::wake(self.node.post.leave(ticket, Mail::Pages(outcome)));
+        errands::wake(self.node.mailboxes.leave(ticket, Mail::Pages(outcome)));
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         *self.wakes += u64::from(answer == Answer::Woken);
-        errands::wake(self.node.post.leave(ticket, Mail::Futex(answer)));
+        errands::wake(self.node.mailboxes.leave(ticket, Mail::Futex(answer)));
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
@@ -83,7 +83,7 @@ impl Host for Driver<'_> {
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
         }
-        spans(extent, pages).for_each(|span| self.node.view.shut_if_ajar(span));
+        spans(extent, pages).for_each(|span| self.node.cached_mappings.close_if_preopened(span));
         content.install(self.node.window, extent, pages, access);
         if access == Access::Write {
             self.note_writable(extent, pages);

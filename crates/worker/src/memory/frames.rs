@@ -34,7 +34,7 @@ impl Frames {
         let mut granted = 0;
         let before = self.reserved.fetch_update(Relaxed, Relaxed, |reserved| {
             // The last frames are kept for pages that are needed, not just wanted.
-            let spare = self.marks.hospitality(true).saturating_sub(reserved);
+            let spare = self.marks.adoption_limit(true).saturating_sub(reserved);
             granted = spare.clamp(least.into(), most.into());
             Some(reserved + granted).filter(|total| *total <= self.marks.budget)
         });

@@ -32,12 +32,12 @@ pub(super) struct Hold {
     excused: Duration,
     alarm: Option<JobTime>,
     /// Threads that were woken to use the page, and are still waiting for a core.
-    heirs: u64,
+    woken: u64,
 }
 
 impl Hold {
     fn end(&self) -> JobTime {
-        if self.heirs > 0 { self.until.max(self.limit) } else { self.until }
+        if self.woken > 0 { self.until.max(self.limit) } else { self.until }
     }
 
     fn is_of(&self, page: Page) -> bool {
@@ -65,7 +65,7 @@ impl Locked {
             limit,
             excused: Duration::ZERO,
             alarm: None,
-            heirs: 0,
+            woken: 0,
         });
         self.watch_holds(extent);
     }
@@ -92,12 +92,12 @@ impl Locked {
         }
     }
 
-    /// If the page is being held, keeps it until `heirs` more threads have inherited the hold, or
+    /// If the page is being held, keeps it until `woken` more threads have inherited the hold, or
     /// its limit comes.
-    pub fn bequeath_hold(&mut self, page: Page, heirs: u64) {
+    pub fn bequeath_hold(&mut self, page: Page, woken: u64) {
         let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
         if let Some(hold) = holds.min_by_key(|hold| hold.until) {
-            hold.heirs += heirs;
+            hold.woken += woken;
         }
     }
 
@@ -107,8 +107,8 @@ impl Locked {
     pub fn inherit_hold(&mut self, page: Page, time: Duration) -> Option<Ticket> {
         let until = self.node.now() + time;
         let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
-        let hold = holds.min_by_key(|hold| (hold.heirs == 0, hold.until))?;
-        hold.heirs = hold.heirs.saturating_sub(1);
+        let hold = holds.min_by_key(|hold| (hold.woken == 0, hold.until))?;
+        hold.woken = hold.woken.saturating_sub(1);
         hold.until = hold.until.max(until.min(hold.limit));
         let ticket = hold.ticket;
         self.watch_holds(page.extent());
@@ -119,7 +119,7 @@ impl Locked {
     pub fn cut_holds_short(&mut self, extent: Extent, pages: PageSet) {
         let is_moot = |hold: &&mut Hold| hold.extent == extent && hold.pages.overlaps(pages);
         for hold in self.state.holds.iter_mut().filter(is_moot) {
-            (hold.until, hold.heirs) = (MOOT, 0);
+            (hold.until, hold.woken) = (MOOT, 0);
         }
     }
 

@@ -1,27 +1,28 @@
 //! The node's pages: the coherence protocol, driven against the window and the network.
 //!
 //! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
-//! - The [`view`] says which addresses may be touched, and [`frames`] how many pages may be here.
+//! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
 //! - Pages are kept by [`holds`], and leave by [`eviction`] or [`discard`].
-//! - When a job is gathered, one node takes [`custody`] of the directory, and may [`mod@reclaim`] pages.
+//! - When a job is gathered, the directory follows by [`migration`], and that node may [`mod@reclaim`] pages.
 
+mod cached_mappings;
 mod content;
-pub mod custody;
 mod discard;
 mod driver;
 mod eviction;
 mod frames;
 mod holds;
 mod huge;
+pub mod migration;
 mod reclaim;
 mod shard;
-mod view;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use antidote::Mutex;
+pub use cached_mappings::CachedMappings;
 pub use content::Content;
 pub use discard::{MOST_SWEEPS, Sweep, sweep};
 pub use eviction::{adopt, evict};
@@ -33,11 +34,10 @@ pub use huge::make_huge_pages;
 pub use reclaim::reclaim;
 pub use shard::Locked;
 use shard::{Notes, ShardState, shard_index};
-use tessellate_policy::{HugeBets, Lookups, Updates};
-use tessellate_protocol::coherence::{Piece, Shard};
+use tessellate_policy::{HugeSpeculation, Lookups, Updates};
+use tessellate_protocol::coherence::{ExtentSnapshot, Shard};
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, Span, WINDOW};
 use tessellate_wire::{Placement, Plan};
-pub use view::View;
 
 use crate::checkpoint::Saving;
 use crate::node::Node;
@@ -54,22 +54,22 @@ pub struct Memory {
     pub frames: Frames,
     pub updates: Mutex<Updates>,
     pub lookups: Mutex<Lookups>,
-    bets: Mutex<HugeBets>,
+    speculations: Mutex<HugeSpeculation>,
     alarms: Alarms,
     unsettled: Unsettled,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
     saving: Mutex<Option<Arc<Saving>>>,
-    /// On the seat: whether it wants the other homes' entries.
+    /// On the central node: whether it wants the other homes' entries.
     keeping_directory: Mutex<bool>,
 }
 
 impl Memory {
     pub fn new(me: NodeId, plan: &Plan) -> Memory {
-        let seated = plan.shortcuts.custody && plan.placement != Placement::Spread;
+        let centralized = plan.shortcuts.directory_migration && plan.placement != Placement::Spread;
         let shard = |_| {
             let protocol = Shard::new(me, plan.nodes, plan.fan_out);
-            let protocol = if seated { protocol.seated() } else { protocol };
+            let protocol = if centralized { protocol.centralized() } else { protocol };
             Mutex::new(ShardState {
                 protocol,
                 holds: Vec::new(),
@@ -82,14 +82,14 @@ impl Memory {
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
             updates: Mutex::default(),
             lookups: Mutex::default(),
-            bets: Mutex::new(HugeBets::new(
+            speculations: Mutex::new(HugeSpeculation::new(
                 plan.memory_budget_bytes / tessellate_sys::HUGE_PAGE_SIZE,
             )),
             alarms: Alarms::default(),
             unsettled: Unsettled::default(),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
-            keeping_directory: Mutex::new(seated),
+            keeping_directory: Mutex::new(centralized),
         }
     }
 
@@ -101,7 +101,7 @@ impl Memory {
         self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
     }
 
-    /// Every piece of the cut has been preserved.
+    /// Every snapshot of the cut has been preserved.
     pub fn end_saving(&self) {
         *self.saving.lock() = None;
     }
@@ -114,13 +114,17 @@ impl Node {
             let ahead = Span { start: span.start.max(extent.span().start), ..extent.span() };
             let shard = self.shard(extent);
             if (shard.holdings(extent).resident & extent.pages_in(ahead)).is_empty() {
-                self.view.set_ajar(ahead);
+                self.cached_mappings.preopen(ahead);
             }
         }
     }
 
     /// See [`Shard::cut`].
-    pub fn cut(&self, saving: Arc<Saving>, can_reuse: impl Fn(Extent) -> bool) -> Vec<Piece> {
+    pub fn cut(
+        &self,
+        saving: Arc<Saving>,
+        can_reuse: impl Fn(Extent) -> bool,
+    ) -> Vec<ExtentSnapshot> {
         *self.memory.saving.lock() = Some(saving);
         // One walk of the page tables, and one interruption of the other cores.
         self.window.write_protect(WINDOW);

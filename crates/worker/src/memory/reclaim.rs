@@ -24,12 +24,12 @@ impl Memory {
         let of_shard = |shard: &antidote::Mutex<super::ShardState>| -> u64 {
             let shard = shard.lock();
             let holdings = shard.protocol.all_holdings();
-            holdings.map(|(_, has)| u64::from(has.precious().count())).sum()
+            holdings.map(|(_, has)| u64::from(has.dirty().count())).sum()
         };
         self.shards.iter().map(of_shard).sum()
     }
 
-    /// Spare copies and blank pages too: either would cost their next writer a round trip.
+    /// Spare copies and unpopulated pages too: either would cost their next writer a round trip.
     pub fn held_hottest_first(&self) -> Vec<(Extent, PageSet)> {
         let mut held = Vec::new();
         for shard in &self.shards {
@@ -59,7 +59,7 @@ pub fn reclaim(
         let most = PAGES_IN_FLIGHT / u32::from(donors);
         let mut flying = 0;
         for (extent, pages) in pages {
-            if !still_wanted() || frames.reserved() >= frames.marks.hospitality(false) {
+            if !still_wanted() || frames.reserved() >= frames.marks.adoption_limit(false) {
                 return;
             }
             let asked = fetch(node, extent, pages);

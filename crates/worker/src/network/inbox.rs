@@ -10,9 +10,9 @@ use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
-use super::canvass::Canvasses;
 use super::errands;
-use super::peer::{Peer, Response};
+use super::peer::{Peer, PeerReply};
+use super::query::Queries;
 use crate::mailbox::Mail;
 use crate::node::{Node, Surroundings};
 use crate::{guest, memory};
@@ -39,7 +39,7 @@ impl Handler for Inbox {
             ToWorker::Tree(orders) => self.on_orders(orders),
             ToWorker::Launch(program) => guest::launch(self.node(), program),
             ToWorker::Reply(call, reply) => {
-                self.node().post.deliver(Ticket(call.0), Mail::Origin(reply));
+                self.node().mailboxes.deliver(Ticket(call.0), Mail::Origin(reply));
             }
             ToWorker::Loan(file, message) => self.node().on_lender(file, message),
             ToWorker::Packed { packing, bytes, len } => {
@@ -47,13 +47,13 @@ impl Handler for Inbox {
                 let bytes = tessellate_net::unpack(packing, bytes, len);
                 self.on_message(from, &bytes.expect("the same build packed it"));
             }
-            ToWorker::Poke(tid) => self.node().roster.poke(tid),
+            ToWorker::Poke(tid) => self.node().threads.poke(tid),
             ToWorker::Migrate(_, to) if to == self.node().id => {}
-            ToWorker::Migrate(tid, to) => self.node().roster.send_away(tid, to),
-            ToWorker::Jostle(tid, to) if self.node().roster.has_had_its_turn(tid) => {
-                self.node().roster.send_away(tid, to);
+            ToWorker::Migrate(tid, to) => self.node().threads.send_away(tid, to),
+            ToWorker::RandomMigrate(tid, to) if self.node().threads.has_had_its_turn(tid) => {
+                self.node().threads.send_away(tid, to);
             }
-            ToWorker::Jostle(..) => {}
+            ToWorker::RandomMigrate(..) => {}
         }
     }
 
@@ -95,7 +95,7 @@ impl Inbox {
             }
             Order::Finish => {
                 let node = self.node();
-                node.roster.halt();
+                node.threads.halt();
                 node.note_overhead();
                 relay.add_figures(node.sampler.take_last(node));
                 let decisions = node.placer.decisions.lock().clone();
@@ -128,48 +128,48 @@ impl Node {
             Peer::FinishMapping(asker) => {
                 self.with_authority(|zones, effects| zones.on_finish(asker, effects));
             }
-            Peer::Reclaim(asker) => self.surrender(Some(asker)),
-            Peer::Surrender(surrender) => {
-                self.with_authority(|zones, effects| zones.on_surrender(surrender, effects));
+            Peer::RecallLease(asker) => self.return_leases(Some(asker)),
+            Peer::LeaseReturn(lease_return) => {
+                self.with_authority(|zones, effects| zones.on_lease_return(lease_return, effects));
             }
             Peer::Revoke(asker, span) => {
-                self.view.revoke(span);
-                self.respond(asker, Response::Ack);
+                self.cached_mappings.revoke(span);
+                self.respond(asker, PeerReply::Ack);
             }
 
-            Peer::Custody(message) => self.on_custody(message),
+            Peer::Directory(message) => self.on_directory(message),
             Peer::Offer { asker, pages, stuck } => {
-                self.respond(asker, Response::Adopting(memory::adopt(self, pages, stuck)));
+                self.respond(asker, PeerReply::Adopting(memory::adopt(self, pages, stuck)));
             }
-            Peer::Canvass(asker, question, nodes) => self.canvass(asker, question, nodes),
+            Peer::Query(asker, question, nodes) => self.query(asker, question, nodes),
 
-            Peer::Thread(traveller) => guest::receive(self, *traveller),
+            Peer::Thread(image) => guest::receive(self, *image),
             Peer::Placement(message) => self.on_placement(message),
             Peer::BeginFork(asker, tid) => self.begin_fork(asker, tid),
             Peer::EndFork => self.end_fork(),
-            Peer::Freeze(asker, tid) => self.roster.freeze(self, asker, tid),
-            Peer::Thaw => self.roster.thaw(),
+            Peer::Freeze(asker, tid) => self.threads.freeze(self, asker, tid),
+            Peer::Thaw => self.threads.thaw(),
 
-            Peer::Response(ticket, response) if Canvasses::issued(ticket) => {
-                self.on_canvassed(ticket, response);
+            Peer::Reply(ticket, response) if Queries::issued(ticket) => {
+                self.on_query_reply(ticket, response);
             }
-            Peer::Response(ticket, Response::Mapping(Reply::Sublet(region))) => {
-                self.tenant.lock().on_sublet(from, self.asker(ticket), region);
+            Peer::Reply(ticket, PeerReply::Mapping(Reply::RangeLease(region))) => {
+                self.leaseholder.lock().on_lease(from, self.asker(ticket), region);
             }
-            Peer::Response(ticket, response) => {
+            Peer::Reply(ticket, response) => {
                 // Here and not in the thread that asked, or a revocation could come between.
-                if let Response::Mapping(Reply::Rights(Some(region))) = response {
-                    self.view.grant(region);
+                if let PeerReply::Mapping(Reply::Rights(Some(region))) = response {
+                    self.cached_mappings.grant(region);
                 }
-                self.post.deliver(ticket, Mail::Peer(response));
+                self.mailboxes.deliver(ticket, Mail::Peer(response));
             }
         }
     }
 
-    /// See [`tessellate_protocol::mapping::Tenant::surrender`].
-    pub fn surrender(&'static self, which: Option<Asker>) {
-        let surrenders = self.tenant.lock().surrender(which);
-        surrenders.into_iter().for_each(|(to, it)| self.tell(to, Peer::Surrender(it)));
+    /// See [`tessellate_protocol::mapping::Leaseholder::return_leases`].
+    pub fn return_leases(&'static self, which: Option<Asker>) {
+        let lease_returns = self.leaseholder.lock().return_leases(which);
+        lease_returns.into_iter().for_each(|(to, it)| self.tell(to, Peer::LeaseReturn(it)));
     }
 
     /// The effects are sent under the lock, which keeps them in order.
@@ -178,8 +178,8 @@ impl Node {
         step(&mut authority, &mut effects);
         for effect in effects {
             match effect {
-                Effect::Reply(asker, reply) => self.respond(asker, Response::Mapping(reply)),
-                Effect::Reclaim(asker) => self.tell(asker.node, Peer::Reclaim(asker)),
+                Effect::Reply(asker, reply) => self.respond(asker, PeerReply::Mapping(reply)),
+                Effect::RecallLease(asker) => self.tell(asker.node, Peer::RecallLease(asker)),
                 Effect::Revoke { node, span, asker } => self.tell(node, Peer::Revoke(asker, span)),
             }
         }

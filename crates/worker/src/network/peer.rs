@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use tessellate_protocol::mapping::{self, Asker};
 use tessellate_protocol::{Ticket, coherence};
 use tessellate_types::{Extent, NodeId, PageSet, Span, Tid, Usage};
-use tessellate_wire::{Down, Traveller, Up};
+use tessellate_wire::{Down, ThreadImage, Up};
 
-use super::canvass::Question;
-use crate::memory::{Content, custody};
+use super::query::Question;
+use crate::memory::{Content, migration};
 use crate::placement;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,11 +19,11 @@ pub enum Peer {
     FinishMapping(Asker),
     /// From a zone's authority. Answered by `Ack`.
     Revoke(Asker, Span),
-    /// From a zone's authority to its tenant, and back.
-    Reclaim(Asker),
-    Surrender(mapping::Surrender),
+    /// From a zone's authority to its leaseholder, and back.
+    RecallLease(Asker),
+    LeaseReturn(mapping::LeaseReturn),
 
-    Custody(custody::Message),
+    Directory(migration::Message),
     /// Please adopt these pages, as far as there is room.
     Offer {
         asker: Asker,
@@ -31,9 +31,9 @@ pub enum Peer {
         stuck: bool,
     },
     /// For these nodes: this one, or some beyond it.
-    Canvass(Asker, Question, Vec<NodeId>),
+    Query(Asker, Question, Vec<NodeId>),
 
-    Thread(Box<Traveller>),
+    Thread(Box<ThreadImage>),
     Placement(placement::Message),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),
@@ -42,7 +42,7 @@ pub enum Peer {
     Freeze(Asker, Tid),
     Thaw,
 
-    Response(Ticket, Response),
+    Reply(Ticket, PeerReply),
 
     /// To a child in the tree, and to a parent.
     Down(Down),
@@ -50,7 +50,7 @@ pub enum Peer {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Response {
+pub enum PeerReply {
     Mapping(mapping::Reply),
     /// And how many shards of how many homes that covers, all told.
     Touched {

@@ -74,7 +74,7 @@ impl Director {
         let has_begun = nodes.iter().any(|node| node.movable > 0);
         // Taking it needs a connection to every node.
         let is_few = plan.nodes <= self.node.mesh.limits().connections;
-        if plan.shortcuts.custody && is_few && has_begun {
+        if plan.shortcuts.directory_migration && is_few && has_begun {
             self.node.keep_directory(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
         }
     }

@@ -38,7 +38,7 @@ impl Meter {
         if was_useful { &self.useful } else { &self.wasted }.add(time);
     }
 
-    pub fn on_sighting(&self, spot: Spot) {
+    pub fn on_sample(&self, spot: Spot) {
         self.spots.lock().push(spot);
     }
 

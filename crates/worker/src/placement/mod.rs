@@ -101,7 +101,7 @@ impl Node {
                 self.pass_width_down(width);
                 let era = placer.era.fetch_add(1, SeqCst) + 1;
                 placer.meter.iter().for_each(Meter::forget_fetches);
-                self.roster.forget_hands();
+                self.threads.forget_hands();
                 let before = placer.width.swap(width, SeqCst);
                 if width < before {
                     placer.deserted.store(before - width, SeqCst);
@@ -109,11 +109,11 @@ impl Node {
                     self.send_strays_home();
                 } else if self.plan.placement == Placement::Restless {
                     // Threads that sleep much would otherwise stay gathered, and test nothing.
-                    self.roster.send_idle(self.id, |tid| self.place(tid.0 as u64));
+                    self.threads.send_idle(self.id, |tid| self.place(tid.0 as u64));
                 }
             }
             Message::Move(order) if order.from != self.id => self.pass_move_down(order),
-            Message::Move(Move { to, threads, .. }) => self.roster.send_busy(threads, to),
+            Message::Move(Move { to, threads, .. }) => self.threads.send_busy(threads, to),
             Message::Leftovers(pages) => {
                 let era = placer.era.load(SeqCst);
                 let still_wanted = move || {
@@ -131,7 +131,7 @@ impl Node {
 
     fn send_strays_home(&self) {
         if self.is_deserted() {
-            self.roster.send_all(|tid| self.place(tid.0 as u64));
+            self.threads.send_all(|tid| self.place(tid.0 as u64));
         }
     }
 
@@ -150,7 +150,7 @@ pub fn watch(node: &'static Node) {
     loop {
         thread::sleep(TICK);
         let elapsed = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
-        let census = node.roster.census();
+        let census = node.threads.census();
         let sample = meter.read(elapsed, census.clone().unwrap_or_default());
         // Threads that a checkpoint or a fork has stopped say nothing about the program.
         if census.is_none() {
@@ -205,8 +205,8 @@ impl Pages {
         if node.is_deserted() && self.offered.1 < OFFERS && Instant::now() >= self.offer_at {
             self.offered.1 += 1;
             self.offer_at = Instant::now() + BETWEEN_OFFERS * self.offered.1.pow(2);
-            let heir = node.place(node.id.0.into());
-            node.tell_placer(heir, Message::Leftovers(node.memory.held_hottest_first()));
+            let target = node.place(node.id.0.into());
+            node.tell_placer(target, Message::Leftovers(node.memory.held_hottest_first()));
         }
     }
 }

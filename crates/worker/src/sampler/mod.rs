@@ -1,21 +1,21 @@
 //! Looks at this node's threads now and then, for reports: see [`tessellate_figures`].
 //!
-//! Faults and futexes only light a [`Beacon`]. Everything else happens here, at a cost that does
+//! Faults and futexes only light a [`WaitState`]. Everything else happens here, at a cost that does
 //! not depend on how many of them there are.
 
-mod beacon;
 mod places;
+mod wait_state;
 
 use std::time::Duration;
 use std::{mem, thread};
 
-pub use beacon::{Beacon, Sighting, Waiting};
 use parking_lot::Mutex;
 use places::{caller, place};
 use tessellate_figures::{
     Area, Doing, Figures, Hot, LongWait, Spot, Subject, Totals, group, keep_worst, slice_at,
 };
 use tessellate_types::{Addr, JobTime, Tid};
+pub use wait_state::{WaitSample, WaitState, Waiting};
 
 use crate::node::Node;
 
@@ -96,7 +96,7 @@ pub fn watch(node: &'static Node) {
         thread::sleep(period);
         let now = node.now();
         let micros = now.since(mem::replace(&mut last, now)).min(LONGEST_GAP).as_micros() as u64;
-        let threads = node.roster.sightings(now, node.cores.len());
+        let threads = node.threads.samples(now, node.cores.len());
         node.sampler.count(node, totals(&threads, node.cores.len(), micros), TRAFFIC_PERIOD);
 
         let (hot, waits) = (examine(node, &threads, micros, now), long_waits(node, &threads));
@@ -110,7 +110,7 @@ pub fn watch(node: &'static Node) {
     }
 }
 
-fn totals(threads: &[(Tid, Sighting)], cores: usize, micros: u64) -> Totals {
+fn totals(threads: &[(Tid, WaitSample)], cores: usize, micros: u64) -> Totals {
     let mut totals = Totals::default();
     threads.iter().for_each(|(_, it)| totals[it.doing] += micros);
     totals[Doing::Core] = totals[Doing::Computing].saturating_sub(cores as u64 * micros);
@@ -121,7 +121,7 @@ fn totals(threads: &[(Tid, Sighting)], cores: usize, micros: u64) -> Totals {
     totals
 }
 
-fn examine(node: &Node, threads: &[(Tid, Sighting)], micros: u64, now: JobTime) -> Hot {
+fn examine(node: &Node, threads: &[(Tid, WaitSample)], micros: u64, now: JobTime) -> Hot {
     let mut hot = Hot::default();
     for kind in [Doing::Page, Doing::FoughtPage, Doing::Lock, Doing::Threads] {
         let waits = Vec::from_iter(threads.iter().map(|it| it.1).filter(|it| it.doing == kind));
@@ -161,10 +161,10 @@ fn tally(hot: &mut Hot, doing: Doing, spot: Spot) {
     }
 }
 
-fn long_waits(node: &Node, threads: &[(Tid, Sighting)]) -> Vec<LongWait> {
+fn long_waits(node: &Node, threads: &[(Tid, WaitSample)]) -> Vec<LongWait> {
     let longest = |is_of_kind: fn(Doing) -> bool| {
         let long = threads.iter().filter(|(_, it)| is_of_kind(it.doing) && it.waited >= LONG_WAIT);
-        let &(thread, Sighting { doing, addr, stack, waited, .. }) =
+        let &(thread, WaitSample { doing, addr, stack, waited, .. }) =
             long.max_by_key(|(_, it)| it.waited)?;
         Some(LongWait { node: node.id, thread, doing, waited, data: place(node, addr, stack) })
     };

@@ -13,7 +13,7 @@ const STACK_BYTES: u64 = 512;
 
 /// `stack` is the waiting thread's.
 pub fn place(node: &Node, addr: Addr, stack: Addr) -> Place {
-    let area = node.view.region(addr).map_or(Area::Unknown, |region| {
+    let area = node.cached_mappings.region(addr).map_or(Area::Unknown, |region| {
         match region.mapping.advanced(addr - region.span.start).backing {
             Backing::File { file, offset } => Area::File { file, offset },
             Backing::Zeroes if region.span.contains(stack) => Area::Stack(region.span),
@@ -32,11 +32,11 @@ pub fn caller(node: &Node, code: Place, stack: Addr) -> Option<Place> {
     let mut bytes = [0; STACK_BYTES as usize];
     let (near, far) =
         bytes.split_at_mut(STACK_BYTES.min(PAGE_SIZE - stack.offset_in_page()) as usize);
-    node.view.region(stack)?;
+    node.cached_mappings.region(stack)?;
     node.window.try_read(stack, near).ok()?;
     // The next page may be on another node, or beyond the stack's end.
     let next = stack + near.len() as u64;
-    let _ = node.view.region(next).map(|_| node.window.try_read(next, far));
+    let _ = node.cached_mappings.region(next).map(|_| node.window.try_read(next, far));
     let words = bytes.as_chunks().0.iter().map(|&word| Addr(u64::from_ne_bytes(word)));
     let returns = words.filter(|&word| PROGRAM_AREA.contains(word) && follows_call(node, word));
     returns.map(|word| place(node, word - 1, stack)).find(|&it| is_in_program(it))
@@ -48,7 +48,7 @@ fn is_in_program(place: Place) -> bool {
 
 fn follows_call(node: &Node, addr: Addr) -> bool {
     let mut code = [0; 6];
-    node.view.region(addr).is_some_and(|region| region.mapping.prot.covers(Prot::EXEC))
+    node.cached_mappings.region(addr).is_some_and(|region| region.mapping.prot.covers(Prot::EXEC))
         && node.window.try_read(addr - code.len() as u64, &mut code).is_ok()
         && matches!(code, [_, 0xe8, ..] | [0xff, 0x15, ..] | [.., 0xff, 0xd0..=0xd7])
 }

@@ -9,8 +9,8 @@ use tessellate_figures::Doing;
 use tessellate_policy::placement::Sample;
 use tessellate_types::{Addr, JobTime, NodeId, Tid};
 
-use super::{Attention, Roster};
-use crate::sampler::{Beacon, Sighting, Waiting};
+use super::{ThreadHandle, ThreadTable};
+use crate::sampler::{WaitSample, WaitState, Waiting};
 
 /// A thread is busy if it was not asleep at two of the last three ticks.
 const RECENT_TICKS: u8 = 0b111;
@@ -20,7 +20,7 @@ const TURN_CPU_TIME: Duration = Duration::from_millis(1);
 
 /// What one thread is doing, for others to see.
 pub struct Activity {
-    pub beacon: Beacon,
+    pub wait_state: WaitState,
     dozing: Arc<AtomicBool>,
     stalled: AtomicBool,
     /// A bit for each tick, with the latest lowest.
@@ -42,7 +42,7 @@ impl Drop for Stalled<'_> {
 impl Activity {
     pub fn new(dozing: Arc<AtomicBool>, placed_by_hand: bool, moves: u64) -> Activity {
         Activity {
-            beacon: Beacon::default(),
+            wait_state: WaitState::default(),
             dozing,
             stalled: AtomicBool::new(false),
             history: AtomicU8::new(1),
@@ -65,10 +65,10 @@ impl Activity {
     }
 }
 
-impl Attention {
+impl ThreadHandle {
     /// The thread is waiting for `addr`, as far as reports are concerned.
     pub fn show(&self, doing: Doing, addr: Addr) -> Waiting<'_> {
-        self.activity.beacon.show(doing, addr)
+        self.activity.wait_state.show(doing, addr)
     }
 
     fn is_movable(&self) -> bool {
@@ -76,7 +76,7 @@ impl Attention {
     }
 }
 
-impl Roster {
+impl ThreadTable {
     /// Counts the threads as they are at this moment, unless they are being stopped.
     pub fn census(&self) -> Option<Sample> {
         let (state, mut sample) = (self.state.lock(), Sample::default());
@@ -106,23 +106,23 @@ impl Roster {
         })
     }
 
-    pub fn sightings(&self, now: JobTime, cores: usize) -> Vec<(Tid, Sighting)> {
+    pub fn samples(&self, now: JobTime, cores: usize) -> Vec<(Tid, WaitSample)> {
         let state = self.state.lock();
         let threads = Vec::from_iter(state.threads.iter().map(|(&tid, thread)| {
-            (tid, thread.activity.beacon.sight(now), thread.activity.dozing.load(Relaxed))
+            (tid, thread.activity.wait_state.sample(now), thread.activity.dozing.load(Relaxed))
         }));
         let (is_halted, is_forking) = (state.halted, state.fork.is_some());
         drop(state);
         // Where cores are short nobody polls, so one that is awake has its answer and lacks a core.
         let is_crowded = threads.iter().filter(|(.., dozing)| !dozing).count() > cores;
-        let judge = |(tid, sighting, dozing): (Tid, Sighting, bool)| {
-            let doing = match sighting.doing {
+        let judge = |(tid, sample, dozing): (Tid, WaitSample, bool)| {
+            let doing = match sample.doing {
                 _ if is_halted => Doing::Checkpoint,
                 Doing::Computing if dozing || is_forking => Doing::Runtime,
                 _ if is_crowded && !dozing => Doing::Computing,
                 doing => doing,
             };
-            (tid, Sighting { doing, ..sighting })
+            (tid, WaitSample { doing, ..sample })
         };
         threads.into_iter().map(judge).collect()
     }
@@ -151,8 +151,8 @@ impl Roster {
         settled.for_each(|thread| thread.activity.placed_by_hand.store(false, SeqCst));
     }
 
-    /// A copy, because threads that are told to go need the roster to leave it.
-    fn movable(&self) -> Vec<(Tid, Arc<Attention>)> {
+    /// A copy, because threads that are told to go need the thread table to leave it.
+    fn movable(&self) -> Vec<(Tid, Arc<ThreadHandle>)> {
         let state = self.state.lock();
         let movable = state.threads.iter().filter(|(_, thread)| thread.is_movable());
         movable.map(|(tid, thread)| (*tid, thread.clone())).collect()

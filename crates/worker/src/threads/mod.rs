@@ -16,11 +16,11 @@ use stop::Fork;
 use tessellate_net::Knock;
 use tessellate_sys::Kicker;
 use tessellate_types::{NodeId, Tid};
-use tessellate_wire::Traveller;
+use tessellate_wire::ThreadImage;
 
 use crate::node::Node;
 
-pub struct Roster {
+pub struct ThreadTable {
     state: Mutex<State>,
     may_run: Condvar,
     fewer_running: Condvar,
@@ -30,7 +30,7 @@ pub struct Roster {
 
 #[derive(Default)]
 struct State {
-    threads: FxHashMap<Tid, Arc<Attention>>,
+    threads: FxHashMap<Tid, Arc<ThreadHandle>>,
     /// Used by threads that have left.
     departed_cpu_time: Duration,
     /// How many threads this node has sent to each node, and how many it has received.
@@ -45,11 +45,11 @@ struct State {
     halted: bool,
     fork: Option<Fork>,
     /// Those of `threads` that have stopped, as they now are.
-    parked: FxHashMap<Tid, Traveller>,
+    parked: FxHashMap<Tid, ThreadImage>,
 }
 
 /// What others want of one thread. It looks whenever it is about to run guest code or to sleep.
-pub struct Attention {
+pub struct ThreadHandle {
     pub activity: Activity,
     kicker: Kicker,
     sleeper: thread::Thread,
@@ -61,7 +61,7 @@ pub struct Attention {
     destination: Mutex<Option<NodeId>>,
 }
 
-impl Attention {
+impl ThreadHandle {
     pub fn is_wanted(&self) -> bool {
         self.is_poked() || self.must_stop() || self.must_move.load(SeqCst)
     }
@@ -109,9 +109,9 @@ impl Attention {
     }
 }
 
-impl Roster {
-    pub fn new(nodes: u16) -> Roster {
-        Roster {
+impl ThreadTable {
+    pub fn new(nodes: u16) -> ThreadTable {
+        ThreadTable {
             state: Mutex::new(State { sent: vec![0; nodes.into()], ..State::default() }),
             may_run: Condvar::new(),
             fewer_running: Condvar::new(),
@@ -132,9 +132,9 @@ impl Roster {
     }
 
     /// Enrols the calling thread.
-    pub fn join(&self, tid: Tid, kicker: Kicker, activity: Activity) -> Arc<Attention> {
+    pub fn join(&self, tid: Tid, kicker: Kicker, activity: Activity) -> Arc<ThreadHandle> {
         let mut state = self.state.lock();
-        let attention = Arc::new(Attention {
+        let attention = Arc::new(ThreadHandle {
             activity,
             kicker,
             sleeper: thread::current(),

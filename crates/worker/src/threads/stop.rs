@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{NodeId, Tid};
-use tessellate_wire::Traveller;
+use tessellate_wire::ThreadImage;
 
-use super::{Attention, Roster, State};
-use crate::network::peer::{Peer, Response};
+use super::{State, ThreadHandle, ThreadTable};
+use crate::network::peer::{Peer, PeerReply};
 use crate::node::Node;
 
 pub(super) struct Fork {
@@ -23,21 +23,21 @@ impl Node {
     pub const FORK_TURNS: NodeId = NodeId(0);
 
     pub fn begin_fork(&'static self, asker: Asker, tid: Tid) {
-        let mut taken = self.roster.fork_turn_taken.lock();
+        let mut taken = self.threads.fork_turn_taken.lock();
         if std::mem::replace(&mut *taken, true) {
-            return self.respond(asker, Response::Busy);
+            return self.respond(asker, PeerReply::Busy);
         }
         self.all().for_each(|node| self.tell(node, Peer::Freeze(asker, tid)));
     }
 
     pub fn end_fork(&'static self) {
-        let mut taken = self.roster.fork_turn_taken.lock();
+        let mut taken = self.threads.fork_turn_taken.lock();
         self.all().for_each(|node| self.tell(node, Peer::Thaw));
         *taken = false;
     }
 }
 
-impl Roster {
+impl ThreadTable {
     pub fn freeze(&self, node: &'static Node, asker: Asker, forker: Tid) {
         let mut state = self.state.lock();
         state.fork = Some(Fork { forker, confirm_to: Some(asker) });
@@ -71,7 +71,7 @@ impl Roster {
         self.fewer_running.wait_while(&mut self.state.lock(), |state| !done(state));
     }
 
-    pub fn parked_threads(&self) -> Vec<Traveller> {
+    pub fn parked_threads(&self) -> Vec<ThreadImage> {
         let state = self.state.lock();
         assert!(state.all_parked());
         state.parked.values().cloned().collect()
@@ -83,7 +83,7 @@ impl Roster {
     }
 
     /// Called by a thread that was told to stop. Returns when it may go on.
-    pub fn park(&self, node: &'static Node, attention: &Attention, image: Traveller) {
+    pub fn park(&self, node: &'static Node, attention: &ThreadHandle, image: ThreadImage) {
         let (mut state, tid) = (self.state.lock(), image.thread.tid);
         state.parked.insert(tid, image);
         self.note_fewer_running(node, &mut state);
@@ -101,7 +101,7 @@ impl Roster {
         if parked.len() + usize::from(forker_runs) == threads.len()
             && let Some(asker) = fork.confirm_to.take()
         {
-            node.respond(asker, Response::Ack);
+            node.respond(asker, PeerReply::Ack);
         }
     }
 }

@@ -87,8 +87,8 @@ impl Scenario {
         Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }
     }
 
-    pub(super) fn subletting(mut self) -> Scenario {
-        self.plan.sublets = true;
+    pub(super) fn leasing(mut self) -> Scenario {
+        self.plan.leases = true;
         self
     }
 

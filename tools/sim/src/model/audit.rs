@@ -10,7 +10,7 @@ use crate::coverage::Mark;
 use crate::oracle::require;
 
 impl Step<'_> {
-    /// Blank copies have no frames, so only the protocol's own books show whether they conflict.
+    /// Unpopulated copies have no frames, so only the protocol's own books show whether they conflict.
     pub(super) fn check_holdings(&mut self, me: NodeId, extent: Extent, had: Holdings) {
         let node = &self.nodes[me.index()];
         let has = node.shard.holdings(extent);
@@ -23,7 +23,7 @@ impl Step<'_> {
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
         // A cut leaves Modified pages protected.
         let agree = allowing(Access::Read) == mapped
-            && (exposed == modified || node.keeper.has_cut && modified.covers(exposed));
+            && (exposed == modified || node.checkpointer.has_cut && modified.covers(exposed));
         require!(self.oracle, agree, "the frames of {me} are not what it believes: {has:?}");
 
         for claim in node.claims.values().filter(|claim| claim.need.extent == extent) {

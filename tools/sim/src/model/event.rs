@@ -1,6 +1,6 @@
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Goal, Ledger, Message};
-use tessellate_protocol::mapping::{Asker, Reply, Request, Surrender};
+use tessellate_protocol::coherence::{Goal, HomeEntries, Message};
+use tessellate_protocol::mapping::{Asker, LeaseReturn, Reply, Request};
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use super::page::Content;
@@ -18,10 +18,10 @@ pub enum Event {
         to: NodeId,
         message: Message<Content>,
     },
-    Ledger {
+    HomeEntries {
         from: NodeId,
         to: NodeId,
-        ledger: Ledger,
+        batch: HomeEntries,
     },
     /// These keep their order between each pair of nodes.
     Mapping {
@@ -56,7 +56,7 @@ pub enum Disturbance {
     Prefetch(NodeId, Goal, Extent, PageSet),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
-    /// A node sends its directory entries to the seat, or the seat sends them back.
+    /// A node sends its directory entries to the central node, or the central node sends them back.
     HandOver(NodeId),
     /// The plan's next round begins.
     Checkpoint,
@@ -74,8 +74,8 @@ pub enum Note {
     IsTouched(Asker, Extent, PageSet),
     Touched(Ticket, Extent, PageSet, bool),
     Finish(Asker),
-    Reclaim(Asker),
-    Surrender(Surrender),
+    RecallLease(Asker),
+    LeaseReturn(LeaseReturn),
 }
 
 /// Whatever drives the cluster: it is told what can happen next, and makes the policy's choices.

@@ -1,4 +1,4 @@
-//! Serving a fault: pinning an instruction's pages, filling blank ones, and making room.
+//! Serving a fault: pinning an instruction's pages, filling unpopulated ones, and making room.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +34,7 @@ impl Step<'_> {
         let (pinned, unpinned) = needs.split_at(self.threads[id].pins.len());
 
         if let Some(&Need { extent, mut pages, .. }) = pinned.last() {
-            // A requeue does not look at its target, which may stay blank.
+            // A requeue does not look at its target, which may stay unpopulated.
             if let Op::Requeue(requeue, _) = op {
                 pages &= extent.pages_in(requeue.from.page().span());
             }

@@ -109,19 +109,19 @@ impl Step<'_> {
         };
         thread.waits += 1;
         thread.node = bound_for.unwrap_or(thread.node);
-        thread.must_fill = end == End::Blank;
+        thread.must_fill = end == End::Unpopulated;
 
         self.driver.note(match end {
             End::Woken if sleeper.is_leaving() => Mark::WokenWhileLeaving,
             End::Woken => Mark::Woken,
             End::Mismatch => Mark::WaitMismatched,
-            End::Blank => Mark::WaitFoundBlankPage,
+            End::Unpopulated => Mark::WaitFoundUnpopulatedPage,
             End::Cancelled if timed_out => Mark::TimedOut,
             End::Cancelled if bound_for.is_some() => Mark::MigratedInWait,
             End::Cancelled => Mark::StoppedInWait,
         });
         match end {
-            End::Blank | End::Cancelled if !timed_out => self.make_ready(id),
+            End::Unpopulated | End::Cancelled if !timed_out => self.make_ready(id),
             _ => self.retire(id),
         }
     }

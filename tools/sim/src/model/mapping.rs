@@ -11,7 +11,7 @@ use crate::coverage::Mark;
 use crate::oracle::require;
 
 /// Tickets above this are no thread's.
-const SUBLET_TICKETS: u64 = 1 << 63;
+const LEASE_TICKETS: u64 = 1 << 63;
 
 /// A thread's progress through one change.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -93,28 +93,28 @@ impl Step<'_> {
 
     fn ask(&mut self, id: ThreadId, authority: NodeId, request: Request) {
         let (me, count) = (self.threads[id].node, self.node_count());
-        if let Some(reply) = self.nodes[me.index()].tenant.answer(request) {
-            self.driver.note(Mark::TenantAnswered);
+        if let Some(reply) = self.nodes[me.index()].leaseholder.answer(request) {
+            self.driver.note(Mark::LeaseholderAnswered);
             self.oracle.on_reply((authority, count), request, &reply);
             return self.on_note(me, Note::Reply(ticket(id, 0), reply));
         }
         // The worker asks only for what follows a heap that it is growing.
         if let Request::Protect(span, _) = request
             && authority != me
-            && self.plan.sublets
+            && self.plan.leases
         {
             let node = &mut self.nodes[me.index()];
-            node.sublets_asked += 1;
-            let asker = Asker { node: me, ticket: Ticket(SUBLET_TICKETS + node.sublets_asked) };
-            self.tell(me, authority, Note::Request(asker, Request::Sublet(span.end)));
+            node.leases_asked += 1;
+            let asker = Asker { node: me, ticket: Ticket(LEASE_TICKETS + node.leases_asked) };
+            self.tell(me, authority, Note::Request(asker, Request::RangeLease(span.end)));
         }
         self.tell_for(id, authority, |asker| Note::Request(asker, request));
     }
 
-    pub(super) fn surrender(&mut self, me: NodeId, which: Option<Asker>) {
-        for (to, surrender) in self.nodes[me.index()].tenant.surrender(which) {
-            self.driver.note(which.map_or(Mark::SurrenderedForCut, |_| Mark::SubletReclaimed));
-            self.tell(me, to, Note::Surrender(surrender));
+    pub(super) fn return_leases(&mut self, me: NodeId, which: Option<Asker>) {
+        for (to, lease_return) in self.nodes[me.index()].leaseholder.return_leases(which) {
+            self.driver.note(which.map_or(Mark::LeaseReturnedForCut, |_| Mark::LeaseRecalled));
+            self.tell(me, to, Note::LeaseReturn(lease_return));
         }
     }
 
@@ -127,13 +127,13 @@ impl Step<'_> {
                 self.driver.note_if(effects.is_empty(), Mark::MappingRequestHeldUp);
             }
             Note::Finish(asker) => node.authority(me, count).on_finish(asker, &mut effects),
-            Note::Reclaim(asker) => self.surrender(me, Some(asker)),
-            Note::Surrender(it) => node.authority(me, count).on_surrender(it, &mut effects),
-            Note::Reply(ticket, Reply::Sublet(region)) => {
+            Note::RecallLease(asker) => self.return_leases(me, Some(asker)),
+            Note::LeaseReturn(it) => node.authority(me, count).on_lease_return(it, &mut effects),
+            Note::Reply(ticket, Reply::RangeLease(region)) => {
                 let authority = authorities(region.span, count)[0];
-                node.tenant.on_sublet(authority, Asker { node: me, ticket }, region);
+                node.leaseholder.on_lease(authority, Asker { node: me, ticket }, region);
             }
-            Note::Reply(ticket, _) if ticket.0 > SUBLET_TICKETS => {}
+            Note::Reply(ticket, _) if ticket.0 > LEASE_TICKETS => {}
             Note::Reply(ticket, Reply::Rights(region)) => self.on_rights(owner_of(ticket), region),
             Note::Reply(ticket, reply) => self.on_reply(owner_of(ticket), reply),
             Note::Revoke(asker, span) => {
@@ -162,8 +162,8 @@ impl Step<'_> {
     fn carry_out(&mut self, me: NodeId, effect: Effect) {
         match effect {
             Effect::Revoke { node, span, asker } => self.tell(me, node, Note::Revoke(asker, span)),
-            Effect::Reclaim(asker) => self.tell(me, asker.node, Note::Reclaim(asker)),
-            Effect::Reply(asker, reply) if asker.ticket.0 > SUBLET_TICKETS => {
+            Effect::RecallLease(asker) => self.tell(me, asker.node, Note::RecallLease(asker)),
+            Effect::Reply(asker, reply) if asker.ticket.0 > LEASE_TICKETS => {
                 self.tell(me, asker.node, Note::Reply(asker.ticket, reply));
             }
             Effect::Reply(asker, reply) => {

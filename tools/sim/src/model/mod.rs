@@ -25,7 +25,7 @@ use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
-use tessellate_protocol::coherence::{Body, Goal, Message, SEAT, Shard};
+use tessellate_protocol::coherence::{Body, CENTRAL, Goal, Message, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
@@ -44,8 +44,8 @@ pub struct Plan {
     /// What some words must hold at the end.
     pub totals: BTreeMap<Addr, u32>,
     pub fan_out: FanOut,
-    /// Whether a thread that protects a span asks to be sublet what follows it.
-    pub sublets: bool,
+    /// Whether a thread that protects a span asks to be leased what follows it.
+    pub leases: bool,
     /// Checkpoint rounds, one after another.
     pub rounds: Vec<Fate>,
     /// The budgets of the nodes that carry on after each crash. Crashes begin with the first commit.
@@ -116,7 +116,7 @@ impl Cluster {
         };
         match *event {
             Event::Coherence { to, .. }
-            | Event::Ledger { to, .. }
+            | Event::HomeEntries { to, .. }
             | Event::Mapping { to, .. }
             | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
@@ -137,7 +137,7 @@ impl Step<'_> {
     fn apply(&mut self, event: Event) {
         match event {
             Event::Coherence { from, to, message } => self.receive(from, to, message),
-            Event::Ledger { to, ledger, .. } => self.nodes[to.index()].shard.take_over(ledger),
+            Event::HomeEntries { to, batch, .. } => self.nodes[to.index()].shard.take_over(batch),
             Event::Mapping { to, note, .. } => self.on_note(to, note),
             Event::Adopt { to, extent, pages, .. } => self.prefetch(to, Goal::Adopt, extent, pages),
             Event::Run(id) => self.run(id),
@@ -166,16 +166,16 @@ impl Step<'_> {
         let extent = message.extent;
         let had = self.nodes[to.index()].shard.holdings(extent);
         node::note_paths(self.driver, had, &message.body);
-        if let Body::Part(part) = &message.body {
+        if let Body::Response(part) = &message.body {
             let most = u32::from(self.plan.fan_out.recalls) + part.grant.pages.count();
-            let parts = part.grant.parts.into();
+            let parts = part.grant.responses.into();
             require!(self.oracle, most >= parts, "{to} must hear from {parts} nodes");
         }
-        if let Body::Forwarded(..) = message.body {
-            self.driver.note(if to == SEAT {
-                Mark::ForwardedToSeat
+        if let Body::Redirected(..) = message.body {
+            self.driver.note(if to == CENTRAL {
+                Mark::RedirectedToCentral
             } else {
-                Mark::ForwardedToHome
+                Mark::RedirectedToHome
             });
         }
         let is_recall = matches!(message.body, Body::Recall(_));
@@ -193,14 +193,14 @@ impl Step<'_> {
     }
 
     fn hand_over(&mut self, from: NodeId) {
-        for (to, ledger) in self.nodes[from.index()].shard.hand_over() {
-            self.driver.note_if(!ledger.is_settled(), Mark::LedgerMovedInTransfer);
-            self.driver.post(Event::Ledger { from, to, ledger });
+        for (to, batch) in self.nodes[from.index()].shard.hand_over() {
+            self.driver.note_if(!batch.is_settled(), Mark::EntriesMovedInTransfer);
+            self.driver.post(Event::HomeEntries { from, to, batch });
         }
     }
 
     fn prefetch(&mut self, node: NodeId, goal: Goal, extent: Extent, pages: PageSet) {
-        if self.nodes[node.index()].keeper.refusing_offers {
+        if self.nodes[node.index()].checkpointer.refusing_offers {
             return self.driver.note(Mark::OfferRefused);
         }
         let asked =
@@ -214,7 +214,7 @@ impl Step<'_> {
             shard.expect_only_reads(host, extent, pages);
             shard.drop_spares(host, extent, pages)
         });
-        self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageBlanked);
+        self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageUnpopulateded);
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);
     }
 

@@ -7,11 +7,11 @@ use tessellate_protocol::coherence::{
     Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
 };
 use tessellate_protocol::futex::{Answer, Queue};
-use tessellate_protocol::mapping::{Authority, Regions, Tenant};
+use tessellate_protocol::mapping::{Authority, Leaseholder, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
-use super::round::{Keeper, Part};
+use super::round::{Checkpointer, SavedPages};
 use super::{Driver, Event, Memo};
 use crate::coverage::Mark;
 use crate::oracle::{Oracle, require};
@@ -24,9 +24,9 @@ pub struct Node {
     pub claims: BTreeMap<Ticket, Claim>,
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
-    pub tenant: Tenant,
-    pub sublets_asked: u64,
-    pub keeper: Keeper,
+    pub leaseholder: Leaseholder,
+    pub leases_asked: u64,
+    pub checkpointer: Checkpointer,
 }
 
 impl Node {
@@ -37,9 +37,9 @@ impl Node {
             memory: Memory { budget, ..Memory::default() },
             claims: BTreeMap::new(),
             authority: None,
-            tenant: Tenant::default(),
-            sublets_asked: 0,
-            keeper: Keeper::default(),
+            leaseholder: Leaseholder::default(),
+            leases_asked: 0,
+            checkpointer: Checkpointer::default(),
         });
         nodes.map(Memo::new).collect()
     }
@@ -58,7 +58,7 @@ pub struct Memory {
     /// No thread here may run guest code.
     pub halted: bool,
     /// What has been saved of the cut so far.
-    pub saving: Option<Part>,
+    pub saving: Option<SavedPages>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -266,11 +266,15 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
     match body {
         Body::Recall(recall) => {
             driver.note_if(!has.held.covers(recall.pages), Mark::RecallOfDroppedCopy);
-            driver.note_if(has.blank().overlaps(recall.send), Mark::BlankPageSent);
+            driver.note_if(has.unpopulated().overlaps(recall.send), Mark::UnpopulatedPageSent);
         }
-        Body::Bequest(recall) => {
+        Body::ForwardedRecall(recall) => {
             let has_page = has.owned.covers(recall.pages);
-            driver.note(if has_page { Mark::BequestCameSecond } else { Mark::BequestCameFirst });
+            driver.note(if has_page {
+                Mark::ForwardedRecallCameSecond
+            } else {
+                Mark::ForwardedRecallCameFirst
+            });
         }
         Body::Supply { recall, .. } => {
             let has_copy = has.held.covers(recall.send);
@@ -281,13 +285,13 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(relays, Mark::RecallRelayed);
             driver.note_if(relays && branch.parent.is_some(), Mark::RecallRelayedTwice);
             driver.note_if(relays && has.held.is_empty(), Mark::RelayHadDroppedCopy);
-            let size = branch.sharers.len() * usize::from(branch.grant.parts);
+            let size = branch.sharers.len() * usize::from(branch.grant.responses);
             driver.note_if(branch.parent.is_none() && size >= 500, Mark::TreeRecalled500Copies);
         }
         Body::Ack { still_shared, .. } => {
             driver.note_if(!still_shared.is_empty(), Mark::WithheldInTree);
         }
-        Body::Part(part) => {
+        Body::Response(part) => {
             let grant = part.grant;
             let (write, adopt) = (grant.goal == Goal::Write, grant.goal == Goal::Adopt);
             driver.note_if(grant.pages.count() > 32, Mark::FirstTouch);
@@ -298,8 +302,8 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(!part.still_shared.is_empty(), Mark::SharerWithheld);
             driver.note_if(part.queue != Queue::default(), Mark::WaitersMovedWithPage);
         }
-        Body::Visit(visit) => {
-            driver.note_if(!has.owned.contains(visit.slot()), Mark::VisitMissedOwner);
+        Body::Futex(visit) => {
+            driver.note_if(!has.owned.contains(visit.slot()), Mark::FutexMissedOwner);
         }
         _ => {}
     }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessellate_protocol::coherence::Piece;
+use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_types::{Extent, NodeId, Region};
 
 use super::node::Node;
@@ -33,13 +33,13 @@ enum Order {
 }
 
 /// What one node saved.
-pub type Part = BTreeMap<Extent, Content>;
+pub type SavedPages = BTreeMap<Extent, Content>;
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Image {
     /// The round's place in the plan.
     pub round: usize,
-    pub parts: BTreeMap<NodeId, Part>,
+    pub parts: BTreeMap<NodeId, SavedPages>,
     pub regions: BTreeMap<NodeId, Vec<Region>>,
     pub threads: Vec<Thread>,
     /// The truth at the moment of the cut. The nodes never see it.
@@ -59,15 +59,15 @@ pub struct Launcher {
 
 /// A node's progress through a round.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct Keeper {
+pub struct Checkpointer {
     inbox: VecDeque<Order>,
     unanswered: Option<Order>,
     pub refusing_offers: bool,
     pub has_cut: bool,
-    pieces: Vec<Piece>,
-    /// The pieces that the background saver has yet to reach.
+    snapshots: Vec<ExtentSnapshot>,
+    /// The snapshots that the background saver has yet to reach.
     unvisited: BTreeSet<Extent>,
-    last_saved: Option<(usize, Part)>,
+    last_saved: Option<(usize, SavedPages)>,
 }
 
 impl Launcher {
@@ -90,21 +90,21 @@ impl Step<'_> {
     fn order(&mut self, order: Order) {
         self.launcher.awaited = (order != Order::Resume).then_some((order, self.node_count()));
         for node in NodeId::all(self.node_count()) {
-            self.nodes[node.index()].keeper.inbox.push_back(order);
+            self.nodes[node.index()].checkpointer.inbox.push_back(order);
             self.driver.post(Event::Order(node));
         }
     }
 
     pub(super) fn take_order(&mut self, me: NodeId) {
-        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
-        let order = keeper.inbox.pop_front().expect("each order has its event");
-        keeper.unanswered = (order != Order::Resume).then_some(order);
+        let Node { checkpointer, memory, .. } = &mut *self.nodes[me.index()];
+        let order = checkpointer.inbox.pop_front().expect("each order has its event");
+        checkpointer.unanswered = (order != Order::Resume).then_some(order);
         memory.halted = order != Order::Resume;
-        keeper.refusing_offers = matches!(order, Order::Settle | Order::Cut);
+        checkpointer.refusing_offers = matches!(order, Order::Settle | Order::Cut);
         match order {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
             Order::Settle => {
-                self.surrender(me, None);
+                self.return_leases(me, None);
             }
             Order::Cut => self.cut(me),
             Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
@@ -113,14 +113,14 @@ impl Step<'_> {
 
     /// Answers the launcher at the first moment that the worker's own test would allow.
     pub(super) fn answer_if_ready(&mut self, me: NodeId) {
-        let Node { keeper, shard, authority, .. } = &*self.nodes[me.index()];
-        let Some(order) = keeper.unanswered else { return };
+        let Node { checkpointer, shard, authority, .. } = &*self.nodes[me.index()];
+        let Some(order) = checkpointer.unanswered else { return };
         let settled = shard.awaits_nothing() && authority.iter().all(|it| it.is_settled());
         let parked = |id: &usize| self.threads[*id].state == State::Parked;
         if (order == Order::Settle && !settled) || !self.threads_on(me).iter().all(parked) {
             return;
         }
-        self.nodes[me.index()].keeper.unanswered = None;
+        self.nodes[me.index()].checkpointer.unanswered = None;
         let (_, left) = self.launcher.awaited.as_mut().expect("an answer follows an order");
         *left -= 1;
         if *left == 0 {
@@ -155,23 +155,29 @@ impl Step<'_> {
 
     fn cut(&mut self, me: NodeId) {
         let base = self.launcher.committed.as_ref().map(|image| image.round);
-        let Node { keeper, shard, memory, claims, authority, .. } = &mut *self.nodes[me.index()];
+        let Node { checkpointer, shard, memory, claims, authority, .. } =
+            &mut *self.nodes[me.index()];
         self.driver.note_if(!shard.is_settled(), Mark::CutBeforeDone);
         self.driver.note_if(!claims.is_empty(), Mark::CutDuringHold);
 
-        let previous = keeper.last_saved.take().filter(|(round, _)| Some(*round) == base);
+        let previous = checkpointer.last_saved.take().filter(|(round, _)| Some(*round) == base);
         let mut kept = previous.map(|(_, part)| part).unwrap_or_default();
         // The worker forgets the chunks of segments that are mostly dead.
         kept.retain(|_, _| self.driver.pick(4) < 3);
 
         memory.protect_all(self.oracle);
-        keeper.has_cut = true;
-        keeper.pieces = shard.cut(|extent| kept.contains_key(&extent));
-        let changed = keeper.pieces.iter().filter(|piece| !piece.unchanged);
-        keeper.unvisited = changed.map(|piece| piece.extent).collect();
-        keeper.unvisited.iter().for_each(|extent| self.driver.post(Event::Preserve(me, *extent)));
-        kept.retain(|extent, _| keeper.pieces.iter().any(|p| p.unchanged && p.extent == *extent));
-        self.driver.note_if(!kept.is_empty(), Mark::PieceReused);
+        checkpointer.has_cut = true;
+        checkpointer.snapshots = shard.cut(|extent| kept.contains_key(&extent));
+        let changed = checkpointer.snapshots.iter().filter(|snapshot| !snapshot.unchanged);
+        checkpointer.unvisited = changed.map(|snapshot| snapshot.extent).collect();
+        checkpointer
+            .unvisited
+            .iter()
+            .for_each(|extent| self.driver.post(Event::Preserve(me, *extent)));
+        kept.retain(|extent, _| {
+            checkpointer.snapshots.iter().any(|p| p.unchanged && p.extent == *extent)
+        });
+        self.driver.note_if(!kept.is_empty(), Mark::SnapshotReused);
         memory.saving = Some(kept);
 
         let regions = authority.iter().flat_map(|authority| authority.save().0).collect();
@@ -181,8 +187,8 @@ impl Step<'_> {
 
     /// The background saver reaches an extent.
     pub(super) fn preserve(&mut self, me: NodeId, extent: Extent) {
-        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
-        keeper.unvisited.remove(&extent);
+        let Node { checkpointer, memory, .. } = &mut *self.nodes[me.index()];
+        checkpointer.unvisited.remove(&extent);
         let early = memory.saving.as_ref().is_some_and(|part| part.contains_key(&extent));
         self.driver.note_if(early, Mark::PreservedBeforeChange);
         self.call(me, &[extent], |shard, host| shard.preserve(host, extent));
@@ -190,15 +196,16 @@ impl Step<'_> {
     }
 
     fn report_if_saved(&mut self, me: NodeId) {
-        let Node { keeper, memory, .. } = &mut *self.nodes[me.index()];
-        if !keeper.unvisited.is_empty() {
+        let Node { checkpointer, memory, .. } = &mut *self.nodes[me.index()];
+        if !checkpointer.unvisited.is_empty() {
             return;
         }
         let part = memory.saving.take().expect("a part is reported once");
         let saved = part.iter().map(|(extent, content)| (*extent, super::page::slots(content)));
-        let promised = keeper.pieces.drain(..).map(|piece| (piece.extent, piece.pages));
-        require!(self.oracle, saved.eq(promised), "{me} did not save the pieces that it cut");
-        keeper.last_saved = Some((self.launcher.round, part.clone()));
+        let promised =
+            checkpointer.snapshots.drain(..).map(|snapshot| (snapshot.extent, snapshot.pages));
+        require!(self.oracle, saved.eq(promised), "{me} did not save the snapshots that it cut");
+        checkpointer.last_saved = Some((self.launcher.round, part.clone()));
         self.image().parts.insert(me, part);
         self.commit_if_saved();
     }

@@ -20,7 +20,7 @@ pub struct Thread {
     pub pins: Vec<Ticket>,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its last wait was answered `Blank`.
+    /// Its last wait was answered `Unpopulated`.
     pub must_fill: bool,
 }
 

@@ -76,7 +76,9 @@ impl Oracle {
                 require!(self, differs, "a wait on {word:?} was turned away for nothing");
                 self.end(ticket, End::Mismatch);
             }
-            (Some((.., Op::Wait { .. })), Answer::Blank) => self.end(ticket, End::Blank),
+            (Some((.., Op::Wait { .. })), Answer::Unpopulated) => {
+                self.end(ticket, End::Unpopulated)
+            }
             (
                 Some((node, word, Op::Wake { count, bitset, neighbours_first })),
                 Answer::Woke(woken),

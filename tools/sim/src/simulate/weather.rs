@@ -5,7 +5,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tessellate_protocol::coherence::{Goal, SEAT};
+use tessellate_protocol::coherence::{CENTRAL, Goal};
 use tessellate_types::{NodeId, Page, PageSet};
 
 use super::Random;
@@ -122,7 +122,7 @@ impl Weather {
             &(Entry::Lane(from, to)
             | Entry::Event(
                 Event::Coherence { from, to, .. }
-                | Event::Ledger { from, to, .. }
+                | Event::HomeEntries { from, to, .. }
                 | Event::Adopt { from, to, .. },
             )) => (from, to),
             Entry::Event(event) => (cluster.scene(event), cluster.scene(event)),
@@ -159,7 +159,7 @@ impl Weather {
         }
         if self.random.random_bool(self.climate.hand_over) {
             let home = self.any_page().extent().home(self.nodes);
-            let node = [home, SEAT][self.pick(2)];
+            let node = [home, CENTRAL][self.pick(2)];
             self.post(Event::Disturb(Disturbance::HandOver(node)));
         }
         if self.outages.len() < 4 && self.random.random_bool(self.climate.outage) {

@@ -87,7 +87,9 @@ fn fan_out(random: &mut Random) -> FanOut {
     FanOut {
         recalls: *recalls.choose(random).expect("not empty"),
         supplied_pages: *supplied_pages.choose(random).expect("not empty"),
-        heirs: *[flat.heirs, 1, usual.heirs, usual.heirs].choose(random).expect("not empty"),
+        successors: *[flat.successors, 1, usual.successors, usual.successors]
+            .choose(random)
+            .expect("not empty"),
     }
 }
 

@@ -15,7 +15,7 @@ use anyhow::{Error, Result};
 use tessellate_linux::Cluster;
 use tessellate_origin::NotNow;
 use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
-use tessellate_wire::{Part, Progress};
+use tessellate_wire::{Progress, SavedPages};
 
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
@@ -37,7 +37,7 @@ pub struct Rounds {
     scribe: Scribe,
     /// These close when the epoch ends.
     answers: Receiver<Option<(NodeId, Progress)>>,
-    parts: Receiver<(NodeId, Result<Part, String>)>,
+    parts: Receiver<(NodeId, Result<SavedPages, String>)>,
     cluster: Cluster,
     budgets: Vec<u64>,
     interval: Duration,

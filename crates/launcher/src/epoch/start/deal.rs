@@ -1,6 +1,6 @@
 //! Deals a checkpoint's pages and threads out to the nodes of a new epoch.
 
-use tessellate_wire::{Share, Traveller};
+use tessellate_wire::{Share, ThreadImage};
 
 use crate::commit::SavedNode;
 use crate::pool::Name;
@@ -11,7 +11,7 @@ const MOST_SHARES: usize = 32;
 #[derive(Default)]
 pub struct Hand {
     pub shares: Vec<Share>,
-    pub threads: Vec<Traveller>,
+    pub threads: Vec<ThreadImage>,
     bytes: u64,
 }
 

@@ -11,7 +11,7 @@ const REACH: u64 = 1024;
 impl Node {
     /// Asks for the top of the stack and the thread's own variables at once. Faults would fetch
     /// them one after another, each after asking for rights.
-    pub fn fetch_belongings(&'static self, registers: &Registers) {
+    pub fn fetch_stack_and_tls(&'static self, registers: &Registers) {
         if !self.plan.shortcuts.read_ahead || self.plan.nodes == 1 {
             return;
         }

@@ -3,7 +3,7 @@
 mod arrival;
 mod walk;
 
-use tessellate_policy::{Heat, HugeBets};
+use tessellate_policy::{Heat, HugeSpeculation};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -85,10 +85,10 @@ impl Guest {
     }
 
     /// May serve a first touch, and the 511 that would follow it, with one huge frame.
-    pub fn bet_on_block(&self, fault: PageFault, region: Region) {
+    pub fn speculate_on_block(&self, fault: PageFault, region: Region) {
         // A forked child's stores must each be seen.
-        if HugeBets::suits(region) && self.undo.is_none() {
-            self.node.bet_on_block(region, fault.addr);
+        if HugeSpeculation::suits(region) && self.undo.is_none() {
+            self.node.speculate_on_block(region, fault.addr);
         }
     }
 
@@ -103,7 +103,7 @@ impl Guest {
         let may_be_growth = self.node.plan.shortcuts.read_ahead
             && prot == Prot::READ_WRITE
             && span.len() <= Extent::SIZE
-            && self.node.view.region(span.start - 1).is_some();
+            && self.node.cached_mappings.region(span.start - 1).is_some();
         if may_be_growth && self.node.plan.shortcuts.open_ahead {
             self.node.open_ahead(span);
         }
@@ -171,15 +171,15 @@ impl Guest {
         }
     }
 
-    /// Starts on the pages beyond the fault's extent. `was_blank` says whether the fault turned out
+    /// Starts on the pages beyond the fault's extent. `was_unpopulated` says whether the fault turned out
     /// to be a first touch.
-    pub fn fetch_further(&self, plan: &FaultPlan, was_blank: bool) {
+    pub fn fetch_further(&self, plan: &FaultPlan, was_unpopulated: bool) {
         self.fetch_steps(&plan.steps, plan.need.goal);
         for extent in Extent::covering(plan.further) {
             self.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
-        for &extent in plan.claims.iter().filter(|_| was_blank) {
+        for &extent in plan.claims.iter().filter(|_| was_unpopulated) {
             let is_new = self.node.shard(extent).holdings(extent).held.is_empty();
             if is_new && WINDOW.covers(extent.span()) {
                 self.prefetch(extent, Goal::Read, PageSet::single(0));

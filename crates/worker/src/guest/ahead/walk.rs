@@ -23,7 +23,7 @@ impl Guest {
                 |extent: Extent| !self.prefetch(extent, goal, extent.pages_in(step)).is_empty();
             // Whoever is first to ask for the pages sees to the rights.
             let is_first = Extent::covering(step).map(fetch).fold(false, |a, b| a | b);
-            if is_first && self.node.view.region(step.start).is_none() {
+            if is_first && self.node.cached_mappings.region(step.start).is_none() {
                 self.send_for_rights(step.start);
             }
         }

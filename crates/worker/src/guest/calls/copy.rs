@@ -35,7 +35,7 @@ impl Guest {
         while let Err(fault) = outcome {
             let region = self.region_allowing(fault.addr, fault.access, false);
             let region = region.or(Err(Errno::EFAULT))?;
-            self.bet_on_block(fault, region);
+            self.speculate_on_block(fault, region);
             let plan = self.plan_access(fault, region, span);
             let pins = self.fault_in(fault, region, &plan, Patience::UntilDone);
             let _pins = pins.or(Err(Errno::EFAULT))?;

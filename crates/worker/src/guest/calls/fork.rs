@@ -11,7 +11,7 @@ use tessellate_types::{PAGE_SIZE, Page, Region, Sharing};
 
 use crate::guest::Guest;
 use crate::mailbox::unpack;
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
 use crate::node::Node;
 
 /// Private pages as they were before the child's first store to each. A child may fork in its turn,
@@ -29,7 +29,7 @@ impl UndoLog {
                     bytes
                 });
             }
-            node.view.allow_stores(page);
+            node.cached_mappings.allow_stores(page);
         }
     }
 }
@@ -39,7 +39,7 @@ impl Guest {
         if self.undo.is_none() {
             self.stop_other_threads()?;
         }
-        self.node.view.watch_stores(true);
+        self.node.cached_mappings.watch_stores(true);
         self.undo.get_or_insert(UndoLog(Vec::new())).0.push(BTreeMap::new());
         Ok(())
     }
@@ -50,8 +50,8 @@ impl Guest {
         for _ in self.node.all() {
             match self.mailbox.response() {
                 // The call is made again once the other fork has stopped and released this thread.
-                Response::Busy => return Err(Interrupted),
-                response => unpack!(response, Response::Ack => ()),
+                PeerReply::Busy => return Err(Interrupted),
+                response => unpack!(response, PeerReply::Ack => ()),
             }
         }
         Ok(())
@@ -60,7 +60,7 @@ impl Guest {
     pub fn become_parent(&mut self) {
         let pages = self.undo.as_mut().and_then(|undo| undo.0.pop()).expect("no fork was begun");
         if self.undo.take_if(|undo| undo.0.is_empty()).is_some() {
-            self.node.view.watch_stores(false);
+            self.node.cached_mappings.watch_stores(false);
         }
         for (page, bytes) in pages {
             // It fails only if the child mapped this page and has unmapped it again.

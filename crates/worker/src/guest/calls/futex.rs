@@ -47,7 +47,7 @@ impl Guest {
                 }
                 (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
                 (End::Mismatch, _) => return Err(Errno::EAGAIN),
-                (End::Blank, _) => pins = Some(self.own(&[word])?),
+                (End::Unpopulated, _) => pins = Some(self.own(&[word])?),
             }
         }
     }
@@ -92,7 +92,7 @@ impl Guest {
         // A mutex wakes one waiter at a time. If they queued only because of a page, the page would
         // leave long before the last had run, and they would then go one node for each trip of it.
         let is_convoy = wake.is_of_hot_lock && (was_held_up || wake.woken_here == 0);
-        if is_convoy && wake.woken > 0 && self.node.plan.shortcuts.rousing {
+        if is_convoy && wake.woken > 0 && self.node.plan.shortcuts.wake_all {
             self.wake_some(word, u32::MAX, bitset);
         }
         wake.woken

@@ -10,8 +10,8 @@ use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 use crate::guest::Guest;
 use crate::mailbox::unpack;
 use crate::memory::Sweep;
-use crate::network::canvass::Question;
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
+use crate::network::query::Question;
 
 impl Guest {
     /// The region at `addr`. By the time this returns, the node has cached its rights.
@@ -81,7 +81,7 @@ impl Guest {
     }
 
     pub fn list_regions(&self, span: Span) -> Vec<Region> {
-        let reply = self.canvass_authorities(span, Request::Regions(span));
+        let reply = self.query_authorities(span, Request::Regions(span));
         let mut regions = reply.map_or(Vec::new(), |it| unpack!(it, Reply::Regions(all) => all));
         regions.sort_unstable_by_key(|region| region.span);
         regions
@@ -89,28 +89,33 @@ impl Guest {
 
     pub fn discard_exposed(&self, span: Span) {
         // Whatever this node has rights to is exposed.
-        if self.node.view.region(span.start).is_some_and(|region| region.span.covers(span)) {
+        if self
+            .node
+            .cached_mappings
+            .region(span.start)
+            .is_some_and(|region| region.span.covers(span))
+        {
             return self.node.discard(&self.mailbox, &[span]);
         }
-        if let Some(reply) = self.canvass_authorities(span, Request::Exposed(span)) {
+        if let Some(reply) = self.query_authorities(span, Request::Exposed(span)) {
             unpack!(reply, Reply::Spans(spans) => self.node.discard(&self.mailbox, &spans));
         }
     }
 
-    pub fn canvass(&self, question: Question, nodes: Vec<NodeId>) -> Response {
-        self.node.canvass(self.node.asker(self.mailbox.ticket()), question, nodes);
+    pub fn query(&self, question: Question, nodes: Vec<NodeId>) -> PeerReply {
+        self.node.query(self.node.asker(self.mailbox.ticket()), question, nodes);
         self.mailbox.response()
     }
 
     /// `request` changes nothing.
-    fn canvass_authorities(&self, span: Span, request: Request) -> Option<Reply> {
+    fn query_authorities(&self, span: Span, request: Request) -> Option<Reply> {
         let authorities = self.authorities(span);
         if authorities.len() <= 1 {
             return authorities.first().map(|&only| self.ask(only, request));
         }
         let _stalled = self.attention.activity.stall();
-        let response = self.canvass(Question::Mapping(request), authorities);
-        Some(unpack!(response, Response::Mapping(reply) => reply))
+        let response = self.query(Question::Mapping(request), authorities);
+        Some(unpack!(response, PeerReply::Mapping(reply) => reply))
     }
 
     fn authorities(&self, span: Span) -> Vec<NodeId> {
@@ -123,7 +128,7 @@ impl Guest {
 
     /// If the request begins a change, this also sees it through.
     pub fn ask(&self, authority: NodeId, request: Request) -> Reply {
-        if let Some(reply) = self.answer_as_tenant(authority, request) {
+        if let Some(reply) = self.answer_as_leaseholder(authority, request) {
             return reply;
         }
         let _stalled = self.attention.activity.stall();
@@ -134,13 +139,13 @@ impl Guest {
         let mut revoked = 0;
         let reply = loop {
             match self.mailbox.response() {
-                Response::Ack => revoked += 1,
-                response => break unpack!(response, Response::Mapping(reply) => reply),
+                PeerReply::Ack => revoked += 1,
+                response => break unpack!(response, PeerReply::Mapping(reply) => reply),
             }
         };
         let Reply::Begun { revocations, discard } = reply else { return reply };
         for _ in revoked..revocations {
-            unpack!(self.mailbox.response(), Response::Ack => ());
+            unpack!(self.mailbox.response(), PeerReply::Ack => ());
         }
         let sweep = Sweep { authority, asker, spans: discard };
         if let Some(Sweep { spans, .. }) = self.leave_to_sweeper(request, sweep) {
@@ -163,11 +168,11 @@ impl Guest {
         Some(sweep)
     }
 
-    fn answer_as_tenant(&self, authority: NodeId, request: Request) -> Option<Reply> {
-        let mut tenant = (authority != self.node.id).then(|| self.node.tenant.lock())?;
-        let reply = tenant.answer(request)?;
+    fn answer_as_leaseholder(&self, authority: NodeId, request: Request) -> Option<Reply> {
+        let mut leaseholder = (authority != self.node.id).then(|| self.node.leaseholder.lock())?;
+        let reply = leaseholder.answer(request)?;
         if let Reply::Rights(Some(region)) = reply {
-            self.node.view.grant(region);
+            self.node.cached_mappings.grant(region);
         }
         Some(reply)
     }
@@ -178,14 +183,14 @@ impl Guest {
         let node = self.node;
         let send = |asker, request| node.tell(authority, Peer::Mapping(asker, request));
         // The node acts on the answer, and no thread is told.
-        let nobody = || node.asker(node.post.open().ticket());
+        let nobody = || node.asker(node.mailboxes.open().ticket());
         match request {
             Request::Protect(span, Prot::READ_WRITE)
                 if authority != node.id && node.plan.shortcuts.pipelined_mappings =>
             {
                 // First, so that it is answered before this thread can stop for a checkpoint.
-                if node.view.region(span.start - 1).is_some() {
-                    send(nobody(), Request::Sublet(span.end));
+                if node.cached_mappings.region(span.start - 1).is_some() {
+                    send(nobody(), Request::RangeLease(span.end));
                 }
                 send(asker, request);
                 send(nobody(), Request::Rights(span.start));

@@ -14,12 +14,12 @@ use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, Wait
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::{self, COMMONS, Request};
 use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
-use tessellate_wire::{Consistency, Traveller};
+use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, Patience};
 use crate::mailbox::unpack;
-use crate::network::canvass::Question;
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
+use crate::network::query::Question;
 
 impl Machine for Guest {
     fn cluster(&self) -> &Cluster {
@@ -145,7 +145,7 @@ impl Machine for Guest {
     }
 
     fn usage(&mut self) -> Usage {
-        unpack!(self.canvass(Question::Usage, self.node.all().collect()), Response::Usage(sum) => sum)
+        unpack!(self.query(Question::Usage, self.node.all().collect()), PeerReply::Usage(sum) => sum)
     }
 
     fn vector_state(&self) -> VectorState {
@@ -157,7 +157,7 @@ impl Machine for Guest {
     }
 
     fn spawn(&mut self, thread: Thread, vector_state: VectorState, ordinal: u64) {
-        let traveller = Traveller {
+        let image = ThreadImage {
             thread,
             vector_state,
             cpu_time: Duration::ZERO,
@@ -165,12 +165,12 @@ impl Machine for Guest {
             placed_by_hand: false,
         };
         let to = self.node.place(ordinal);
-        let announced = self.announced.take().filter(|&(tid, _)| tid == traveller.thread.tid);
+        let announced = self.announced.take().filter(|&(tid, _)| tid == image.thread.tid);
         if let Some((tid, missed_pokes)) = announced.filter(|_| to == self.node.id) {
-            self.node.roster.note_announced(tid, missed_pokes);
+            self.node.threads.note_announced(tid, missed_pokes);
         }
-        self.node.roster.note_sent(to);
-        self.node.tell(to, Peer::Thread(Box::new(traveller)));
+        self.node.threads.note_sent(to);
+        self.node.tell(to, Peer::Thread(Box::new(image)));
     }
 
     fn take_poke(&mut self) -> bool {

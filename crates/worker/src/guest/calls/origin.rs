@@ -42,7 +42,7 @@ impl Guest {
         let id = CallId(self.mailbox.ticket().0);
         if let Some(mut line) = self.node.lines.take() {
             let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
-            let missed_pokes = makes_thread.then(|| self.node.roster.missed_pokes());
+            let missed_pokes = makes_thread.then(|| self.node.threads.missed_pokes());
             line.send(&(id, caller, call));
             if let Some(answer) = self.await_answer(&mut line, id, patience) {
                 self.node.lines.put_back(line);

@@ -62,7 +62,7 @@ impl Guest {
     pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         self.last_fault = fault.addr;
         self.tighten_grip();
-        self.sight_fault(registers);
+        self.sample_fault(registers);
         self.is_spinning = self.looks_like_spinning(registers);
         let served = self.serve(registers, fault);
         self.is_spinning = false;
@@ -72,7 +72,7 @@ impl Guest {
 
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.region_allowing(fault.addr, fault.access, fault.fetch)?;
-        self.bet_on_block(fault, region);
+        self.speculate_on_block(fault, region);
         let plan = self.plan_fault(registers, fault, region);
         let began = self.node.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
@@ -95,7 +95,7 @@ impl Guest {
         if let (Some(undo), Access::Write) = (&mut self.undo, fault.access) {
             undo.before_store(self.node, fault.addr.page(), region);
         }
-        self.fetch_further(plan, pins.were_blank);
+        self.fetch_further(plan, pins.were_unpopulated);
         Ok(pins)
     }
 
@@ -109,7 +109,7 @@ impl Guest {
             region.mapping.prot.allows(access) && (!fetch || region.mapping.prot.covers(Prot::EXEC))
         };
         // Cached rights may be out of date only by being too few.
-        if let Some(region) = self.node.view.region(addr).filter(allows) {
+        if let Some(region) = self.node.cached_mappings.region(addr).filter(allows) {
             return Ok(region);
         }
         Some(self.ask_rights(addr).ok_or(Refusal::Unmapped)?)

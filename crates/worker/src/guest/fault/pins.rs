@@ -25,7 +25,7 @@ pub struct Pins {
     node: &'static Node,
     tickets: SmallVec<[(Need, Ticket); 2]>,
     /// Whether any of them had to be filled.
-    pub were_blank: bool,
+    pub were_unpopulated: bool,
 }
 
 impl Pins {
@@ -63,7 +63,7 @@ impl Guest {
         self.pin(needs, patience, Guest::fill_all)
     }
 
-    /// The same, but pages that were never touched stay blank.
+    /// The same, but pages that were never touched stay unpopulated.
     pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
         self.pin(&[need], Patience::UntilDone, |_, _| Ok(false))
     }
@@ -76,10 +76,11 @@ impl Guest {
     ) -> Result<Pins, Miss> {
         assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
         loop {
-            let mut pins = Pins { node: self.node, tickets: SmallVec::new(), were_blank: false };
+            let mut pins =
+                Pins { node: self.node, tickets: SmallVec::new(), were_unpopulated: false };
             let attempt = needs.iter().try_for_each(|&need| {
                 self.acquire(need, &mut pins, patience)?;
-                pins.were_blank |= prepare(self, need)?;
+                pins.were_unpopulated |= prepare(self, need)?;
                 Ok(())
             });
             let Err(setback) = attempt else { return Ok(pins) };
@@ -136,23 +137,23 @@ impl Guest {
         if self.last_fault.page() == page { self.last_fault } else { page.addr() }
     }
 
-    /// Returns whether any page was blank.
+    /// Returns whether any page was unpopulated.
     fn fill_all(&mut self, need: Need) -> Result<bool, Setback> {
         let mut any = false;
         for page in pages(need.extent, need.pages) {
-            let blank = self.node.shard(need.extent).holdings(need.extent).blank();
-            if blank.contains(page.slot()) {
-                self.fill(page, need.want, blank)?;
+            let unpopulated = self.node.shard(need.extent).holdings(need.extent).unpopulated();
+            if unpopulated.contains(page.slot()) {
+                self.fill(page, need.want, unpopulated)?;
                 any = true;
             }
         }
         Ok(any)
     }
 
-    /// Gives a pinned, blank page what its mapping says, and some of its neighbours too.
-    fn fill(&mut self, page: Page, want: PageSet, blank: PageSet) -> Result<(), Setback> {
+    /// Gives a pinned, unpopulated page what its mapping says, and some of its neighbours too.
+    fn fill(&mut self, page: Page, want: PageSet, unpopulated: PageSet) -> Result<(), Setback> {
         let (node, extent) = (self.node, page.extent());
-        let region = node.view.region(page.addr()).ok_or(Setback::Remapped)?;
+        let region = node.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
 
         let is_worth_refilling = is_large_input(region, node.plan.memory_budget_bytes);
 
@@ -162,14 +163,17 @@ impl Guest {
                 let want = if self.may_fill_ahead(page) { want } else { PageSet::EMPTY };
                 (region, want & extent.pages_in(region.span), Content::default())
             }
-            // The origin is far away, so take the whole blank run, if there is room for it.
+            // The origin is far away, so take the whole unpopulated run, if there is room for it.
             Backing::File { .. } => {
-                let blank = if node.is_squeezed(extent, region) {
-                    blank & (want | page.as_set())
+                let unpopulated = if node.is_squeezed(extent, region) {
+                    unpopulated & (want | page.as_set())
                 } else {
-                    blank
+                    unpopulated
                 };
-                let run = blank.runs().find(|run| run.contains(&page.slot())).expect("it is blank");
+                let run = unpopulated
+                    .runs()
+                    .find(|run| run.contains(&page.slot()))
+                    .expect("it is unpopulated");
                 let region = region.clip(extent.span_of(run));
                 let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
                 let reply = self.call(self.caller, read_mapped(file, offset, region.span.len()));
@@ -191,7 +195,7 @@ impl Guest {
 
         // Or one mapping's content could turn up in the next one at these addresses.
         let mut shard = node.shard(extent);
-        let filled = node.view.while_mapped(region, || {
+        let filled = node.cached_mappings.while_mapped(region, || {
             let need = page.as_set();
             shard.step(extent, |shard, host| {
                 if is_worth_refilling {

@@ -9,9 +9,9 @@ use std::time::Duration;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
 
-use self::victims::{Choice, Hand, Victims, Visit};
+use self::victims::{Choice, Hand, Victim, Victims};
 use crate::mailbox::{Mailbox, unpack};
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
 use crate::node::Node;
 
 /// Pages in one offer: enough to fill the link for a round trip.
@@ -32,8 +32,8 @@ type Batch = Vec<(Extent, PageSet)>;
 pub fn evict(node: &'static Node) {
     let frames = &node.memory.frames;
     frames.evictor.get_or_init(thread::current);
-    let giver = Giver { node, mailbox: node.post.open(), last_taker: node.id };
-    let mut evictor = Evictor { node, hand: Hand::default(), giver };
+    let offloader = Offloader { node, mailbox: node.mailboxes.open(), last_taker: node.id };
+    let mut evictor = Evictor { node, hand: Hand::default(), offloader };
     let mut hopeless_rounds = 0;
     loop {
         let stuck = frames.take_stuck();
@@ -65,7 +65,7 @@ pub fn evict(node: &'static Node) {
 pub fn adopt(node: &'static Node, offered: Batch, stuck: bool) -> Batch {
     let frames = &node.memory.frames;
     let adopt = |(extent, pages): (Extent, PageSet)| {
-        let room = frames.marks.hospitality(stuck).saturating_sub(frames.reserved());
+        let room = frames.marks.adoption_limit(stuck).saturating_sub(frames.reserved());
         let pages = pages.take(room.try_into().unwrap_or(u32::MAX));
         let mut shard = node.shard(extent);
         if node.memory.refusing_offers.load(Ordering::SeqCst) {
@@ -79,11 +79,11 @@ pub fn adopt(node: &'static Node, offered: Batch, stuck: bool) -> Batch {
 struct Evictor {
     node: &'static Node,
     hand: Hand,
-    giver: Giver,
+    offloader: Offloader,
 }
 
 /// Finds other nodes for the pages that have no other copy.
-struct Giver {
+struct Offloader {
     node: &'static Node,
     mailbox: Mailbox<'static>,
     /// It is asked first next time.
@@ -112,18 +112,18 @@ impl Evictor {
         while excess() > 0 && !is_over {
             let (mut batch, mut batched) = (Batch::new(), 0);
             while batched < excess().min(OFFER_PAGES) {
-                let Some(Visit { extent, dropped, precious }) = victims.next() else {
+                let Some(Victim { extent, dropped, dirty }) = victims.next() else {
                     is_over = true;
                     break;
                 };
                 evicted += dropped.count();
-                if anyone_has_room && !precious.is_empty() {
-                    batch.push((extent, precious));
-                    batched += u64::from(precious.count());
+                if anyone_has_room && !dirty.is_empty() {
+                    batch.push((extent, dirty));
+                    batched += u64::from(dirty.count());
                 }
             }
             if !batch.is_empty() {
-                let handed_over = self.giver.hand_over(&batch, stuck);
+                let handed_over = self.offloader.hand_over(&batch, stuck);
                 anyone_has_room = handed_over > 0;
                 evicted += handed_over;
             }
@@ -132,7 +132,7 @@ impl Evictor {
     }
 }
 
-impl Giver {
+impl Offloader {
     /// Returns how many pages another node agreed to take.
     fn hand_over(&mut self, batch: &Batch, stuck: bool) -> u32 {
         let (node, nodes) = (self.node, self.node.plan.nodes);
@@ -142,7 +142,7 @@ impl Giver {
             self.last_taker = peer;
             let asker = node.asker(self.mailbox.ticket());
             node.tell(peer, Peer::Offer { asker, pages: batch.clone(), stuck });
-            let taken = unpack!(self.mailbox.response(), Response::Adopting(taken) => taken);
+            let taken = unpack!(self.mailbox.response(), PeerReply::Adopting(taken) => taken);
             if !taken.is_empty() {
                 self.await_departure(&taken);
                 taken

@@ -22,11 +22,11 @@ pub struct Hand {
 }
 
 /// What came of visiting one extent.
-pub struct Visit {
+pub struct Victim {
     pub extent: Extent,
     pub dropped: PageSet,
     /// These should go too, but another node must take them.
-    pub precious: PageSet,
+    pub dirty: PageSet,
 }
 
 /// Drops pages as it goes, and ends once every kind of page has had a turn.
@@ -61,9 +61,9 @@ impl Victims<'_> {
 }
 
 impl Iterator for Victims<'_> {
-    type Item = Visit;
+    type Item = Victim;
 
-    fn next(&mut self) -> Option<Visit> {
+    fn next(&mut self) -> Option<Victim> {
         let extent = self.next_extent()?;
         let mut shard = self.node.shard(extent);
         let has = shard.holdings(extent);
@@ -71,12 +71,12 @@ impl Iterator for Victims<'_> {
             Some(_) => has.resident,
             None => {
                 let worth = shard.state.notes.worth.entry(extent).or_default();
-                worth.visit(extent, self.hand.lap, has.resident, has.precious())
+                worth.visit(extent, self.hand.lap, has.resident, has.dirty())
             }
         };
         let dropped = shard.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
         shard.on_evicted(extent, dropped);
-        Some(Visit { extent, dropped, precious: victims & has.precious() })
+        Some(Victim { extent, dropped, dirty: victims & has.dirty() })
     }
 }
 

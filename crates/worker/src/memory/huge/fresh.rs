@@ -27,7 +27,7 @@ fn is_fillable(has: Holdings) -> bool {
 
 impl Node {
     /// `region` is mapped for reading and writing, over zeroes. Never waits for another node.
-    pub fn bet_on_block(&'static self, region: Region, touched: Addr) {
+    pub fn speculate_on_block(&'static self, region: Region, touched: Addr) {
         let (block, memory) = (block_of(touched), &self.memory);
         let extents = || Extent::covering(block);
         let is_untouched = |extent| self.shard(extent).holdings(extent).resident.is_empty();
@@ -37,7 +37,7 @@ impl Node {
             // Otherwise the block may well be meant for threads on several nodes.
             && self.keeps_directory()
             && memory.frames.reserved() < memory.frames.marks.roomy()
-            && memory.bets.lock().may_bet(self.now());
+            && memory.speculations.lock().may_speculate(self.now());
         if !is_wise || !extents().all(|extent| self.claim(extent)) {
             return;
         }
@@ -45,15 +45,15 @@ impl Node {
         if self.window.fresh_huge_frame().is_some_and(|frame| self.fill(region.clip(block), frame))
         {
             let now = self.now();
-            memory.bets.lock().on_bet(block.start, now.since(began), now);
+            memory.speculations.lock().on_speculation(block.start, now.since(began), now);
             self.stats.huge_first_touches.add(1);
         }
     }
 
-    /// Closes the bets on blocks that the program has filled, or that have gone.
-    pub fn review_bets(&self) {
+    /// Closes the speculations on blocks that the program has filled, or that have gone.
+    pub fn review_speculations(&self) {
         let mut page = [0; PAGE_SIZE as usize];
-        self.memory.bets.lock().review(REVIEWED_AT_ONCE, |block| {
+        self.memory.speculations.lock().review(REVIEWED_AT_ONCE, |block| {
             let mut samples = (0..SAMPLES).map(|n| block + (n * SAMPLE_STEP + 3) * PAGE_SIZE);
             samples.all(|at| self.window.try_read(at, &mut page).is_err() || page != [0; _])
         });
@@ -77,7 +77,9 @@ impl Node {
             let reserved = self.memory.frames.reserve(FRAMES, FRAMES);
             reserved.map(|_| self.window.install_huge(block.span.start, frame)).is_ok()
         };
-        if !shards.iter().all(is_ready) || self.view.while_mapped(block, install) != Some(true) {
+        if !shards.iter().all(is_ready)
+            || self.cached_mappings.while_mapped(block, install) != Some(true)
+        {
             return false;
         }
         for (shard, group) in &mut shards {
@@ -88,7 +90,7 @@ impl Node {
 }
 
 impl Locked {
-    /// Not a whole `step`, which could end a hold and so give away pages that it still takes for blank.
+    /// Not a whole `step`, which could end a hold and so give away pages that it still takes for unpopulated.
     fn note_filled(&mut self, extent: Extent) {
         let filled = self.drive(|shard, host| {
             host.in_place = true;

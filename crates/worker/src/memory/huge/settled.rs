@@ -51,7 +51,7 @@ pub fn make_huge_pages(node: &'static Node) {
     let mut waiting = FxHashSet::default();
     while wants_huge_pages(node) {
         let began = Instant::now();
-        node.review_bets();
+        node.review_speculations();
         let changes = std::mem::take(&mut *node.memory.unsettled.0.lock());
         let settled = waiting.extract_if(|block| !changes.blocks.contains(block));
         let mut settled = settled.filter(|&block| is_whole(node, block));

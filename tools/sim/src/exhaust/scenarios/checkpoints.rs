@@ -41,7 +41,7 @@ pub fn all() -> Vec<Scenario> {
             .rounds([Committed, Committed])
             .thread(1, [Change(Exposed(page))])
             .thread(0, [Load(P)])
-            .reaching([Discarded, PreservedBeforeChange, PieceReused]),
+            .reaching([Discarded, PreservedBeforeChange, SnapshotReused]),
         Scenario::new("cut-in-an-unmap", 2, &[P])
             .first(0, [Increment(P)])
             .rounds([Committed])
@@ -56,7 +56,7 @@ pub fn all() -> Vec<Scenario> {
             .thread(1, [Load(P)])
             .total(P, 3)
             .total(Q, 1)
-            .reaching([PieceReused, PreservedBeforeChange, UpgradeWithoutData]),
+            .reaching([SnapshotReused, PreservedBeforeChange, UpgradeWithoutData]),
         Scenario::new("restart-on-other-nodes", 2, &[O, P, Q])
             .first(0, [Increment(O), Increment(P)])
             .first(1, [Increment(Q)])

@@ -62,25 +62,25 @@ pub fn all() -> Vec<Scenario> {
             .total(Q, 2)
             .reaching([SharerSupplied, SupplierHadDroppedCopy]),
         // The owner comes back for the page, so it may be in line while its old copy is recalled.
-        written("heirs", 4)
+        written("successors", 4)
             .thread(0, [Increment(P)])
             .thread(1, [Increment(P), Increment(P)])
             .thread(2, [Load(P), Increment(P)])
             .thread(3, [Increment(P)])
             .total(P, 6)
-            .reaching([BequestCameFirst, BequestCameSecond]),
-        written("heirs-and-a-waiter", 3)
+            .reaching([ForwardedRecallCameFirst, ForwardedRecallCameSecond]),
+        written("successors-and-a-waiter", 3)
             .thread(0, [wait(P, 1)])
             .thread(1, [Increment(P), wake(P, 1)])
             .thread(2, [Increment(P)])
             .total(P, 3)
-            .reaching([BequestCameFirst, Woken, WaitersMovedWithPage]),
-        written("cut-among-heirs", 3)
+            .reaching([ForwardedRecallCameFirst, Woken, WaitersMovedWithPage]),
+        written("cut-among-successors", 3)
             .rounds([Fate::Committed])
             .thread(1, [Increment(P)])
             .thread(2, [Increment(P)])
             .total(P, 3)
-            .reaching([BequestCameFirst, StoppedInFault]),
+            .reaching([ForwardedRecallCameFirst, StoppedInFault]),
         shared("cut-in-a-tree", 3)
             .fan_out(1, 1)
             .rounds([Fate::Committed])

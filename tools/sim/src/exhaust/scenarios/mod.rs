@@ -5,7 +5,7 @@
 mod checkpoints;
 mod crowds;
 
-use tessellate_protocol::coherence::{Goal, SEAT};
+use tessellate_protocol::coherence::{CENTRAL, Goal};
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::Request::{Exposed, Protect, Replace};
 use tessellate_types::Access::{Read, Write};
@@ -31,7 +31,7 @@ pub fn scenarios() -> Vec<Scenario> {
         instructions(),
         mappings(),
         futexes(),
-        custody(),
+        directory_migration(),
         crowds::all(),
         checkpoints::all(),
     ]
@@ -61,7 +61,7 @@ fn transfers() -> Vec<Scenario> {
             .thread(2, [Load(Q), Increment(P)])
             .total(P, 1)
             .total(Q, 1)
-            .reaching([FirstTouch, BlankPageSent]),
+            .reaching([FirstTouch, UnpopulatedPageSent]),
         Scenario::new("optional-pages", 3, &[P, Q])
             .first(0, [Increment(P), Increment(Q)])
             .wanting(P_AND_Q)
@@ -190,11 +190,11 @@ fn mappings() -> Vec<Scenario> {
             .reaching([RightsRevoked, AccessRefused]),
         Scenario::new("growing-heap", 3, &[P, Q])
             .without_rights()
-            .subletting()
+            .leasing()
             .first(1, [Change(Protect(span(P, Q), Prot::NONE))])
             .thread(0, [open(P), open(Q), Increment(Q), Increment(Q)])
             .thread(2, [Load(Q), Change(Replace(span(Q, Q), None))])
-            .reaching([TenantAnswered, SubletReclaimed, RightsRevoked, AccessRefused]),
+            .reaching([LeaseholderAnswered, LeaseRecalled, RightsRevoked, AccessRefused]),
         Scenario::new("map-over", 3, &[P])
             .without_rights()
             .thread(0, [Change(Replace(span(P, P), file)), Load(P)])
@@ -212,19 +212,19 @@ fn mappings() -> Vec<Scenario> {
             .thread(0, [Change(Exposed(span(P, P)))])
             .thread(1, [timed_wait(P, 0)])
             .thread(2, [wake(P, 1)])
-            .reaching([WokenByDiscard, WaitFoundBlankPage]),
+            .reaching([WokenByDiscard, WaitFoundUnpopulatedPage]),
     ]
 }
 
-/// The directory goes to the seat and comes back, at any moment.
-fn custody() -> Vec<Scenario> {
-    let away = |word: &Addr| word.page().extent().home(3) != SEAT;
+/// The directory goes to the central node and comes back, at any moment.
+fn directory_migration() -> Vec<Scenario> {
+    let away = |word: &Addr| word.page().extent().home(3) != CENTRAL;
     let word = (0..).map(|n| P + n * Extent::SIZE).find(away).expect("homes are well mixed");
     let moving = |name| {
         Scenario::new(name, 3, &[word])
             .disturbed(HandOver(word.page().extent().home(3)))
-            .disturbed(HandOver(SEAT))
-            .reaching([LedgerMovedInTransfer, ForwardedToSeat, ForwardedToHome])
+            .disturbed(HandOver(CENTRAL))
+            .reaching([EntriesMovedInTransfer, RedirectedToCentral, RedirectedToHome])
     };
     vec![
         moving("directory-moves-in-transfers")
@@ -245,7 +245,7 @@ fn futexes() -> Vec<Scenario> {
             .thread(0, announce(P))
             .thread(1, [wait(P, 0)])
             .thread(2, [wait(P, 0)])
-            .reaching([Woken, WaitMismatched, WaitFoundBlankPage, WaitersMovedWithPage]),
+            .reaching([Woken, WaitMismatched, WaitFoundUnpopulatedPage, WaitersMovedWithPage]),
         shared("wait-on-a-shared-page", 3)
             .thread(0, [Increment(P), wake(P, 1), wake(P, 1)])
             .thread(1, [wait(P, 1)])
@@ -257,7 +257,7 @@ fn futexes() -> Vec<Scenario> {
             .thread(0, [wake(P, 1)])
             .thread(1, [timed_wait(P, 0)])
             .thread(2, [timed_wait(P, 0)])
-            .reaching([TimedOut, WokenWhileLeaving, VisitMissedOwner, WaitersMovedWithPage]),
+            .reaching([TimedOut, WokenWhileLeaving, FutexMissedOwner, WaitersMovedWithPage]),
         Scenario::new("migration-in-a-wait", 3, &[P])
             .first(0, [Swap(P, 0)])
             .disturbed(prefetch(0, Goal::Adopt))
@@ -265,7 +265,7 @@ fn futexes() -> Vec<Scenario> {
             .moving_to(2)
             .moving_to(0)
             .thread(2, announce(P))
-            .reaching([MigratedInWait, WokenWhileLeaving, VisitMissedOwner]),
+            .reaching([MigratedInWait, WokenWhileLeaving, FutexMissedOwner]),
         // No wake comes, which would hide a cancel that went astray.
         Scenario::new("requeue-and-time-out", 3, &[O, P])
             .first(0, [Swap(P, 0)])

@@ -1,15 +1,15 @@
 //! Keeping the directory on the node of a gathered job, so that its first touches and discards need
-//! no message: see [`tessellate_protocol::coherence::SEAT`].
+//! no message: see [`tessellate_protocol::coherence::CENTRAL`].
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_protocol::coherence::{Ledger, SEAT, towards};
+use tessellate_protocol::coherence::{CENTRAL, HomeEntries, towards};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, Span};
 
 use super::{Memory, SHARDS, shard_index};
-use crate::network::peer::{Peer, Response};
+use crate::network::peer::{Peer, PeerReply};
 use crate::node::Node;
 
 /// Once a message has this many, the next shard's go in another.
@@ -17,11 +17,11 @@ const ENTRIES_PER_MESSAGE: usize = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From the seat: send me your entries.
-    Summons,
+    /// From the central node: send me your entries.
+    Collect,
     /// Each with the number of its shard.
-    Ledgers(Vec<(u8, Ledger)>),
-    /// Which extents of the span have been touched? Each keeper of a part of it answers for that.
+    Entries(Vec<(u8, HomeEntries)>),
+    /// Which extents of the span have been touched? Each node answers for the entries that it has.
     ListTouched(Asker, Span, Search),
 }
 
@@ -49,14 +49,14 @@ impl Search {
 }
 
 impl Node {
-    /// On the seat: sends for the whole directory, or sends it home.
+    /// On the central node: sends for the whole directory, or sends it home.
     pub fn keep_directory(&'static self, keep: bool) {
-        assert_eq!(self.id, SEAT);
-        // Held while sending, so that a summons cannot overtake the ledgers that it asks for.
+        assert_eq!(self.id, CENTRAL);
+        // Held while sending, so that a `Collect` cannot overtake the batches that it asks for.
         let mut keeping = self.memory.keeping_directory.lock();
         match (std::mem::replace(&mut *keeping, keep), keep) {
-            (false, true) => (self.all().filter(|home| *home != SEAT))
-                .for_each(|home| self.tell(home, Peer::Custody(Message::Summons))),
+            (false, true) => (self.all().filter(|home| *home != CENTRAL))
+                .for_each(|home| self.tell(home, Peer::Directory(Message::Collect))),
             (true, false) => self.hand_over(),
             _ => {}
         }
@@ -64,18 +64,18 @@ impl Node {
 
     /// Whether a first touch here is likely to need no message.
     pub fn keeps_directory(&self) -> bool {
-        self.plan.nodes == 1 || (self.id == SEAT && *self.memory.keeping_directory.lock())
+        self.plan.nodes == 1 || (self.id == CENTRAL && *self.memory.keeping_directory.lock())
     }
 
-    pub fn on_custody(&'static self, message: Message) {
+    pub fn on_directory(&'static self, message: Message) {
         match message {
-            Message::Summons => self.hand_over(),
-            Message::Ledgers(ledgers) => {
+            Message::Collect => self.hand_over(),
+            Message::Entries(batches) => {
                 let keeping = self.memory.keeping_directory.lock();
-                for (shard, ledger) in ledgers {
-                    self.memory.shards[usize::from(shard)].lock().protocol.take_over(ledger);
+                for (shard, batch) in batches {
+                    self.memory.shards[usize::from(shard)].lock().protocol.take_over(batch);
                 }
-                if self.id == SEAT && !*keeping {
+                if self.id == CENTRAL && !*keeping {
                     self.hand_over();
                 }
             }
@@ -92,29 +92,29 @@ impl Node {
         let searched = size - Search::size(&searches);
         for search in searches.into_iter().filter(|search| search.shards != 0) {
             let question = Message::ListTouched(asker, span, search);
-            self.tell(towards(search.home, self.id), Peer::Custody(question));
+            self.tell(towards(search.home, self.id), Peer::Directory(question));
         }
         if searched > 0 {
-            self.respond(asker, Response::Touched { extents, searched });
+            self.respond(asker, PeerReply::Touched { extents, searched });
         }
     }
 
     fn hand_over(&'static self) {
-        let send = |to, ledgers| self.tell(to, Peer::Custody(Message::Ledgers(ledgers)));
+        let send = |to, batches| self.tell(to, Peer::Directory(Message::Entries(batches)));
         let mut parcels = BTreeMap::<NodeId, (usize, Vec<_>)>::new();
         for (index, shard) in (0..).zip(&self.memory.shards) {
             let leaving = shard.lock().protocol.hand_over();
-            for (to, ledger) in leaving {
-                let (entries, ledgers) = parcels.entry(to).or_default();
+            for (to, batch) in leaving {
+                let (entries, batches) = parcels.entry(to).or_default();
                 if *entries >= ENTRIES_PER_MESSAGE {
-                    send(to, std::mem::take(ledgers));
+                    send(to, std::mem::take(batches));
                     *entries = 0;
                 }
-                *entries += ledger.entries();
-                ledgers.push((index, ledger));
+                *entries += batch.entries();
+                batches.push((index, batch));
             }
         }
-        parcels.into_iter().for_each(|(to, (_, ledgers))| send(to, ledgers));
+        parcels.into_iter().for_each(|(to, (_, batches))| send(to, batches));
     }
 }
 

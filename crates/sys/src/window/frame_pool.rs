@@ -14,7 +14,7 @@ use super::{HUGE_PAGE_SIZE, access};
 /// As many threads as this can each be preparing one.
 const SLOTS: u64 = 64;
 
-pub struct Nursery {
+pub struct HugeFramePool {
     reservation: Reservation,
     /// The last may still have a frame that was not used.
     vacant: Mutex<Vec<Addr>>,
@@ -22,23 +22,23 @@ pub struct Nursery {
 
 /// [`HUGE_PAGE_SIZE`] of zeroes, for [`Window::install_huge`](super::Window::install_huge).
 pub struct HugeFrame<'a> {
-    nursery: &'a Nursery,
+    frame_pool: &'a HugeFramePool,
     start: Addr,
 }
 
-impl Nursery {
-    pub fn new() -> io::Result<Nursery> {
+impl HugeFramePool {
+    pub fn new() -> io::Result<HugeFramePool> {
         let reservation = Reservation::new(None, (SLOTS + 1) * HUGE_PAGE_SIZE)?;
         let first = Addr(reservation.span().start.0.next_multiple_of(HUGE_PAGE_SIZE));
         let slots = Span::at(first, SLOTS * HUGE_PAGE_SIZE);
         reservation.protect(slots, libc::PROT_READ | libc::PROT_WRITE)?;
         reservation.advise(slots, libc::MADV_HUGEPAGE)?;
         let vacant = Mutex::new((0..SLOTS).map(|slot| first + slot * HUGE_PAGE_SIZE).collect());
-        Ok(Nursery { reservation, vacant })
+        Ok(HugeFramePool { reservation, vacant })
     }
 
     pub fn take(&self) -> Option<HugeFrame<'_>> {
-        let frame = HugeFrame { nursery: self, start: self.vacant.lock().pop()? };
+        let frame = HugeFrame { frame_pool: self, start: self.vacant.lock().pop()? };
         // A store takes no lock that `mprotect` would wait for, as asking to populate does.
         // SAFETY: no Rust object lives in the reservation.
         unsafe { access::write(self.reservation.span(), frame.start, &[0]) }.ok()?;
@@ -54,7 +54,7 @@ impl HugeFrame<'_> {
             unsafe { userfault.take_from(self.start, Span::at(to, HUGE_PAGE_SIZE)) }.is_ok();
         if !is_whole {
             // Or the slot could be left with a table of small pages, and never get a huge one.
-            let _ = self.nursery.reservation.drop_pages(&[Span::at(self.start, HUGE_PAGE_SIZE)]);
+            let _ = self.frame_pool.reservation.drop_pages(&[Span::at(self.start, HUGE_PAGE_SIZE)]);
         }
         is_whole
     }
@@ -62,6 +62,6 @@ impl HugeFrame<'_> {
 
 impl Drop for HugeFrame<'_> {
     fn drop(&mut self) {
-        self.nursery.vacant.lock().push(self.start);
+        self.frame_pool.vacant.lock().push(self.start);
     }
 }

@@ -12,8 +12,8 @@ use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{NodeId, Span};
 
-use super::peer::{Peer, Response};
-use crate::memory::custody::Search;
+use super::peer::{Peer, PeerReply};
+use crate::memory::migration::Search;
 use crate::node::Node;
 
 /// Set in our tickets, and in no mailbox's.
@@ -29,25 +29,25 @@ pub enum Question {
 }
 
 #[derive(Default)]
-pub struct Canvasses(Mutex<State>);
+pub struct Queries(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     /// Of the last ticket that was issued.
     serial: u64,
-    open: FxHashMap<Ticket, Canvass>,
+    open: FxHashMap<Ticket, Query>,
 }
 
-struct Canvass {
+struct Query {
     asker: Asker,
     /// By [`weight`].
     awaited: u32,
-    so_far: Option<Response>,
+    so_far: Option<PeerReply>,
 }
 
 impl Node {
     /// `asker` gets one response, for all of `nodes`. There is at least one, and none twice.
-    pub fn canvass(&'static self, asker: Asker, question: Question, nodes: Vec<NodeId>) {
+    pub fn query(&'static self, asker: Asker, question: Question, nodes: Vec<NodeId>) {
         if nodes == [self.id] {
             return self.answer(asker, question);
         }
@@ -63,15 +63,15 @@ impl Node {
             }
             _ => ways.len() as u32,
         };
-        let us = self.asker(self.canvasses.open(Canvass { asker, awaited, so_far: None }));
+        let us = self.asker(self.queries.open(Query { asker, awaited, so_far: None }));
         for (next, nodes) in ways {
-            self.tell(next, Peer::Canvass(us, question, nodes));
+            self.tell(next, Peer::Query(us, question, nodes));
         }
     }
 
     fn answer(&'static self, asker: Asker, question: Question) {
         match question {
-            Question::Usage => self.respond(asker, Response::Usage(self.lifetime_usage())),
+            Question::Usage => self.respond(asker, PeerReply::Usage(self.lifetime_usage())),
             Question::Mapping(request) => self.tell(self.id, Peer::Mapping(asker, request)),
             Question::Touched(span) => {
                 self.list_touched(asker, span, vec![Search::of(self.id, span)])
@@ -79,40 +79,40 @@ impl Node {
         }
     }
 
-    pub fn on_canvassed(&'static self, ticket: Ticket, response: Response) {
-        let mut state = self.canvasses.0.lock();
-        let mut canvass = state.open.remove(&ticket).expect("it awaits this");
-        canvass.awaited -= weight(&response);
-        let all = canvass.so_far.into_iter().fold(response, merge);
-        if canvass.awaited > 0 {
-            state.open.insert(ticket, Canvass { so_far: Some(all), ..canvass });
+    pub fn on_query_reply(&'static self, ticket: Ticket, response: PeerReply) {
+        let mut state = self.queries.0.lock();
+        let mut query = state.open.remove(&ticket).expect("it awaits this");
+        query.awaited -= weight(&response);
+        let all = query.so_far.into_iter().fold(response, merge);
+        if query.awaited > 0 {
+            state.open.insert(ticket, Query { so_far: Some(all), ..query });
         } else {
             drop(state);
-            self.respond(canvass.asker, all);
+            self.respond(query.asker, all);
         }
     }
 }
 
-impl Canvasses {
+impl Queries {
     pub fn issued(ticket: Ticket) -> bool {
         ticket.0 & OURS != 0
     }
 
-    fn open(&self, canvass: Canvass) -> Ticket {
+    fn open(&self, query: Query) -> Ticket {
         let State { serial, open } = &mut *self.0.lock();
         *serial += 1;
-        open.insert(Ticket(*serial | OURS), canvass);
+        open.insert(Ticket(*serial | OURS), query);
         Ticket(*serial | OURS)
     }
 }
 
 /// A home's entries may be in several hands, which answer apart.
-fn weight(response: &Response) -> u32 {
-    if let Response::Touched { searched, .. } = response { *searched } else { 1 }
+fn weight(response: &PeerReply) -> u32 {
+    if let PeerReply::Touched { searched, .. } = response { *searched } else { 1 }
 }
 
-fn merge(one: Response, other: Response) -> Response {
-    use Response::{Mapping, Touched, Usage};
+fn merge(one: PeerReply, other: PeerReply) -> PeerReply {
+    use PeerReply::{Mapping, Touched, Usage};
     match (one, other) {
         (Usage(a), Usage(b)) => Usage([a, b].into_iter().sum()),
         (Mapping(Reply::Regions(a)), Mapping(Reply::Regions(b))) => {

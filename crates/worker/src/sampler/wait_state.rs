@@ -12,7 +12,7 @@ const DOING_SHIFT: u32 = 56;
 
 /// The fields are not read as one, so a rare sample mixes two waits. Nothing depends on them.
 #[derive(Default)]
-pub struct Beacon {
+pub struct WaitState {
     /// The activity, above its address. Zero is [`Doing::Computing`].
     wait: AtomicU64,
     /// When the sampler first saw this wait, or zero.
@@ -23,12 +23,12 @@ pub struct Beacon {
 
 /// The wait lasts until this is dropped.
 pub struct Waiting<'a> {
-    beacon: &'a Beacon,
+    wait_state: &'a WaitState,
     outer: u64,
 }
 
 #[derive(Clone, Copy)]
-pub struct Sighting {
+pub struct WaitSample {
     pub doing: Doing,
     pub addr: Addr,
     pub instruction: Addr,
@@ -36,7 +36,7 @@ pub struct Sighting {
     pub waited: Duration,
 }
 
-impl Beacon {
+impl WaitState {
     pub fn on_trap(&self, registers: &Registers) {
         self.instruction.store(registers.rip, Relaxed);
         self.stack.store(registers.rsp, Relaxed);
@@ -46,14 +46,14 @@ impl Beacon {
         let (outer, addr) = (self.wait.load(Relaxed), addr.0 & ((1 << DOING_SHIFT) - 1));
         self.first_seen.store(0, Relaxed);
         self.wait.store((doing as u64) << DOING_SHIFT | addr, Relaxed);
-        Waiting { beacon: self, outer }
+        Waiting { wait_state: self, outer }
     }
 
     /// For the sampler alone.
-    pub fn sight(&self, now: JobTime) -> Sighting {
+    pub fn sample(&self, now: JobTime) -> WaitSample {
         let wait = self.wait.load(Relaxed);
         let first_seen = self.first_seen.compare_exchange(0, now.0, Relaxed, Relaxed);
-        Sighting {
+        WaitSample {
             doing: Doing::ALL[(wait >> DOING_SHIFT) as usize],
             addr: Addr(wait & ((1 << DOING_SHIFT) - 1)),
             instruction: Addr(self.instruction.load(Relaxed)),
@@ -65,6 +65,6 @@ impl Beacon {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.beacon.wait.store(self.outer, Relaxed);
+        self.wait_state.wait.store(self.outer, Relaxed);
     }
 }

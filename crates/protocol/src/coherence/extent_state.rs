@@ -5,8 +5,8 @@ use tessellate_types::{Access, PageSet};
 use super::cut::LastCut;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
-use super::tree::Relay;
-use super::{Host, NoRoom, Site};
+use super::tree::PendingBranch;
+use super::{Context, Host, NoRoom};
 use crate::Ticket;
 use crate::futex::Queue;
 
@@ -19,7 +19,7 @@ pub struct Holdings {
     pub owned: PageSet,
     /// Modified: owned, and held nowhere else.
     pub writable: PageSet,
-    /// Held, and not blank.
+    /// Held, and populated.
     pub resident: PageSet,
     /// Resident, not Modified, and still as their mapping filled them. They can be filled again.
     pub clean: PageSet,
@@ -37,11 +37,11 @@ impl Holdings {
     }
 
     /// The pages whose content would be lost with this node.
-    pub fn precious(self) -> PageSet {
+    pub fn dirty(self) -> PageSet {
         (self.owned & self.resident) - self.clean
     }
 
-    pub fn blank(self) -> PageSet {
+    pub fn unpopulated(self) -> PageSet {
         self.held - self.resident
     }
 }
@@ -53,15 +53,15 @@ pub(super) struct Pin {
     pub pages: PageSet,
 }
 
-/// All that is left of a line while nothing happens to it.
+/// All that is left of an extent's state while nothing happens to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Standing {
+pub(super) struct StableState {
     pub has: Holdings,
     pub last_cut: LastCut,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Line<C> {
+pub(super) struct ExtentState<C> {
     pub has: Holdings,
     /// The futex waiters, from all nodes, on the pages that are owned here.
     pub queue: Queue,
@@ -73,118 +73,118 @@ pub(super) struct Line<C> {
     /// Held up by a pin.
     pub recalls: Vec<Recall>,
     /// Recalls of pages that have yet to come.
-    pub bequests: Vec<Recall>,
-    pub relays: Vec<Relay>,
+    pub forwarded_recalls: Vec<Recall>,
+    pub pending_branches: Vec<PendingBranch>,
     pub last_cut: LastCut,
 }
 
-impl<C> Default for Line<C> {
+impl<C> Default for ExtentState<C> {
     fn default() -> Self {
-        Line {
+        ExtentState {
             has: Holdings::default(),
             queue: Queue::default(),
             pins: Vec::new(),
             waiting: Vec::new(),
             transfers: Vec::new(),
             recalls: Vec::new(),
-            bequests: Vec::new(),
-            relays: Vec::new(),
+            forwarded_recalls: Vec::new(),
+            pending_branches: Vec::new(),
             last_cut: LastCut::default(),
         }
     }
 }
 
-impl<C> Line<C> {
+impl<C> ExtentState<C> {
     pub fn fill<H: Host<Content = C>>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         need: PageSet,
         want: PageSet,
         content: &C,
     ) -> Result<(), NoRoom> {
-        let (need, want) = (need & self.has.blank(), want & self.has.blank());
-        let pages = site.reserve(need, want)?;
-        self.install(site, pages, content);
+        let (need, want) = (need & self.has.unpopulated(), want & self.has.unpopulated());
+        let pages = cx.reserve(need, want)?;
+        self.install(cx, pages, content);
         self.has.clean |= pages - self.has.writable;
         Ok(())
     }
 
     pub fn expect_only_reads(&mut self, pages: PageSet) {
         let writing = self.pins.iter().filter(|pin| pin.goal == Goal::Write).map(|pin| pin.pages);
-        self.has.writable -= (pages & self.has.blank()) - writing.collect();
+        self.has.writable -= (pages & self.has.unpopulated()) - writing.collect();
     }
 
-    pub fn drop_spares<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) -> PageSet {
+    pub fn drop_spares<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
         let in_use = self.asked() | self.pins.iter().map(|pin| pin.pages).collect();
         let spare = pages & (self.has.held - self.has.owned - in_use);
-        self.invalidate(site, spare);
-        let blanked = pages & (self.has.clean - in_use);
-        self.drop_frames(site, blanked);
-        spare | blanked
+        self.invalidate(cx, spare);
+        let unpopulateded = pages & (self.has.clean - in_use);
+        self.drop_frames(cx, unpopulateded);
+        spare | unpopulateded
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.
     pub fn install<H: Host<Content = C>>(
         &mut self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         pages: PageSet,
         content: &C,
     ) {
-        assert!(self.has.blank().covers(pages), "new content for a page that is not blank");
+        assert!(self.has.unpopulated().covers(pages), "new content for a page that is populated");
         let writable = pages & self.has.writable;
         for (pages, access) in [(writable, Access::Write), (pages - writable, Access::Read)] {
             if !pages.is_empty() {
-                site.host.install(site.extent, pages, content, access);
+                cx.host.install(cx.extent, pages, content, access);
             }
         }
         self.has.resident |= pages;
     }
 
-    /// Copies those of `pages` that are not blank. Nobody must be able to write them.
+    /// Copies those of `pages` that are populated. Nobody must be able to write them.
     pub fn content<H: Host<Content = C>>(
         &self,
-        site: &mut Site<H>,
+        cx: &mut Context<H>,
         pages: PageSet,
     ) -> Option<(PageSet, C)> {
         let resident = pages & self.has.resident;
-        (!resident.is_empty()).then(|| (resident, site.host.copy(site.extent, resident)))
+        (!resident.is_empty()).then(|| (resident, cx.host.copy(cx.extent, resident)))
     }
 
-    pub fn allow_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+    pub fn allow_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         let protected = (pages - self.has.writable) & self.has.resident;
         if !protected.is_empty() {
-            self.before_change(site, protected);
-            site.host.unprotect(site.extent, protected);
+            self.before_change(cx, protected);
+            cx.host.unprotect(cx.extent, protected);
         }
         self.has.writable |= pages;
         self.has.clean -= pages;
     }
 
-    pub fn stop_writes<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
-        let exposed = (pages - self.last_cut.sealed) & self.has.writable & self.has.resident;
+    pub fn stop_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
+        let exposed = (pages - self.last_cut.write_tracked) & self.has.writable & self.has.resident;
         if !exposed.is_empty() {
-            site.host.protect(site.extent, exposed);
+            cx.host.protect(cx.extent, exposed);
         }
         self.has.writable -= pages;
-        self.last_cut.sealed -= pages;
+        self.last_cut.write_tracked -= pages;
     }
 
-    fn drop_frames<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
+    fn drop_frames<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         let resident = pages & self.has.resident;
         if !resident.is_empty() {
-            self.before_change(site, resident);
-            site.host.remove(site.extent, resident);
-            site.host.unreserve(resident.count());
+            self.before_change(cx, resident);
+            cx.host.remove(cx.extent, resident);
+            cx.host.unreserve(resident.count());
         }
         self.has.resident -= pages;
         self.has.clean -= pages;
     }
 
-    pub fn invalidate<H: Host>(&mut self, site: &mut Site<H>, pages: PageSet) {
-        self.drop_frames(site, pages);
+    pub fn invalidate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
+        self.drop_frames(cx, pages);
         let Holdings { held, owned, writable, .. } = &mut self.has;
         [held, owned, writable].into_iter().for_each(|set| *set -= pages);
-        self.last_cut.sealed -= pages;
+        self.last_cut.write_tracked -= pages;
     }
 
     /// The pages that transfers under way have asked for.
@@ -203,14 +203,14 @@ impl<C> Line<C> {
         self.waiting.is_empty()
             && self.transfers.is_empty()
             && self.recalls.is_empty()
-            && self.bequests.is_empty()
-            && self.relays.is_empty()
+            && self.forwarded_recalls.is_empty()
+            && self.pending_branches.is_empty()
     }
 
-    /// Whether its [`Standing`] says everything.
+    /// Whether its [`StableState`] says everything.
     pub fn is_at_rest(&self) -> bool {
         // Every field is named, so that a new one cannot be overlooked.
-        let Line {
+        let ExtentState {
             has: _,
             last_cut: _,
             queue,
@@ -218,8 +218,8 @@ impl<C> Line<C> {
             waiting: _,
             transfers: _,
             recalls: _,
-            bequests: _,
-            relays: _,
+            forwarded_recalls: _,
+            pending_branches: _,
         } = self;
         self.is_settled() && pins.is_empty() && *queue == Queue::default()
     }
@@ -229,7 +229,7 @@ impl<C> Line<C> {
     }
 }
 
-impl<H: Host> Site<'_, H> {
+impl<H: Host> Context<'_, H> {
     /// Reserves frames for all of `need` and as much of `want` as fits, and returns those pages.
     pub(super) fn reserve(&mut self, need: PageSet, want: PageSet) -> Result<PageSet, NoRoom> {
         let frames = self.host.reserve(need.count(), (need | want).count())?;

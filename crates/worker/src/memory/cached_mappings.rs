@@ -7,12 +7,12 @@ use tessellate_types::{Addr, Mapping, Page, Prot, Region, Sharing, Span, WINDOW}
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
-/// Everything else in the window is inaccessible or *ajar*, so the first touch of a region traps.
-/// A span that is ajar is open to loads and stores as far as the host's protection goes, but has no
+/// Everything else in the window is inaccessible or *pre-opened*, so the first touch of a region traps.
+/// A span that is pre-opened is open to loads and stores as far as the host's protection goes, but has no
 /// page present. So a heap can grow into it without the host's lock on mappings.
 ///
 /// Its lock comes after a shard's.
-pub struct View {
+pub struct CachedMappings {
     window: &'static Window,
     /// Taken before `state`. It is apart so that work which holds it can still look at the rights.
     revocations: RwLock<()>,
@@ -22,7 +22,7 @@ pub struct View {
 #[derive(Default)]
 struct State {
     regions: Regions,
-    ajar: Regions,
+    preopened: Regions,
     /// Private memory is kept read-only, so that the first store to each page traps.
     watching_stores: bool,
 }
@@ -30,15 +30,19 @@ struct State {
 impl State {
     /// Whether the host already allows loads and stores, and no more, in all of `span`.
     fn is_open(&self, span: Span) -> bool {
-        let parts = self.regions.within(span).chain(self.ajar.within(span));
+        let parts = self.regions.within(span).chain(self.preopened.within(span));
         let open = parts.filter(|part| part.mapping.prot == Prot::READ_WRITE);
         !self.watching_stores && open.map(|part| part.span.len()).sum::<u64>() == span.len()
     }
 }
 
-impl View {
-    pub fn new(window: &'static Window) -> View {
-        View { window, revocations: RwLock::new(()), state: RwLock::new(State::default()) }
+impl CachedMappings {
+    pub fn new(window: &'static Window) -> CachedMappings {
+        CachedMappings {
+            window,
+            revocations: RwLock::new(()),
+            state: RwLock::new(State::default()),
+        }
     }
 
     pub fn region(&self, addr: Addr) -> Option<Region> {
@@ -62,7 +66,7 @@ impl View {
             prot = Prot(prot.0 & !Prot::WRITE.0 | Prot::READ.0);
         }
         if prot == Prot::READ_WRITE && state.is_open(region.span) {
-            state.ajar.remove(region.span);
+            state.preopened.remove(region.span);
         } else if !self.set_prot(&mut state, region.span, prot) {
             return;
         }
@@ -70,7 +74,7 @@ impl View {
     }
 
     /// No page of `span` is present, and the caller has its shard locked.
-    pub fn set_ajar(&self, span: Span) {
+    pub fn preopen(&self, span: Span) {
         let mut state = self.state.write();
         let has_rights = state.regions.within(span).next().is_some();
         if !has_rights
@@ -78,15 +82,15 @@ impl View {
             && !state.watching_stores
             && self.set_prot(&mut state, span, Prot::READ_WRITE)
         {
-            state.ajar.insert(Region { span, mapping: Mapping::anonymous(Prot::READ_WRITE) });
+            state.preopened.insert(Region { span, mapping: Mapping::anonymous(Prot::READ_WRITE) });
         }
     }
 
     /// Pages can come without their rights, so this must precede their installation.
-    pub fn shut_if_ajar(&self, span: Span) {
-        if self.state.read().ajar.within(span).next().is_some() {
+    pub fn close_if_preopened(&self, span: Span) {
+        if self.state.read().preopened.within(span).next().is_some() {
             let mut state = self.state.write();
-            for part in state.ajar.within(span).collect::<Vec<_>>() {
+            for part in state.preopened.within(span).collect::<Vec<_>>() {
                 self.set_prot(&mut state, part.span, Prot::NONE);
             }
         }
@@ -115,16 +119,17 @@ impl View {
 
     /// If the host has run out of mappings, starts again from nothing and returns false.
     fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
-        state.ajar.remove(span);
+        state.preopened.remove(span);
         let Err(error) = self.window.set_prot(span, prot) else { return true };
-        let can_free = state.regions.within(WINDOW).chain(state.ajar.within(WINDOW)).count() > 0;
+        let can_free =
+            state.regions.within(WINDOW).chain(state.preopened.within(WINDOW)).count() > 0;
         assert!(can_free || prot == Prot::NONE, "{error}");
         self.forget_all(state);
         false
     }
 
     fn forget_all(&self, state: &mut State) {
-        (state.regions, state.ajar) = Default::default();
+        (state.regions, state.preopened) = Default::default();
         self.window.set_prot(WINDOW, Prot::NONE).expect("one range needs no new mapping");
     }
 }
