@@ -12,6 +12,8 @@ mod live;
 mod metrics;
 mod run;
 mod summary;
+mod symbols;
+pub mod trace;
 mod words;
 
 pub use estimate::{Estimate, Machines, estimate};
@@ -20,4 +22,5 @@ pub use live::{Live, progress_line, top};
 pub use metrics::metrics;
 pub use run::{Event, EventKind, HotRow, Location, Node, Run, Traffic};
 pub use summary::summary;
+pub use symbols::Symbols;
 pub use words::{bytes, time};

@@ -5,6 +5,7 @@ mod doctor;
 mod key_file;
 mod manual;
 mod run;
+mod trace;
 mod venue;
 mod watching;
 mod wrapper;
@@ -55,6 +56,7 @@ fn execute(command: Command) -> Result<u8> {
         Command::Status { job_dir, json } => show_status(&job_dir, json)?,
         Command::Top { job_dir, once } => watching::top(&job_dir, once)?,
         Command::Report(arguments) => watching::report(&arguments)?,
+        Command::Trace(arguments) => trace::run(arguments)?,
         Command::Migrate { job_dir, tid, node } => {
             tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
         }

@@ -24,6 +24,9 @@ pub struct WatchingArguments {
     /// Append what happens to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub log: Option<PathBuf>,
+    /// Record every fault, message and wake-up in this file, for `tessellate trace`
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
     /// Serve metrics for Prometheus here, to anyone who can connect
     #[arg(long, value_name = "ADDR:PORT")]
     metrics: Option<String>,
@@ -60,7 +63,7 @@ pub struct ReportArguments {
 impl WatchingArguments {
     pub fn watching(&self) -> Watching {
         let (report, log, metrics) = (self.report.clone(), self.log.clone(), self.metrics.clone());
-        Watching { report, log, metrics, progress: !self.no_progress }
+        Watching { report, log, metrics, trace: self.trace.clone(), progress: !self.no_progress }
     }
 }
 

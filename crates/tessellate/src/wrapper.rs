@@ -42,9 +42,12 @@ pub fn enter(arguments: &mut RunArguments) -> Option<OsString> {
     let [binary, directory, number] = std::mem::take(&mut arguments.inside).try_into().ok()?;
     let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
-    let (report, log) = (&mut watching.report, &mut watching.log);
+    let (report, log, trace) = (&mut watching.report, &mut watching.log, &mut watching.trace);
+    trace.iter_mut().for_each(|trace| _ = trace.add_extension(&number));
     report.iter_mut().for_each(|page| _ = page.set_extension(format!("{}.html", number.display())));
-    for path in [key, job_dir, stats, report, log, &mut launching.hostfile, &mut launching.store] {
+    for path in
+        [key, job_dir, stats, report, log, trace, &mut launching.hostfile, &mut launching.store]
+    {
         *path = path.take().map(|path| Path::new(&directory).join(path));
     }
     Some(binary)

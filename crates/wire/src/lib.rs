@@ -64,6 +64,8 @@ pub enum ToLauncher {
         moves: u64,
     },
     Warning(String),
+    /// A batch of the event trace.
+    Trace(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A peer is dead or cannot be reached. The worker stays, and whatever needs that peer stalls.
     Lost(NodeId, Loss),
 }
@@ -97,6 +99,7 @@ pub struct Plan {
     pub shortcuts: Shortcuts,
     pub consistency: Consistency,
     pub fan_out: FanOut,
+    pub is_traced: bool,
 }
 
 impl Plan {

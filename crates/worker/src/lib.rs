@@ -27,6 +27,7 @@ mod placement;
 mod sampler;
 mod stats;
 mod threads;
+mod tracing;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -11,6 +11,7 @@ use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
 use tessellate_protocol::coherence::Outcome;
 use tessellate_protocol::{Ticket, futex};
+use tessellate_trace::{self as trace, Event};
 
 use crate::network::peer::PeerReply;
 
@@ -99,6 +100,7 @@ impl Mailboxes {
         if queue.serial != ticket.0 >> SLOT_BITS {
             return None;
         }
+        trace::emit(|| Event::Wake { ticket: ticket.0 });
         queue.mail.push_back(mail);
         self.rouse(&mut queue)
     }

@@ -146,6 +146,7 @@ impl Node {
         steps: Receiver<Step>,
         to_sweep: Receiver<memory::Sweep>,
     ) {
+        self.plan.is_traced.then(|| self.spawn("trace", crate::tracing::start(&self.mesh)));
         self.start_porters();
         self.spawn("courier", move || errands::carry(self));
         self.spawn("holds", move || memory::end_holds(self));

@@ -152,6 +152,10 @@ impl Job {
         let _ = self.post.lock().as_ref().map(|post| post.answers.send(None));
     }
 
+    pub fn is_traced(&self) -> bool {
+        self.watch.trace.is_on()
+    }
+
     pub fn is_current(&self) -> bool {
         *self.is_current.lock()
     }
@@ -279,6 +283,7 @@ impl Handler for Job {
             Ok(ToLauncher::Loan(file, message)) => self.on_borrower(from, file, message),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
+            Ok(ToLauncher::Trace(batch)) => self.watch.trace.add_batch(from, &batch),
             Ok(ToLauncher::Tree(news)) => self.on_news(news),
             Ok(ToLauncher::Lost(peer, loss)) => {
                 self.report(Event::Trouble(peer, Trouble::Lost(loss, Some(from))));

@@ -7,7 +7,7 @@ mod log;
 mod monitor;
 mod scrape;
 mod stall;
-mod symbols;
+mod trace;
 
 use std::fs::File;
 use std::io::Write;
@@ -21,11 +21,12 @@ pub use history::History;
 pub use log::log;
 use parking_lot::Mutex;
 use serde_json::json;
-use symbols::Symbols;
 use tessellate_figures::{Hot, Subject};
 use tessellate_origin::terminal;
-use tessellate_report::{EventKind, HotRow, Live, Machines, Node, Run};
+use tessellate_report::{EventKind, HotRow, Live, Machines, Node, Run, Symbols};
+use tessellate_trace::file::Writer;
 use tessellate_wire::Placement;
+use trace::TraceFile;
 
 use crate::board::Board;
 use crate::control::State;
@@ -41,6 +42,7 @@ const LIVE_ROWS: usize = 3;
 pub struct Watching {
     pub report: Option<PathBuf>,
     pub log: Option<PathBuf>,
+    pub trace: Option<PathBuf>,
     /// Where to serve metrics.
     pub metrics: Option<String>,
     /// Even so, only on a terminal.
@@ -50,6 +52,7 @@ pub struct Watching {
 /// Opened before the job starts, so that a bad path or a port in use does not come to light late.
 pub struct Watchers {
     report: Option<File>,
+    trace: Option<Writer>,
     scrapes: Option<TcpListener>,
     progress: bool,
 }
@@ -57,6 +60,7 @@ pub struct Watchers {
 #[derive(Clone)]
 pub struct Watch {
     pub history: Arc<Mutex<History>>,
+    pub trace: Arc<TraceFile>,
     symbols: Arc<Mutex<Symbols>>,
     /// How many events are in the log.
     logged: Arc<Mutex<usize>>,
@@ -67,7 +71,9 @@ impl Watchers {
         watching.log.as_deref().map(log::open).transpose()?;
         let create = |path| File::create(path).with_context(|| cannot_write(path));
         let listen = |at| TcpListener::bind(at).with_context(|| format!("cannot listen on {at}"));
+        let trace = |path| Writer::create(path).with_context(|| cannot_write(path));
         Ok(Watchers {
+            trace: watching.trace.as_deref().map(trace).transpose()?,
             report: watching.report.as_deref().map(create).transpose()?,
             scrapes: watching.metrics.as_deref().map(listen).transpose()?,
             progress: watching.progress,
@@ -75,6 +81,7 @@ impl Watchers {
     }
 
     pub fn start(&mut self, board: &Arc<Board>) -> Result<()> {
+        board.watch.trace.set(self.trace.take());
         let (job, program) = (board.status().job, board.program());
         let metrics = self.scrapes.as_ref().map(TcpListener::local_addr).transpose()?;
         log(
@@ -111,6 +118,7 @@ impl Watch {
     pub fn new(started: Instant) -> Watch {
         Watch {
             history: Arc::new(Mutex::new(History::new(started))),
+            trace: Arc::default(),
             symbols: Arc::default(),
             logged: Arc::default(),
         }
@@ -122,8 +130,9 @@ impl Watch {
 
     /// The origin forgets them when its epoch is given up, and a report may come after that.
     pub fn note_files(&self, job: &Job) {
-        let files = job.origin().mapped_code();
+        let files = job.origin.get().map(|origin| origin.mapped_code()).unwrap_or_default();
         if !files.is_empty() {
+            self.trace.set_files(&files);
             self.history.lock().files = files;
         }
     }

@@ -54,6 +54,8 @@ impl Monitor {
         }
         self.stalled_ticks = if stall.is_some() { self.stalled_ticks + 1 } else { 0 };
         board.watch.log_events();
+        // A trace needs them for its symbols, even if this launcher is killed.
+        board.job().filter(|job| job.is_traced()).inspect(|job| board.watch.note_files(job));
         Live { stall, ..live }
     }
 

@@ -13,6 +13,7 @@ pub use job::{Launching, ResumeArguments, RunArguments, Stopping};
 
 use crate::VERSION;
 use crate::doctor::DoctorArguments;
+use crate::trace::TraceArguments;
 use crate::watching::ReportArguments;
 
 /// Runs an unmodified Linux program with its threads spread over many machines.
@@ -63,6 +64,8 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
     },
     /// Show where a run's time went, and estimate its speed-up on other machines
     Report(ReportArguments),
+    /// Sum up an event trace by page, instruction and thread, or export it for Perfetto
+    Trace(TraceArguments),
     /// Move a running thread to another node, and wait until it is there
     Migrate {
         /// The job's --job-dir

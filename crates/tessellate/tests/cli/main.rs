@@ -21,5 +21,6 @@ mod recovery;
 mod resume;
 mod strangers;
 mod support;
+mod trace;
 mod tree;
 mod watching;

@@ -28,6 +28,7 @@ use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_policy::{Latency, ReadAhead, Walks};
 use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
+use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Addr, NodeId, Page, Tid};
 use tessellate_wire::{ThreadImage, ToLauncher};
 use wait::Patience;
@@ -36,6 +37,7 @@ use crate::mailbox::Mailbox;
 use crate::network::peer::Peer;
 use crate::node::Node;
 use crate::threads::{Activity, ThreadHandle};
+use crate::tracing;
 
 struct Guest {
     node: &'static Node,
@@ -155,6 +157,7 @@ impl Guest {
             node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
         }
         self.check_lease();
+        trace::emit(|| Event::Arrival { thread: self.tid() });
         loop {
             if self.attention.must_stop() {
                 node.threads.park(node, &self.attention, self.capture(thread.clone()));
@@ -184,6 +187,7 @@ impl Guest {
             false => self.vcpu.run(&mut thread.registers),
         };
         self.attention.activity.wait_state.on_trap(&thread.registers);
+        let _span = tracing::trap(self.node, self.tid(), &thread.registers, &trap);
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
@@ -212,6 +216,7 @@ impl Guest {
     }
 
     fn depart(&mut self, thread: Thread, to: NodeId) {
+        trace::emit(|| Event::Departure { thread: self.tid(), to });
         self.moves += 1;
         let image = Box::new(self.capture(thread));
         self.node.threads.note_sent(to);

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Host, Message, NoRoom, Outcome};
 use tessellate_protocol::futex::Answer;
+use tessellate_trace::Work;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
 use super::{Content, Notes};
@@ -13,6 +14,7 @@ use crate::mailbox::Mail;
 use crate::network::errands;
 use crate::network::peer::Peer;
 use crate::node::Node;
+use crate::tracing;
 
 /// Carries out what the protocol asks for during one step.
 pub struct Driver<'a> {
@@ -53,6 +55,7 @@ impl Host for Driver<'_> {
     type Content = Content;
 
     fn send(&mut self, to: NodeId, message: Message<Content>) {
+        tracing::sent(self.node.id, to, &message);
         if to == self.node.id {
             self.node.stats.note_arrival(&message);
             return self.to_self.push_back(message);
@@ -79,6 +82,7 @@ impl Host for Driver<'_> {
     }
 
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
+        let _span = tracing::work(Work::Install, extent);
         self.node.memory.frames.occupy(pages.count());
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
@@ -91,20 +95,24 @@ impl Host for Driver<'_> {
     }
 
     fn protect(&mut self, extent: Extent, pages: PageSet) {
+        let _span = tracing::work(Work::Protect, extent);
         self.note_taken(extent, pages);
         spans(extent, pages).for_each(|span| self.node.window.write_protect(span));
     }
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
+        let _span = tracing::work(Work::Unprotect, extent);
         spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
         self.note_writable(extent, pages);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
+        let _span = tracing::work(Work::Copy, extent);
         Content::copy(self.node.window, extent, pages)
     }
 
     fn remove(&mut self, extent: Extent, pages: PageSet) {
+        let _span = tracing::work(Work::Remove, extent);
         self.note_taken(extent, pages);
         self.node.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
         self.node.memory.frames.vacate(pages.count());

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::coherence::{Goal, Holdings, Shard};
+use tessellate_trace::Work;
 use tessellate_types::{Addr, Extent, Page, PageSet};
 
 use super::driver::Driver;
@@ -53,6 +54,7 @@ pub struct Locked {
 
 impl Node {
     pub fn shard(&'static self, extent: Extent) -> Locked {
+        let _span = crate::tracing::work(Work::LockShard, extent);
         let state = self.memory.shards[shard_index(extent)].lock();
         Locked { node: self, state, _errands: Due(self) }
     }

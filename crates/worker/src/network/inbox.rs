@@ -97,6 +97,7 @@ impl Inbox {
                 let node = self.node();
                 node.threads.halt();
                 node.note_overhead();
+                crate::tracing::flush(mesh);
                 relay.add_figures(node.sampler.take_last(node));
                 let decisions = node.placer.decisions.lock().clone();
                 relay

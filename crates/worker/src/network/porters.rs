@@ -11,6 +11,7 @@ use tessellate_types::NodeId;
 
 use crate::memory::Content;
 use crate::node::Node;
+use crate::tracing;
 
 /// Fewer pages are dealt with sooner than another thread could be woken.
 const LEAST_PAGES: u32 = 32;
@@ -36,6 +37,7 @@ impl Node {
 
     /// The protocol lets these messages overtake each other.
     pub fn on_coherence(&'static self, from: NodeId, message: Message<Content>) {
+        tracing::received(from, &message);
         self.stats.note_arrival(&message);
         if message.pages_to_copy() < LEAST_PAGES || self.porter_count() == 0 {
             return self.handle(from, message);
@@ -58,6 +60,7 @@ impl Node {
     }
 
     fn handle(&'static self, from: NodeId, message: Message<Content>) {
+        let _span = tracing::handling(from, &message);
         let extent = message.extent;
         self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
     }

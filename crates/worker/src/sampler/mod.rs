@@ -3,7 +3,7 @@
 //! Faults and futexes only light a [`WaitState`]. Everything else happens here, at a cost that does
 //! not depend on how many of them there are.
 
-mod places;
+pub mod places;
 mod wait_state;
 
 use std::time::Duration;

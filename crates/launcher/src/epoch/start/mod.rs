@@ -98,7 +98,7 @@ fn prepare(
     })?;
     let addresses: Vec<_> = opened.scribe.members.iter().map(|it| it.address.clone()).collect();
     let former = opened.manifest.as_ref().map(|manifest| &manifest.cluster);
-    let plan = plan::make(recipe, &addresses, &reports, job.mesh.now(), former)?;
+    let plan = plan::make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         plan::warn_of_overreach(recipe, &addresses, &reports);
     }

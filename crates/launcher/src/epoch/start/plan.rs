@@ -22,6 +22,7 @@ pub fn make(
     reports: &[NodeReport],
     now: JobTime,
     former: Option<&Cluster>,
+    is_traced: bool,
 ) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
     let allowed = match &recipe.nodes {
@@ -74,6 +75,7 @@ pub fn make(
         shortcuts: recipe.shortcuts,
         consistency: recipe.consistency,
         fan_out: recipe.fan_out,
+        is_traced,
     })
 }
 

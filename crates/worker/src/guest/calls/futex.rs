@@ -5,6 +5,7 @@ use tessellate_linux::{Errno, Interrupted, WaitEnd};
 use tessellate_policy::locks::CONTENDED;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
+use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, JobTime};
 
 use crate::guest::fault::pins::Pins;
@@ -38,8 +39,10 @@ impl Guest {
             self.let_go();
             let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
             let shown = self.attention.show(doing, word);
+            let span =
+                trace::span(|| Event::FutexWait { thread: self.tid(), word, ticket: ticket.0 });
             let outcome = self.sleep_in_queue(ticket, deadline);
-            drop(shown);
+            drop((shown, span));
             match outcome {
                 (End::Woken, _) => {
                     self.take_over(word);
@@ -87,6 +90,7 @@ impl Guest {
     }
 
     pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
+        let _span = trace::span(|| Event::FutexWake { thread: self.tid(), word });
         let was_held_up = std::mem::take(&mut self.stalled_with_lock);
         let wake = self.wake_some(word, count, bitset);
         // A mutex wakes one waiter at a time. If they queued only because of a page, the page would

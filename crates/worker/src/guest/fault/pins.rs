@@ -9,6 +9,7 @@ use tessellate_linux::{Interrupted, Machine};
 use tessellate_policy::is_large_input;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet};
 
 use super::{Miss, Refusal};
@@ -119,6 +120,8 @@ impl Guest {
                 let _shown = self.attention.show(doing, self.exactly(page));
                 let mail =
                     self.wait(patience).map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
+                let (thread, addr) = (self.tid(), self.exactly(page));
+                trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = node.now();
                 node.stats.remote_fault(ended.since(began));
                 self.latency.record(ended.since(began));

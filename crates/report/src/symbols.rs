@@ -9,8 +9,9 @@ use elf::abi::{PT_LOAD, STT_FUNC, STT_OBJECT};
 use elf::endian::LittleEndian;
 use elf::segment::ProgramHeader;
 use tessellate_figures::{Area, Place};
-use tessellate_report::{Location, bytes};
 use tessellate_types::PAGE_SIZE;
+
+use crate::{Location, bytes};
 
 #[derive(Default)]
 pub struct Symbols {

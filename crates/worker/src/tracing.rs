@@ -1,0 +1,103 @@
+//! Puts what this node does into the terms of the event trace, and sends that to the launcher.
+
+use std::thread;
+use std::time::Duration;
+
+use tessellate_net::{Lane, Mesh};
+use tessellate_protocol::coherence::{Body, Message};
+use tessellate_sys::{PageFault, Trap};
+use tessellate_trace::{self as trace, Event, Fault, Kind, Span, Work};
+use tessellate_types::{Addr, Extent, NodeId, PageSet, Registers, Tid};
+use tessellate_wire::ToLauncher;
+
+use crate::node::Node;
+use crate::sampler::places::place;
+
+/// All that a job which is killed loses of its trace.
+const SEND_EVERY: Duration = Duration::from_millis(50);
+
+/// Turns the trace on. Returns the work of a thread that keeps sending it.
+pub fn start(mesh: &Mesh) -> impl FnOnce() + use<> {
+    let (clock, mesh) = (mesh.clone(), mesh.clone());
+    trace::start(move || clock.now());
+    move || {
+        loop {
+            thread::sleep(SEND_EVERY);
+            flush(&mesh);
+        }
+    }
+}
+
+/// On the urgent lane, so that the last of it arrives before this node says that it has finished.
+pub fn flush(mesh: &Mesh) {
+    trace::drain(|batch| mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Trace(batch)));
+}
+
+/// Lasts while a fault or a system call is served.
+pub fn trap(node: &Node, thread: Tid, registers: &Registers, trap: &Trap) -> Option<Span> {
+    match *trap {
+        Trap::Fault(it) => Some(fault(node, thread, registers, it)),
+        Trap::Syscall => Some(call(node, thread, registers)),
+        _ => None,
+    }
+}
+
+fn fault(node: &Node, thread: Tid, registers: &Registers, fault: PageFault) -> Span {
+    trace::span(|| {
+        let stack = Addr(registers.rsp);
+        let [data, code] = [fault.addr, Addr(registers.rip)].map(|addr| place(node, addr, stack));
+        Event::Fault(Box::new(Fault { thread, access: fault.access, data, code, stack }))
+    })
+}
+
+fn call(node: &Node, thread: Tid, registers: &Registers) -> Span {
+    trace::span(|| {
+        let stack = Addr(registers.rsp);
+        let code = place(node, Addr(registers.rip), stack);
+        Event::Call { thread, number: registers.rax, code, stack }
+    })
+}
+
+pub fn work(work: Work, extent: Extent) -> Span {
+    trace::span(|| Event::Work { work, extent })
+}
+
+/// A message to this very node is received as it is sent.
+pub fn sent<C>(from: NodeId, to: NodeId, message: &Message<C>) {
+    trace::emit(|| Event::Sent { to, message: describe(from, message) });
+    if to == from {
+        received(from, message);
+    }
+}
+
+pub fn received<C>(from: NodeId, message: &Message<C>) {
+    trace::emit(|| Event::Received { from, message: describe(from, message) });
+}
+
+pub fn handling<C>(from: NodeId, message: &Message<C>) -> Span {
+    trace::span(|| Event::Handled { message: describe(from, message) })
+}
+
+fn describe<C>(from: NodeId, message: &Message<C>) -> trace::Message {
+    let (kind, pages, requester) = purpose(from, &message.body);
+    let (extent, carried) = (message.extent, message.content_pages());
+    trace::Message { kind, extent, pages, requester, carried }
+}
+
+fn purpose<C>(from: NodeId, body: &Body<C>) -> (Kind, PageSet, NodeId) {
+    let (kind, grant) = match body {
+        Body::Redirected(from, body) => return purpose(*from, body),
+        Body::Request(request) => return (Kind::Request, request.need | request.want, from),
+        Body::Done(done) => return (Kind::Done, done.gained, from),
+        Body::Route(_) | Body::Futex(_) | Body::Answer(..) => {
+            return (Kind::Futex, PageSet::EMPTY, from);
+        }
+        Body::Recall(recall) | Body::ForwardedRecall(recall) | Body::Supply { recall, .. } => {
+            (Kind::Recall, &recall.grant)
+        }
+        Body::Branch(branch) => (Kind::Recall, &branch.grant),
+        Body::Ack { grant, .. } => (Kind::Recall, grant),
+        Body::Response(response) => (Kind::Response, &response.grant),
+    };
+    (kind, grant.pages, grant.requester)
+}
