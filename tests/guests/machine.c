@@ -1,6 +1,7 @@
 // Prints the size of the machine by every means that programs use, each asked from a new thread.
 // compare: no
 #include "guest.h"
+#include <glob.h>
 #include <sys/sysinfo.h>
 
 static long affinity(void) {
@@ -33,6 +34,21 @@ static long sys_online(void) { return cpu_list("/sys/devices/system/cpu/online")
 
 static long sys_possible(void) { return cpu_list("/sys/devices/system/cpu/possible"); }
 
+// As libnuma counts them.
+static long numa_nodes(void) {
+    glob_t nodes;
+    OK(glob("/sys/devices/system/node/node[0-9]*", 0, NULL, &nodes));
+    CHECK_EQ(nodes.gl_pathc, 1);
+    return cpu_list("/sys/devices/system/cpu/cpu0/node0/cpulist");
+}
+
+static long numa_meminfo(void) {
+    long total;
+    FILE *file = open_text("/sys/devices/system/node/node0/meminfo");
+    CHECK_EQ(fscanf(file, "Node 0 MemTotal: %ld kB", &total), 1);
+    return total / 1024;
+}
+
 static long physical_pages(void) { return sysconf(_SC_PHYS_PAGES) * PAGE / MIB; }
 
 static long meminfo(void) {
@@ -62,6 +78,8 @@ int main(void) {
     REPORT("cpus", cpuinfo);
     REPORT("cpus", sys_online);
     REPORT("cpus", sys_possible);
+    REPORT("cpus", numa_nodes);
+    REPORT("mib", numa_meminfo);
     REPORT("mib", physical_pages);
     REPORT("mib", meminfo);
     REPORT("mib", system_info);

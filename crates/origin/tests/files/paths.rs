@@ -67,7 +67,8 @@ fn the_cluster_is_one_machine() {
     assert_eq!(siblings, "00,00000002,00000000\n");
     assert_eq!(guest.text("/proc/cpuinfo").matches("processor").count(), CPUS as usize);
     assert!(guest.text("/proc/meminfo").starts_with("MemTotal:       1073741824 kB\n"));
-    assert_eq!(guest.open("/sys/devices/system/node/node0", libc::O_RDONLY), Err(Errno::ENOENT));
+    assert_eq!(guest.text("/sys/devices/system/node/node0/cpulist"), "0-69\n");
+    assert_eq!(guest.open("/sys/devices/system/node/node1", libc::O_RDONLY), Err(Errno::ENOENT));
 
     let fd = guest.open("/sys/devices/system/cpu", libc::O_DIRECTORY).unwrap();
     let batch = || match guest.call(FileCall::List { fd, room: 100 }) {

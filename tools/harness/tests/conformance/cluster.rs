@@ -96,8 +96,8 @@ fn looks_like_one_machine() -> Result<()> {
     let options = "--nodes 3 --cores-per-node 2 --memory-per-node 100M --placement spread";
     let outcome = succeed(&Guest::named("machine.c")?, &Vec::from_iter(options.split(' ')), &[])?;
     let answers = |start| outcome.stdout.lines().filter(|line| line.starts_with(start)).count();
-    ensure!(answers("cpus 6 ") == 6, "not every source shows 6 CPUs: {outcome}");
-    ensure!(answers("mib 300 ") == 3, "not every source shows 300 MiB: {outcome}");
+    ensure!(answers("cpus 6 ") == 7, "not every source shows 6 CPUs: {outcome}");
+    ensure!(answers("mib 300 ") == 4, "not every source shows 300 MiB: {outcome}");
     Ok(())
 }
 
@@ -105,7 +105,7 @@ fn sequential_has_a_cpu_for_each_node() -> Result<()> {
     let options = ["--nodes", "3", "--cores-per-node", "2", "--consistency", "sequential"];
     let outcome = succeed(&Guest::named("machine.c")?, &options, &[])?;
     let answers = outcome.stdout.lines().filter(|line| line.starts_with("cpus 3 ")).count();
-    ensure!(answers == 6, "not every source shows 3 CPUs: {outcome}");
+    ensure!(answers == 7, "not every source shows 3 CPUs: {outcome}");
     Ok(())
 }
 

@@ -35,6 +35,10 @@ pub fn meminfo(job: &Job) -> String {
     rows.map(|(label, bytes)| format!("{label:<16}{:>8} kB\n", bytes >> 10)).concat()
 }
 
+pub fn numa_meminfo(job: &Job) -> String {
+    meminfo(job).lines().map(|row| format!("Node 0 {row}\n")).collect()
+}
+
 /// The machine was switched on when the job began, and its CPUs have shared the work equally.
 pub fn stat(job: &Job) -> String {
     let cpus = u64::from(job.cluster.cpus);

@@ -21,6 +21,9 @@ const OF_THE_MACHINE: [&str; 7] =
 /// Runtimes such as Java's try these as they start, and do without.
 const NOT_MISSED: [&str; 3] = ["coredump_filter", "oom_adj", "oom_score_adj"];
 const OF_THE_CPUS: [&str; 5] = ["kernel_max", "offline", "online", "possible", "present"];
+const OF_THE_NUMA_NODES: [&str; 5] =
+    ["has_cpu", "has_memory", "has_normal_memory", "online", "possible"];
+const OF_A_NUMA_NODE: [&str; 4] = ["cpulist", "cpumap", "distance", "meminfo"];
 const OF_A_TOPOLOGY: [&str; 7] = [
     "core_id",
     "core_siblings",
@@ -54,10 +57,11 @@ impl Request<'_> {
             ["sys", "devices", "system", "cpu", ref rest @ ..] => {
                 in_cpus(self.job.cluster.cpus, rest).ok_or(Errno::ENOENT)?
             }
-            // One machine's limits and memory layout say nothing of the cluster's.
-            ["sys", "devices", "system", "node", ..] | ["sys", "fs", "cgroup", _, ..] => {
-                return Err(Errno::ENOENT.into());
+            ["sys", "devices", "system", "node", ref rest @ ..] => {
+                in_numa_nodes(self.job.cluster.cpus, rest).ok_or(Errno::ENOENT)?
             }
+            // One machine's limits say nothing of the cluster's.
+            ["sys", "fs", "cgroup", _, ..] => return Err(Errno::ENOENT.into()),
             ["sys", "fs", "cgroup"] => Node::Directory(Vec::new()),
             _ => return Ok(None),
         }))
@@ -125,7 +129,8 @@ fn in_cpus(count: u32, names: &[&str]) -> Option<Node> {
         ["offline"] => Node::line(""),
         ["online" | "possible" | "present"] => Node::line(cpu::list(count)),
         [name, ref rest @ ..] => match (number(name)?, rest) {
-            (_, []) => Node::directory(["online", "topology"]),
+            (_, []) => Node::directory(["node0", "online", "topology"]),
+            (_, ["node0"]) => Node::Link(b"../../node/node0".into()),
             (_, ["online"]) => Node::line(1),
             (_, ["topology"]) => Node::directory(OF_A_TOPOLOGY),
             (_, ["topology", "die_id" | "physical_package_id"]) => Node::line(0),
@@ -135,5 +140,19 @@ fn in_cpus(count: u32, names: &[&str]) -> Option<Node> {
             (cpu, ["topology", "thread_siblings"]) => Node::line(cpu::mask(cpu..cpu + 1, count)),
             _ => return None,
         },
+    })
+}
+
+/// One NUMA node, with all the CPUs and all the memory.
+fn in_numa_nodes(cpus: u32, names: &[&str]) -> Option<Node> {
+    Some(match *names {
+        [] => Node::directory(OF_THE_NUMA_NODES.into_iter().chain(["node0"])),
+        [name] if OF_THE_NUMA_NODES.contains(&name) => Node::line(0),
+        ["node0"] => Node::directory(OF_A_NUMA_NODE),
+        ["node0", "cpulist"] => Node::line(cpu::list(cpus)),
+        ["node0", "cpumap"] => Node::line(cpu::mask(0..cpus, cpus)),
+        ["node0", "distance"] => Node::line(10),
+        ["node0", "meminfo"] => Node::text(|request| Ok(machine::numa_meminfo(request.job))),
+        _ => return None,
     })
 }
