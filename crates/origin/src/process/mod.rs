@@ -110,6 +110,10 @@ fn serve_from_table(
 ) -> ProcessReply {
     use ProcessCall::*;
     let own = caller.process;
+    // The timekeeper may be late, and the caller may already have seen the clock pass a timer.
+    if matches!(call, Pending | Take(_) | Accept(_) | SwapAction { .. }) {
+        table.run_timers(job.events.now());
+    }
     match call {
         NewThread => reply(table.new_thread(caller.thread, job.cluster.most_threads)),
         ExitThread(code) => {
