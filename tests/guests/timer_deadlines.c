@@ -6,9 +6,10 @@ static void a_due_timer_is_pending(void) {
     timer_t timer;
     change_mask(SIG_BLOCK, SIGALRM);
     OK(timer_create(CLOCK_MONOTONIC, NULL, &timer));
-    REPEAT(100) {
-        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, MS}}, NULL));
-        sleep_ns(MS + MS / 1000);
+    for (long ns = MS / 100; ns < MS; ns += MS / 100) {
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, ns}}, NULL));
+        // On Linux, a timer that is due before a sleep ends has been dealt with by then.
+        sleep_ns(ns + MS / 1000);
         OK(sigpending(&pending));
         CHECK(sigismember(&pending, SIGALRM));
         CHECK_EQ(RETRYING(sigwaitinfo(&set, NULL)), SIGALRM);
@@ -16,6 +17,22 @@ static void a_due_timer_is_pending(void) {
     OK(timer_delete(timer));
 }
 
+// SIGURG is ignored, so once it is unblocked no more of it is queued, or counted.
+static void ignored_expiries_leave_the_overrun(void) {
+    timer_t timer;
+    change_mask(SIG_BLOCK, SIGURG);
+    OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGURG}, &timer));
+    OK(timer_settime(timer, 0, &(struct itimerspec){{0, MS}, {0, MS}}, NULL));
+    sleep_ns(50 * MS);
+    sigset_t pending;
+    OK(sigpending(&pending));
+    change_mask(SIG_UNBLOCK, SIGURG);
+    sleep_ns(10 * MS);
+    CHECK(timer_getoverrun(timer) >= 40);
+    OK(timer_delete(timer));
+}
+
 int main(void) {
     RUN(a_due_timer_is_pending());
+    RUN(ignored_expiries_leave_the_overrun());
 }

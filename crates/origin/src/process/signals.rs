@@ -55,7 +55,7 @@ pub struct Pending {
     info: SigInfo,
     timer: Option<TimerId>,
     is_for_main: bool,
-    /// For one thread, which has not asked for its signals since.
+    /// The thread that was poked for it has yet to look at its signals.
     is_news: bool,
 }
 
@@ -121,8 +121,15 @@ impl Process {
         own.signals(true) | self.pending.signals(thread == self.main) | doom
     }
 
-    pub fn pending_for(&self, thread: Tid) -> SigSet {
+    pub fn pending_for(&mut self, thread: Tid) -> SigSet {
+        self.note_seen_by(thread);
         self.threads[&thread].signals(true) | self.pending.signals(true)
+    }
+
+    fn note_seen_by(&mut self, thread: Tid) {
+        let shared = (thread == self.main).then_some(&mut self.pending);
+        let queues = self.threads.get_mut(&thread).into_iter().chain(shared);
+        queues.flat_map(|queue| &mut queue.0).for_each(|it| it.is_news = false);
     }
 
     pub fn awaits_main(&self, signal: i32) -> bool {
@@ -156,12 +163,14 @@ impl Process {
         old
     }
 
-    fn dequeue(&mut self, thread: Tid, allowed: SigSet) -> Option<SigInfo> {
+    fn dequeue(&mut self, thread: Tid, allowed: SigSet) -> Option<Pending> {
         let own = self.threads.get_mut(&thread).expect("a caller's thread exists");
-        let pending =
-            own.take(allowed, true).or_else(|| self.pending.take(allowed, thread == self.main))?;
-        let timer = pending.timer.and_then(|id| self.timers.get_mut(&id));
-        Some(timer.map_or(pending.info, |timer| timer.on_taken(pending.info)))
+        own.take(allowed, true).or_else(|| self.pending.take(allowed, thread == self.main))
+    }
+
+    fn complete(&mut self, Pending { info, timer, .. }: Pending) -> SigInfo {
+        let timer = timer.and_then(|id| self.timers.get_mut(&id));
+        timer.map_or(info, |timer| timer.on_taken(info))
     }
 }
 
@@ -193,7 +202,11 @@ impl Table {
     pub fn offer_to_all(&mut self, id: Tid) {
         let process = self.processes.get_mut(&id).expect("the process exists");
         if process.pending.0.iter().any(|pending| pending.is_for_main) {
-            process.pending.0.iter_mut().for_each(|pending| pending.is_for_main = false);
+            process
+                .pending
+                .0
+                .iter_mut()
+                .for_each(|it| (it.is_for_main, it.is_news) = (false, false));
             let others = process.threads.keys().filter(|&&thread| thread != process.main);
             self.outbox.extend(others.copied().map(Notice::Poke));
         }
@@ -220,9 +233,14 @@ impl Table {
             return Err(Errno::ESRCH);
         }
         let signal = loop {
-            match process.dequeue(caller.thread, allowed) {
-                Some(info) if process.actions.get(info.signal).ignores(info.signal) => {}
-                info => break info.map(|info| (info, process.actions.consume(info.signal))),
+            let Some(pending) = process.dequeue(caller.thread, allowed) else { break None };
+            let signal = pending.info.signal;
+            if !process.actions.get(signal).ignores(signal) {
+                break Some((process.complete(pending), process.actions.consume(signal)));
+            }
+            // Linux queues an ignored signal only if it is blocked. Only then does it set an overrun.
+            if !pending.is_news {
+                process.complete(pending);
             }
         };
         // At once, so that whoever sent it cannot get in first with an exit status of its own.
@@ -236,13 +254,13 @@ impl Table {
 
     /// Takes a signal for `sigtimedwait`, which leaves its action alone.
     pub fn accept(&mut self, caller: Caller, wanted: SigSet) -> Taken {
-        let info = self.process(caller.process).dequeue(caller.thread, wanted);
+        let process = self.process(caller.process);
+        let info = process.dequeue(caller.thread, wanted).map(|it| process.complete(it));
         self.conclude_take(caller, info.map(|info| (info, SigAction::DEFAULT)))
     }
 
     fn conclude_take(&mut self, caller: Caller, signal: Option<(SigInfo, SigAction)>) -> Taken {
-        let own = self.process(caller.process).threads.get_mut(&caller.thread);
-        own.into_iter().flat_map(|queue| &mut queue.0).for_each(|it| it.is_news = false);
+        self.process(caller.process).note_seen_by(caller.thread);
         // The main thread has had its pick. It may not come back for the rest, if it blocks them.
         if caller.thread == self.process(caller.process).main {
             self.offer_to_all(caller.process);
