@@ -52,6 +52,26 @@ static void a_failed_exec_returns(void) {
     CHECK_EQ(status_of(child), ENOENT);
 }
 
+// The first attempt fails, and the second is given a descriptor that was made in between.
+static void a_child_has_one_id(void) {
+    int ends[2];
+    char said[32] = {0}, own[16], expected[32];
+    OK(pipe2(ends, O_CLOEXEC));
+    pid_t child = MUST(fork());
+    if (child == 0) {
+        sprintf(own, "%d", getpid());
+        MUST(setsid());
+        execl("./marker", "marker", NULL);
+        MUST(dup2(ends[1], 1));
+        MUST(execl("/bin/sh", "sh", "-c", "echo $0 $$", own, NULL));
+    }
+    OK(status_of(child));
+    MUST(read(ends[0], said, sizeof said - 1));
+    sprintf(expected, "%d %d\n", child, child);
+    OK(strcmp(said, expected));
+    OK(close(ends[0]) | close(ends[1]));
+}
+
 static void fork_copies_memory(void) {
     volatile int on_stack = 1;
     in_parallel(write_own_page);
@@ -72,6 +92,7 @@ int main(void) {
     RUN(everywhere(vfork_shares_memory));
     RUN(everywhere(fork_then_exec));
     RUN(everywhere(a_failed_exec_returns));
+    RUN(everywhere(a_child_has_one_id));
     RUN(everywhere(fork_copies_memory));
     RUN(bystanders_still_run());
 }

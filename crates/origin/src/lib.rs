@@ -19,7 +19,7 @@ mod undo;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
@@ -80,6 +80,8 @@ pub(crate) struct Job {
     /// Held for reading while a call is admitted.
     is_retired: RwLock<bool>,
     pool: Arc<Pool>,
+    /// The way to the process of each child that has yet to call `execve`.
+    reserved: Mutex<HashMap<Tid, mpsc::Sender<process::Start>>>,
     last_child_ended: Mutex<Option<std::time::Instant>>,
 }
 
@@ -113,6 +115,7 @@ impl Origin {
             call_ended: Condvar::new(),
             is_retired: RwLock::default(),
             pool: Arc::default(),
+            reserved: Mutex::default(),
             last_child_ended: Mutex::default(),
         });
         let timekeeper = job.clone();

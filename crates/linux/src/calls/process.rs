@@ -75,11 +75,10 @@ pub enum ProcessCall {
     },
     /// Makes the caller, a child, lead a new process group or session once it is real.
     Detach(Detachment),
-    /// Turns the caller, a child, into a real process. Answers the [`Tid`] that its parent sees.
+    /// Turns the caller, a child, into a real process.
     Spawn {
         command: Command,
         blocked: SigSet,
-        keep_id: bool,
     },
     /// Readies the job's process for this program. Blocks until its other threads are gone.
     Exec(Vec<u8>),

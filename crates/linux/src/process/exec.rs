@@ -18,10 +18,11 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
         args: read_strings(cx.machine, args, &mut room)?,
         env: read_strings(cx.machine, env, &mut room)?,
     };
-    let Some(child) = &cx.thread.child else { return replace_program(cx, command) };
-    let (blocked, keep_id) = (cx.thread.signals.mask, child.knows_its_id);
+    if cx.thread.child.is_none() {
+        return replace_program(cx, command);
+    }
     memory::save_shared_files(cx);
-    cx.thread.pid = cx.query(ProcessCall::Spawn { command, blocked, keep_id })?;
+    cx.query::<()>(ProcessCall::Spawn { command, blocked: cx.thread.signals.mask })?;
     memory::warn_of_shared_files(cx);
     Err(Stop::Exit)
 }

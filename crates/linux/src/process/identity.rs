@@ -22,19 +22,12 @@ pub fn check_is_own_process(cx: &mut Context, process: Tid) -> SysResult<()> {
     cx.refuse("naming another process", Errno::EPERM)
 }
 
-fn reveal(cx: &mut Context, id: Tid) -> SysResult {
-    if let Some(child) = &mut cx.thread.child {
-        child.knows_its_id = true;
-    }
-    Ok(id.0 as u64)
-}
-
 pub fn getpid(cx: &mut Context) -> SysResult {
-    reveal(cx, cx.thread.pid)
+    Ok(cx.thread.pid.0 as u64)
 }
 
 pub fn gettid(cx: &mut Context) -> SysResult {
-    reveal(cx, cx.thread.guest_tid())
+    Ok(cx.thread.guest_tid().0 as u64)
 }
 
 pub fn getppid(cx: &mut Context) -> SysResult {

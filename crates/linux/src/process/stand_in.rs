@@ -29,8 +29,6 @@ pub(crate) struct StandIn {
     memory: Memory,
     /// What a forked child has mapped. The parent knows nothing of it.
     own_mappings: Vec<Span>,
-    /// Whether the child has asked for its id, which its parent must then be given too.
-    pub knows_its_id: bool,
 }
 
 pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
@@ -38,14 +36,17 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
         cx.machine.begin_fork().map_err(|_| Stop::Interrupted(Restart::Always))?;
     }
     let fork = ProcessCall::Fork { clear_handlers: request.clears_handlers() };
-    let child: Tid = cx.query(fork).expect("the origin can always make a child");
+    let child: Tid = cx.query(fork).inspect_err(|_| {
+        if memory == Memory::Copied {
+            cx.machine.end_fork();
+        }
+    })?;
     let stand_in = StandIn {
         parent: cx.thread.clone(),
         parent_vectors: cx.machine.vector_state(),
         id_in_parent: request.id_in_parent(),
         memory,
         own_mappings: Vec::new(),
-        knows_its_id: false,
     };
     cx.thread.child = Some(Box::new(stand_in));
     cx.thread.pid = child;

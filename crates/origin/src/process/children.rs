@@ -19,21 +19,24 @@ const STATUS_OWN_FAILURE: u8 = 125;
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
     pub parent: Option<Tid>,
-    /// The kernel's id for it, once it has called `execve`.
-    pub real_pid: Option<i32>,
+    /// Whether it has called `execve`, so that the kernel knows it by the same id.
+    pub is_real: bool,
     pub leads_group: bool,
     end: Option<(Ending, CpuTimes)>,
 }
 
 impl Child {
     pub fn is_real_and_running(&self) -> bool {
-        self.real_pid.is_some() && self.end.is_none()
+        self.is_real && self.end.is_none()
     }
 }
 
 impl Table {
-    pub fn fork(&mut self, parent: Caller, clear_handlers: bool, now: JobTime) -> Tid {
-        let id = self.fresh_id();
+    /// Fails if the id is taken.
+    pub fn fork(&mut self, parent: Caller, id: Tid, clear_handlers: bool, now: JobTime) -> bool {
+        if id == self.job || self.children.contains_key(&id) {
+            return false;
+        }
         let name = self.process(parent.process).swap_name(parent.thread, None);
         let Process { actions, limits, .. } = self.process(parent.process);
         let actions =
@@ -42,7 +45,7 @@ impl Table {
         process.names.insert(parent.thread, name);
         self.processes.insert(id, process);
         self.children.insert(id, Child { parent: Some(parent.process), ..Child::default() });
-        id
+        true
     }
 
     pub fn detach(&mut self, played: Tid, how: Detachment) {
@@ -50,14 +53,9 @@ impl Table {
         self.children.get_mut(&played).expect("a played process is a child").leads_group = true;
     }
 
-    /// The child `played` is now a real process. Returns the id that the guest will know it by:
-    /// the real one, which is what the child's own program will say, unless it is too late.
-    pub fn make_real(&mut self, played: Tid, real_pid: i32, keep_id: bool) -> Tid {
+    pub fn make_real(&mut self, played: Tid) {
         self.stop_playing(played);
-        let child = self.children.remove(&played).expect("a played process is a child");
-        let id = if keep_id { played } else { Tid(real_pid) };
-        self.children.insert(id, Child { real_pid: Some(real_pid), ..child });
-        id
+        self.children.get_mut(&played).expect("a played process is a child").is_real = true;
     }
 
     /// Its own children become orphans.
@@ -86,8 +84,9 @@ impl Table {
     }
 
     fn forget_child(&mut self, id: Tid) {
-        let real_pid = self.children.remove(&id).and_then(|child| child.real_pid);
-        self.outbox.extend(real_pid.map(Notice::Reap));
+        if self.children.remove(&id).is_some_and(|child| child.is_real) {
+            self.outbox.push(Notice::Reap(id.0));
+        }
     }
 
     /// `None` if some of `which` exist, but none has ended.

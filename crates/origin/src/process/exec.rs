@@ -1,52 +1,95 @@
-//! The two kinds of `execve`: a child's, which starts a real process, and the job's own.
+//! A child's real process, and the two kinds of `execve`: a child's, and the job's own.
 
 use std::ffi::{CString, OsStr};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
 use tessellate_linux::calls::{Caller, Command, CpuTimes, Detachment, Ending, SigSet};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
-use tessellate_sys::child::{self, Recipe};
+use tessellate_sys::child::{self, Recipe, Reserved, Settings};
 use tessellate_types::Tid;
 
+use crate::Job;
 use crate::cancel::Cancel;
 use crate::files::{Description, Embargo};
-use crate::{Job, start_thread};
 
-/// A child may use any file, so `embargo` lasts as long as it does.
+/// Tells the thread that keeps a child's reserved process to start a program in it.
+pub struct Start {
+    job: Arc<Job>,
+    recipe: Recipe<Arc<Description>>,
+    /// A child may use any file, so this lasts as long as it does.
+    embargo: Embargo,
+    outcome: mpsc::Sender<io::Result<()>>,
+}
+
+/// Makes a child for `parent` to play. Its id is that of a real process, in which its program will
+/// run, so it is the same before and after `execve`, to the guest and to the kernel.
+pub fn fork(job: &Job, parent: Caller, clear_handlers: bool) -> Result<Tid, Errno> {
+    loop {
+        let (id, starter) = reserve()?;
+        // An id outlives its process if the child ran no program, or the job has been restored.
+        if job.update(|table| table.fork(parent, id, clear_handlers, job.events.now())) {
+            job.reserved.lock().insert(id, starter);
+            job.files.fork(parent.process, id);
+            return Ok(id);
+        }
+    }
+}
+
+/// The process goes when the sender does, unless it has been started.
+fn reserve() -> io::Result<(Tid, mpsc::Sender<Start>)> {
+    let ((report, reserved), (starter, starts)) = (mpsc::channel(), mpsc::channel());
+    // A child dies with the thread that made it, so each has one of its own.
+    thread::Builder::new().name("origin-child".into()).spawn(move || match Reserved::new() {
+        Ok(process) => {
+            let _ = report.send(Ok(Tid(process.pid())));
+            keep(process, starts);
+        }
+        Err(error) => drop(report.send(Err(error))),
+    })?;
+    Ok((reserved.recv().expect("the child's thread reports")?, starter))
+}
+
+fn keep(mut process: Reserved, starts: mpsc::Receiver<Start>) {
+    let id = Tid(process.pid());
+    for Start { job, recipe, embargo, outcome } in starts {
+        let started = process.exec(&recipe);
+        drop(recipe);
+        if started.is_err() {
+            let _ = outcome.send(started);
+            continue;
+        }
+        job.reserved.lock().remove(&id);
+        job.files.exit(id);
+        job.update(|table| table.make_real(id));
+        let _ = outcome.send(started);
+        watch(&job, id);
+        return drop(embargo);
+    }
+}
+
 pub fn spawn(
     job: &Arc<Job>,
     played: Tid,
     command: Command,
     blocked: SigSet,
-    keep_id: bool,
     embargo: Embargo,
-) -> Result<Tid, Errno> {
+) -> Result<(), Errno> {
     let recipe = recipe(job, played, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
-    job.files.will_start_child(recipe.path.as_bytes(), &open)?;
-    let (report, outcome) = mpsc::channel();
-    let job = job.clone();
-    // A child dies with the thread that started it, so each has one of its own.
-    start_thread("origin-child", move || {
-        let started = child::spawn(recipe).map_err(Errno::from).map(|real_pid| {
-            job.files.exit(played);
-            (real_pid, job.update(|table| table.make_real(played, real_pid, keep_id)))
-        });
-        report.send(started.map(|(_, id)| id)).expect("the caller waits for this");
-        if let Ok((real_pid, id)) = started {
-            watch(&job, real_pid, id);
-        }
-        drop(embargo);
-    });
-    outcome.recv().expect("the child's thread reports")
+    job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
+    let (outcome, started) = mpsc::channel();
+    let start = Start { job: job.clone(), recipe, embargo, outcome };
+    job.reserved.lock()[&played].send(start).expect("a played child has a process");
+    Ok(started.recv().expect("the child's thread reports")?)
 }
 
-fn watch(job: &Job, real_pid: i32, id: Tid) {
-    let exit = child::await_exit(real_pid).expect("nothing else in the launcher reaps children");
+fn watch(job: &Job, id: Tid) {
+    let exit = child::await_exit(id.0).expect("nothing else in the launcher reaps children");
     let ending = match exit.was_killed {
         true => Ending::Killed(exit.status),
         false => Ending::Exited(exit.status as u8),
@@ -73,19 +116,18 @@ fn recipe(
     let inheritance = job.files.inheritance(played)?;
     let table = job.table.lock();
     let process = &table.processes[&played];
-    Ok(Recipe {
+    let settings = Settings {
         path,
         args: command.args.into_iter().map(c_string).collect(),
         env: command.env.into_iter().map(c_string).collect(),
-        descriptors: inheritance.descriptors,
-        cwd: inheritance.cwd,
         umask: inheritance.umask,
         blocked_signals: blocked.0,
         ignored_signals: process.actions.ignored().0,
         limits: process.limits.clone(),
         leads_group: process.detachment.is_some(),
         leads_session: process.detachment == Some(Detachment::Session),
-    })
+    };
+    Ok(Recipe { settings, descriptors: inheritance.descriptors, cwd: inheritance.cwd })
 }
 
 /// To the kernel, `/proc/self/exe` is the launcher.

@@ -18,6 +18,7 @@ mod timers;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use exec::Start;
 pub(crate) use host::{first_table, process_group, relatives};
 use signals::Pending;
 use table::Notice;
@@ -73,22 +74,19 @@ pub(crate) fn serve(
             let has_looked = |table: &mut Table| !table.awaits_receiver(own, target, signal);
             job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
         }
-        ProcessCall::Fork { clear_handlers } => {
-            let child = job.update(|table| table.fork(caller, clear_handlers, job.events.now()));
-            job.files.fork(own, child);
-            child.into()
-        }
-        ProcessCall::Spawn { command, blocked, keep_id } => {
+        ProcessCall::Fork { clear_handlers } => reply(exec::fork(job, caller, clear_handlers)),
+        ProcessCall::Spawn { command, blocked } => {
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(cancel)?;
             }
             let embargo = job.files.loans.embargo(Scope::Everything)?;
-            reply(exec::spawn(job, own, command, blocked, keep_id, embargo))
+            reply(exec::spawn(job, own, command, blocked, embargo))
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {
             // The job's descriptors stay, for its other threads, which run on until they hear.
             if own != job.pid {
+                job.reserved.lock().remove(&own);
                 job.files.exit(own);
             }
             job.update(|table| table.exit_process(own, ending));
@@ -209,15 +207,17 @@ impl Job {
 
     /// Kills the real children, and returns when they have gone.
     pub(crate) fn end_children(&self) {
+        self.reserved.lock().clear();
         let mut table = self.table.lock();
-        for child in table.children.values().filter(|child| child.is_real_and_running()) {
-            let pid = child.real_pid.expect("it is real");
+        for (&Tid(pid), child) in table.children.iter().filter(|(_, it)| it.is_real_and_running()) {
             let targets = [pid].into_iter().chain(child.leads_group.then_some(-pid));
             targets.for_each(|target| drop(tessellate_sys::child::kill(target, libc::SIGKILL)));
         }
         self.table_changed.wait_while(&mut table, |table| table.has_running_child());
-        let ended = table.children.values_mut().filter_map(|child| child.real_pid.take());
-        ended.for_each(tessellate_sys::child::reap);
+        for (id, child) in table.children.iter_mut().filter(|(_, child)| child.is_real) {
+            child.is_real = false;
+            tessellate_sys::child::reap(id.0);
+        }
     }
 
     /// Acts on the passing of time, until the job ends.

@@ -43,10 +43,8 @@ fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errn
     if [0, -1, -super::host::process_group().0].contains(&id.0) {
         return refuse("for the program's own process group, or for all processes,");
     }
-    let real_id = match table.children.get(&Tid(id.0.saturating_abs())).map(|it| it.real_pid) {
-        Some(Some(real_pid)) => real_pid * id.0.signum(),
-        Some(None) => return Ok(()), // It ended without ever being real.
-        None => id.0,
-    };
-    Ok(kill(real_id, signal)?)
+    match table.children.get(&Tid(id.0.saturating_abs())) {
+        Some(child) if !child.is_real => Ok(()), // It has ended, and its pid may be another's.
+        _ => Ok(kill(id.0, signal)?),
+    }
 }

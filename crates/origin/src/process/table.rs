@@ -113,7 +113,7 @@ impl Table {
             return Err("a child process is running");
         }
         let mut copy = self.clone();
-        copy.children.values_mut().for_each(|child| child.real_pid = None);
+        copy.children.values_mut().for_each(|child| child.is_real = false);
         Ok(copy)
     }
 
@@ -121,15 +121,14 @@ impl Table {
         self.processes.get_mut(&id).expect("a caller's process exists")
     }
 
-    pub fn fresh_id(&mut self) -> Tid {
+    fn fresh_thread_id(&mut self) -> Tid {
         loop {
             self.last_id += 1;
             if !OWN_IDS.contains(&self.last_id) {
                 self.last_id = OWN_IDS.start;
             }
             let id = Tid(self.last_id);
-            if !self.children.contains_key(&id) && !self.process(self.job).threads.contains_key(&id)
-            {
+            if !self.process(self.job).threads.contains_key(&id) {
                 return id;
             }
         }
@@ -143,7 +142,7 @@ impl Table {
             ));
             return Err(Errno::EAGAIN);
         }
-        let tid = self.fresh_id();
+        let tid = self.fresh_thread_id();
         let process = self.process(self.job);
         process.threads.insert(tid, Queue::default());
         let name = process.swap_name(creator, None);

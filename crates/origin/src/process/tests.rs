@@ -139,9 +139,10 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
 #[test]
 fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
     let (mut table, other) = two_threads();
-    let played = table.fork(other, false, JobTime(0));
-    let id = table.make_real(played, 555, false);
-    assert_eq!(id, Tid(555));
+    let id = Tid(555);
+    assert!(table.fork(other, id, false, JobTime(0)));
+    table.make_real(id);
+    assert!(!table.fork(other, id, false, JobTime(0)));
     assert!(table.try_wait(MAIN, Children::One(id), true).unwrap().is_none());
     table.end_child(id, Ending::Exited(3), CpuTimes::default());
     let reaped = table.try_wait(MAIN, Children::Any, true).unwrap().unwrap();
@@ -152,7 +153,7 @@ fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
 #[test]
 fn a_child_that_never_lets_its_parent_go_halts_the_job() {
     let (mut table, other) = two_threads();
-    table.fork(other, false, JobTime(0));
+    table.fork(other, Tid(555), false, JobTime(0));
     let deadline = table.watch_stand_ins(JobTime(0)).unwrap();
     assert_eq!(statuses(&mut table), []);
     table.watch_stand_ins(deadline);

@@ -1,0 +1,69 @@
+//! Real child processes, set up exactly as a guest arranged them.
+//!
+//! `std::process::Command` will not do: it searches `PATH`, reorders the environment, has no safe
+//! way to pass descriptors beyond the first three, and gives a pid only once all that is known.
+
+mod reserved;
+
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+pub use reserved::{Recipe, Reserved, Settings};
+
+use crate::checked;
+
+pub struct Exit {
+    /// Whether `status` is a signal, and not an exit code.
+    pub was_killed: bool,
+    pub status: i32,
+    pub user_cpu: Duration,
+    pub system_cpu: Duration,
+}
+
+/// Waits for a child to end, but leaves it a zombie, so that its pid stays taken until [`reap`].
+pub fn await_exit(pid: i32) -> io::Result<Exit> {
+    // SAFETY: both are plain C structs, for which zeroes are valid.
+    let (mut info, mut usage): (libc::siginfo_t, libc::rusage) = unsafe { mem::zeroed() };
+    let options = libc::WEXITED | libc::WNOWAIT;
+    // SAFETY: the kernel writes only to `info` and `usage`.
+    while let Err(error) = checked(unsafe {
+        libc::syscall(libc::SYS_waitid, libc::P_PID, pid, &raw mut info, options, &raw mut usage)
+    }) {
+        if error.kind() != io::ErrorKind::Interrupted {
+            return Err(error);
+        }
+    }
+    let duration =
+        |time: libc::timeval| Duration::new(time.tv_sec as _, time.tv_usec as u32 * 1000);
+    Ok(Exit {
+        was_killed: info.si_code != libc::CLD_EXITED,
+        // SAFETY: `waitid` filled in the `SIGCHLD` member of the union.
+        status: unsafe { info.si_status() },
+        user_cpu: duration(usage.ru_utime),
+        system_cpu: duration(usage.ru_stime),
+    })
+}
+
+/// Frees the pid of a child that has ended, or is just about to.
+pub fn reap(pid: i32) {
+    // SAFETY: a null status is allowed.
+    let wait = || checked(unsafe { libc::waitpid(pid, ptr::null_mut(), 0) });
+    while wait().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+}
+
+/// `kill`, for any signal, real-time ones and zero included.
+pub fn kill(pid: i32, signal: i32) -> io::Result<()> {
+    // SAFETY: it takes no pointers.
+    checked(unsafe { libc::kill(pid, signal) }).map(drop)
+}
+
+/// This process's soft and hard limits, by resource number.
+pub fn limits() -> Vec<[u64; 2]> {
+    let read = |resource: usize| {
+        let mut limit = [0_u64; 2];
+        // SAFETY: `limit` has the layout of `struct rlimit`.
+        let result = unsafe { libc::syscall(libc::SYS_getrlimit, resource, limit.as_mut_ptr()) };
+        (result == 0).then_some(limit)
+    };
+    (0..).map_while(read).collect()
+}
