@@ -11,6 +11,10 @@ use crate::Errno;
 /// The length of a thread's name.
 pub const MAX_NAME_BYTES: usize = 15;
 
+/// The limit that every message about a waiting child names.
+pub const NOT_BESIDE_PARENT: &str = "its parent is stopped until it calls execve or exits: a child \
+                                     that runs beside its parent is not supported";
+
 /// Each says what it answers, unless that is `()`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ProcessCall {

@@ -67,7 +67,12 @@ fn wait(
 ) -> SysResult {
     match cx.machine.futex_wait(word, expected, bitset, deadline)? {
         WaitEnd::Woken => Ok(0),
-        WaitEnd::TimedOut => Err(Errno::ETIMEDOUT.into()),
+        WaitEnd::TimedOut => {
+            if cx.arguments()[1] as i32 & libc::FUTEX_PRIVATE_FLAG == 0 {
+                cx.on_time_out();
+            }
+            Err(Errno::ETIMEDOUT.into())
+        }
         WaitEnd::Interrupted if deadline.is_some() => Err(Stop::Interrupted(Restart::Never)),
         WaitEnd::Interrupted => Err(Stop::Interrupted(Restart::IfAsked)),
     }

@@ -18,7 +18,7 @@ crate::table::syscall_table! {
     partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared.";
     partial clone3 => clone::clone3, "As `clone`.";
     partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads before that.";
-    partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them. It can change only mappings that it made itself. Its memory is a copy, as usual.";
+    partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them: if its wait for a descriptor, a signal or a shared futex times out, the job halts, and if it sleeps or its timer expires, there is a warning. It can change only mappings that it made itself. Its memory is a copy, as usual.";
     partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and if it is still running when the job ends, it is killed, with a warning. The program itself is replaced in place, across the cluster.";
     full exit => exit::exit;
     full exit_group => exit::exit_group;

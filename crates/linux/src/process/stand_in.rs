@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Prot, Span, Tid, VectorState};
 
 use super::clone::Request;
-use crate::calls::ProcessCall;
+use crate::calls::{NOT_BESIDE_PARENT, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::table::{self, Sysno};
@@ -61,6 +61,25 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
 pub fn forked_child(thread: &mut Thread) -> Option<&mut StandIn> {
     let child = thread.child.as_deref_mut()?;
     if child.is_forked() { Some(child) } else { forked_child(&mut child.parent) }
+}
+
+impl Context<'_> {
+    /// For a wait that another process could have ended. If this is a forked child, that may have
+    /// been its parent, which is stopped. The child would then go on as it never does on Linux.
+    pub fn on_time_out(&mut self) {
+        if !self.progress.only_looks && forked_child(self.thread).is_some() {
+            let call = table::name(self.number());
+            self.machine
+                .halt(&format!("fork: a child's {call} timed out, and {NOT_BESIDE_PARENT}"));
+        }
+    }
+
+    /// A sleep may be only a delay, or a way to let the parent go first.
+    pub fn on_sleep(&mut self) {
+        if !self.progress.only_looks && forked_child(self.thread).is_some() {
+            self.machine.warn(&format!("fork: a child sleeps, and {NOT_BESIDE_PARENT}"));
+        }
+    }
 }
 
 impl StandIn {

@@ -97,6 +97,10 @@ pub fn sigtimedwait(
             Ok(info.signal as u64)
         }
         None if cx.thread.signals.should_ask() => Err(Stop::Interrupted(Restart::Never)),
-        None => cx.sleep_until(deadline).and(Err(Errno::EAGAIN.into())),
+        None => {
+            cx.sleep_until(deadline)?;
+            cx.on_time_out();
+            Err(Errno::EAGAIN.into())
+        }
     }
 }

@@ -114,6 +114,7 @@ pub fn clock_nanosleep(
         }
         cx.deadline_after(time)
     };
+    cx.on_sleep();
     cx.sleep_until(Some(deadline))?;
     Ok(0)
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Caller, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo};
+use tessellate_linux::calls::{
+    Caller, Children, CpuTimes, Detachment, Ending, NOT_BESIDE_PARENT, Reaped, SigInfo,
+};
 use tessellate_types::{JobTime, Tid};
 
 use super::signals::{Actions, Pending};
@@ -13,7 +15,6 @@ use super::table::{Notice, Process, Table};
 /// How long a child may keep its parent stopped. One that waits for its parent would do so for
 /// ever, and cannot be told from one that is merely slow.
 const STAND_IN_LIMIT: Duration = Duration::from_secs(20);
-const STATUS_OWN_FAILURE: u8 = 125;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Child {
@@ -122,11 +123,10 @@ impl Table {
         let played = self.processes.iter().filter(|&(&id, _)| id != self.job);
         let deadline = played.map(|(_, process)| process.born + STAND_IN_LIMIT).min()?;
         if deadline <= now {
-            self.warn(&format!(
-                "fork: a child has not called execve or exited within {STAND_IN_LIMIT:?}; \
-                 a child that runs beside its parent is not supported"
-            ));
-            self.finish(STATUS_OWN_FAILURE);
+            let why =
+                format!("fork: a child has run for {STAND_IN_LIMIT:?}, and {NOT_BESIDE_PARENT}");
+            self.is_finished = true;
+            self.outbox.push(Notice::Halt(why));
         }
         Some(deadline)
     }

@@ -196,6 +196,7 @@ impl Job {
                 Notice::Poke(thread) => self.events.poke(thread),
                 Notice::ThreadExited(thread) => self.events.thread_exited(thread),
                 Notice::Warning(text) => self.events.warn(&text),
+                Notice::Halt(why) => self.events.halt(&why),
                 Notice::Finished(status) => {
                     let events = self.events.clone();
                     self.files.loans.wind_up(move || events.finished(status));

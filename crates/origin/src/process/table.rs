@@ -25,6 +25,7 @@ pub enum Notice {
     ThreadExited(Tid),
     Warning(String),
     Finished(u8),
+    Halt(String),
     /// The guest is done with this real process, which has ended.
     Reap(i32),
 }

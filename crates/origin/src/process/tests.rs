@@ -155,7 +155,7 @@ fn a_child_that_never_lets_its_parent_go_halts_the_job() {
     let (mut table, other) = two_threads();
     table.fork(other, Tid(555), false, JobTime(0));
     let deadline = table.watch_stand_ins(JobTime(0)).unwrap();
-    assert_eq!(statuses(&mut table), []);
+    assert!(table.outbox.is_empty());
     table.watch_stand_ins(deadline);
-    assert_eq!(statuses(&mut table), [125]);
+    assert!(matches!(table.outbox[..], [Notice::Halt(_)]));
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_linux::calls::{SigInfo, TimerId, TimerNotice, TimerReading, TimerSetting};
+use tessellate_linux::calls::{
+    NOT_BESIDE_PARENT, SigInfo, TimerId, TimerNotice, TimerReading, TimerSetting,
+};
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{JobTime, Tid};
 
@@ -134,6 +136,9 @@ impl Table {
 
     /// A timer has one signal pending at most. Further expiries are only counted.
     fn signal_expiry(&mut self, owner: Tid, id: TimerId, count: u64, signal: i32, to: Option<Tid>) {
+        if owner != self.job {
+            self.warn(&format!("fork: a child's timer expired, and {NOT_BESIDE_PARENT}"));
+        }
         let is_new = !self.process(owner).has_signal_from(id, to);
         let timer = self.process(owner).timers.get_mut(&id).expect("it has just expired");
         timer.missed = if is_new { count - 1 } else { timer.missed + count };

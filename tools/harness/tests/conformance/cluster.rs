@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use libtest_mimic::Trial;
-use tessellate_harness::{Mode, Outcome, Run, Stats};
+use tessellate_harness::{Mode, Outcome, Run, Stats, Status};
 
 use crate::guest::Guest;
 use crate::{recovery, trial};
@@ -26,6 +26,10 @@ pub fn trials() -> Vec<Trial> {
     }
     for (case, warning) in WARNINGS {
         trials.push(trial(format!("cluster::warns::{case}"), move || warns(case, warning)));
+    }
+    for (way, status, message) in WAITING_CHILDREN {
+        let name = format!("cluster::waiting_child::{way}");
+        trials.push(trial(name, move || names_a_waiting_child(way, status, message)));
     }
     for (name, file, options) in RACES {
         trials.push(trial(format!("cluster::{name}"), move || passes_under(file, options)));
@@ -56,6 +60,25 @@ const WARNINGS: [(&str, Option<&str>); 9] = [
     ("kill_group", Some("kill")),
     ("event_descriptors", Some("timerfd_create")),
 ];
+
+/// The cases of `waiting_child.c`, with the job's status and what it must be told, if anything.
+const WAITING_CHILDREN: [(&str, i32, Option<&str>); 7] = [
+    ("poll", 125, Some("poll timed out")),
+    ("epoll_wait", 125, Some("epoll_wait timed out")),
+    ("futex", 125, Some("futex timed out")),
+    ("sigtimedwait", 125, Some("sigtimedwait timed out")),
+    ("sleep", 0, Some("a child sleeps")),
+    ("timer", 0, Some("a child's timer expired")),
+    ("harmless", 0, None),
+];
+
+fn names_a_waiting_child(way: &str, status: i32, message: Option<&str>) -> Result<()> {
+    let run = Guest::named("waiting_child.c")?.run()?.args([way]);
+    let outcome = run.under_tessellate(Mode::Spread.options("")).finish()?;
+    let is_told = message.map_or(outcome.stderr.is_empty(), |text| outcome.stderr.contains(text));
+    ensure!(outcome.status == Status::Exited(status) && is_told, "expected {message:?}: {outcome}");
+    Ok(())
+}
 
 fn small_blocks_are_set_apart() -> Result<()> {
     let guest = Guest::named("allocator_neighbours.c")?;
