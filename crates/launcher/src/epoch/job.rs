@@ -3,7 +3,7 @@
 //! Calls, replies and pokes are dealt with on the thread that brings them. What changes the job's
 //! course goes to the [supervisor](super::supervisor) as an [`Event`].
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
@@ -81,7 +81,7 @@ pub struct Job {
     bulk: Arc<BulkSender>,
     leases: Mutex<Leases>,
     watch: Watch,
-    warnings: Mutex<HashSet<String>>,
+    warnings: Mutex<Vec<String>>,
     events: Sender<Event>,
 }
 
@@ -189,9 +189,17 @@ impl Job {
     }
 
     pub fn warn(&self, text: &str) {
-        if self.warnings.lock().insert(text.into()) {
+        let mut warnings = self.warnings.lock();
+        if !warnings.iter().any(|it| it == text) {
+            warnings.push(text.into());
+            drop(warnings);
             tell_user(format_args!("warning: {text}"));
         }
+    }
+
+    /// The first warning that said that something is not supported.
+    pub fn refusal(&self) -> Option<String> {
+        self.warnings.lock().iter().find(|it| it.contains("not supported")).cloned()
     }
 
     fn on_news(&self, Up { beats, answers, figures }: Up) {

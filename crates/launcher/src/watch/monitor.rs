@@ -10,7 +10,8 @@ use tessellate_figures::Doing;
 use tessellate_origin::terminal;
 use tessellate_report::{EventKind, Live, progress_line};
 
-use super::{log, stall};
+use super::log;
+use super::stall::{self, Idleness};
 use crate::board::Board;
 use crate::tell_user;
 
@@ -20,7 +21,7 @@ const TICKS_BETWEEN_LOGS: u64 = 10;
 const TICKS_OF_STALL_TO_TELL: u64 = 35;
 
 pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
-    let mut monitor = Monitor { board, stalled_ticks: 0 };
+    let mut monitor = Monitor { board, stalled_ticks: 0, idleness: Idleness::default() };
     let watch = move || {
         for tick in 1u64.. {
             thread::sleep(TICK);
@@ -39,6 +40,7 @@ pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
 struct Monitor {
     board: Arc<Board>,
     stalled_ticks: u64,
+    idleness: Idleness,
 }
 
 impl Monitor {
@@ -53,6 +55,15 @@ impl Monitor {
             _ => {}
         }
         self.stalled_ticks = if stall.is_some() { self.stalled_ticks + 1 } else { 0 };
+        if self.idleness.has_reached(TICKS_OF_STALL_TO_TELL, &live)
+            && let Some(job) = board.job()
+            && let Some(refusal) = job.refusal()
+        {
+            job.warn(&format!(
+                "the program has been idle for {TICKS_OF_STALL_TO_TELL} s, and may be waiting for \
+                 what it was refused earlier ({refusal})"
+            ));
+        }
         board.watch.log_events();
         // A trace needs them for its symbols, even if this launcher is killed.
         board.job().filter(|job| job.is_traced()).inspect(|job| board.watch.note_files(job));

@@ -1,7 +1,7 @@
 //! Says what a stalled job is waiting for.
 
 use tessellate_figures::{Doing, LongWait};
-use tessellate_report::{Live, Node, time};
+use tessellate_report::{BUSY, Live, Node, time};
 
 use crate::board::Board;
 
@@ -15,6 +15,25 @@ pub fn diagnose(board: &Board, live: &Live) -> Option<String> {
     let wait = waits.iter().find(|it| it.doing.is_for_page() || is_deadlock);
     let reasons = [silence(&live.nodes), wait.map(|wait| describe(board, wait))];
     reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+}
+
+/// Notices a program that may be waiting for something that it was refused.
+#[derive(Default)]
+pub struct Idleness {
+    ticks: u64,
+}
+
+impl Idleness {
+    /// Whether the program has now done next to nothing for exactly `limit` ticks.
+    pub fn has_reached(&mut self, limit: u64, live: &Live) -> bool {
+        /// A loop that sleeps between looks is now and then found computing.
+        const IDLE_THREADS: f64 = 0.1;
+        let is_idle = live.state == "running"
+            && live.now(&BUSY) < IDLE_THREADS
+            && live.now(&Doing::ALL) > 0.0;
+        self.ticks = if is_idle { self.ticks + 1 } else { 0 };
+        self.ticks == limit
+    }
 }
 
 /// A node passes on the heartbeats of later ones, so the first that is silent is the likeliest cause.
@@ -43,4 +62,22 @@ fn describe(board: &Board, wait: &LongWait) -> String {
         _ => format!("page {:#x} ({location})", data.addr.page_floor().0),
     };
     format!("{thread} on {node} has waited {waited} for {what}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unbroken_idleness_is_noticed_and_only_once() {
+        let live = |doing| {
+            let mut node = Node::default();
+            (node.recent[doing], node.recent.watched_micros) = (1, 1);
+            Live { state: "running".into(), nodes: vec![node], ..Live::default() }
+        };
+        let mut idleness = Idleness::default();
+        let ticks = [Doing::Threads, Doing::Computing, Doing::Call, Doing::Sleep, Doing::Threads];
+        let noticed = ticks.map(|doing| idleness.has_reached(2, &live(doing)));
+        assert_eq!(noticed, [false, false, false, true, false]);
+    }
 }
