@@ -130,6 +130,13 @@ impl Origin {
         Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
     }
 
+    /// The pids of the real children that are running, and the CPU time of those that were waited for.
+    pub fn children(&self) -> (Vec<i32>, std::time::Duration) {
+        let table = self.0.table.lock();
+        let running = table.children.iter().filter(|(_, child)| child.is_real_and_running());
+        (running.map(|(id, _)| id.0).collect(), table.children_cpu.user + table.children_cpu.system)
+    }
+
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
         let has_one = self.0.table.lock().has_running_child();
         has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)

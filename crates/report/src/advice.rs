@@ -10,6 +10,9 @@ use crate::words::{bytes, percent, ratio, time};
 const NOTABLE: f64 = 0.1;
 
 pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
+    if let Some(why) = run.children.outweigh(run.cpu_s) {
+        return vec![format!("This run says nothing about more machines, since {why}")];
+    }
     if run.timeline.is_empty() {
         return vec!["Nothing was sampled: the run was too short, or had --no-sampling.".into()];
     }

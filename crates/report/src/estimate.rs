@@ -71,10 +71,11 @@ impl Estimate {
     }
 }
 
-/// `None` if the trial had one node, so that nothing was learnt about sharing.
+/// `None` if the trial had one node, or its work was in a child, so that nothing was learnt about sharing.
 pub fn estimate(run: &Run, machines: Machines) -> Option<Estimate> {
     let (trial_nodes, share_of_host) = (run.nodes.len() as f64, run.share_of_host());
-    if run.nodes.len() < 2 || run.timeline.is_empty() {
+    if run.nodes.len() < 2 || run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some()
+    {
         return None;
     }
     // The chance that a page was last used on another node.

@@ -20,7 +20,7 @@ pub use estimate::{Estimate, Machines, estimate};
 pub use html::{page, read};
 pub use live::{Live, progress_line, top};
 pub use metrics::metrics;
-pub use run::{BUSY, Event, EventKind, HotRow, Location, Node, Run, Traffic};
+pub use run::{BUSY, Children, Event, EventKind, HotRow, Location, Node, Run, Traffic};
 pub use summary::summary;
 pub use symbols::Symbols;
 pub use words::{bytes, time};

@@ -15,6 +15,7 @@ pub struct Run {
     pub wall_s: f64,
     /// Of the program's threads, in all epochs.
     pub cpu_s: f64,
+    pub children: Children,
     pub is_always_spread: bool,
     /// Of the last epoch.
     pub nodes: Vec<Node>,
@@ -43,6 +44,16 @@ pub struct Node {
     /// Since the epoch began, and in the last second or so.
     pub total: Totals,
     pub recent: Totals,
+}
+
+/// The processes that the program started, and theirs. They run natively on the launching machine.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Children {
+    pub cpu_s: f64,
+    /// The binary of the process that was seen to have used the most.
+    pub busiest: String,
+    pub busiest_cpu_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +122,21 @@ impl Run {
     /// How much of the time in which threads seemed to compute they really had a core.
     pub fn share_of_host(&self) -> f64 {
         (self.cpu_s / self.totals().seconds(&[Doing::Computing])).min(1.0)
+    }
+}
+
+impl Children {
+    /// What to tell the user, if they have used more CPU time than this.
+    pub fn outweigh(&self, cpu_s: f64) -> Option<String> {
+        // If the work is in many short processes, the one that was seen may be only their shell.
+        let name = if self.busiest_cpu_s > self.cpu_s / 10.0 { &self.busiest } else { "NAME" };
+        (self.cpu_s > cpu_s.max(1.0)).then(|| {
+            format!(
+                "the work is in a child process, which runs natively on the launching machine: to \
+                 spread it, add --binary {}",
+                crate::words::fit(name, usize::MAX)
+            )
+        })
     }
 }
 

@@ -165,7 +165,7 @@ impl History {
         self.started.elapsed().as_secs_f64()
     }
 
-    fn cpu_s(&self) -> f64 {
+    pub fn cpu_s(&self) -> f64 {
         self.earlier_cpu_s + self.nodes.iter().map(|it| it.0.cpu_s).sum::<f64>()
     }
 

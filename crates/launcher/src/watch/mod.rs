@@ -2,6 +2,7 @@
 //!
 //! Nothing here can hold up the job or change its course.
 
+mod children;
 mod history;
 mod log;
 mod monitor;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tessellate_figures::{Hot, Subject};
 use tessellate_origin::terminal;
-use tessellate_report::{EventKind, HotRow, Live, Machines, Node, Run, Symbols};
+use tessellate_report::{Children, EventKind, HotRow, Live, Machines, Node, Run, Symbols};
 use tessellate_trace::file::Writer;
 use tessellate_wire::Placement;
 use trace::TraceFile;
@@ -62,6 +63,7 @@ pub struct Watch {
     pub history: Arc<Mutex<History>>,
     pub trace: Arc<TraceFile>,
     symbols: Arc<Mutex<Symbols>>,
+    children: Arc<Mutex<Children>>,
     /// How many events are in the log.
     logged: Arc<Mutex<usize>>,
 }
@@ -120,6 +122,7 @@ impl Watch {
             history: Arc::new(Mutex::new(History::new(started))),
             trace: Arc::default(),
             symbols: Arc::default(),
+            children: Arc::default(),
             logged: Arc::default(),
         }
     }
@@ -176,6 +179,7 @@ impl Board {
             version: VERSION.into(),
             state: state.to_string(),
             is_always_spread: self.keeper.record().recipe.placement == Placement::Spread,
+            children: self.children(),
             nodes,
             pages: rows(Subject::Page),
             mappings: rows(Subject::Mapping),
@@ -209,6 +213,12 @@ impl Board {
         let (live, hot) = (self.glance(), self.watch.history.lock().recently_hot());
         let rows = |subject| self.watch.rows(&hot, subject, LIVE_ROWS);
         Live { pages: rows(Subject::Page), locks: rows(Subject::Lock), ..live }
+    }
+
+    fn children(&self) -> Children {
+        let (job, mut children) = (self.job(), self.watch.children.lock());
+        job.inspect(|job| children::measure(job.origin(), &mut children));
+        children.clone()
     }
 
     fn nodes(&self) -> Vec<Node> {

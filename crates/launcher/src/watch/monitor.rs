@@ -21,11 +21,17 @@ const TICKS_BETWEEN_LOGS: u64 = 10;
 const TICKS_OF_STALL_TO_TELL: u64 = 35;
 
 pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
-    let mut monitor = Monitor { board, stalled_ticks: 0, idleness: Idleness::default() };
+    let mut monitor = Monitor {
+        board,
+        stalled_ticks: 0,
+        idleness: Idleness::default(),
+        has_told_of_children: false,
+    };
     let watch = move || {
         for tick in 1u64.. {
             thread::sleep(TICK);
             let live = monitor.look();
+            monitor.look_at_children(&live);
             if tick.is_multiple_of(TICKS_BETWEEN_LOGS) {
                 log_progress(&live);
             }
@@ -41,6 +47,7 @@ struct Monitor {
     board: Arc<Board>,
     stalled_ticks: u64,
     idleness: Idleness,
+    has_told_of_children: bool,
 }
 
 impl Monitor {
@@ -68,6 +75,18 @@ impl Monitor {
         // A trace needs them for its symbols, even if this launcher is killed.
         board.job().filter(|job| job.is_traced()).inspect(|job| board.watch.note_files(job));
         Live { stall, ..live }
+    }
+
+    /// A wrapper such as `time` does almost nothing itself, unlike a program that reads from `gzip`.
+    fn look_at_children(&mut self, live: &Live) {
+        const TIMES_AS_MUCH: f64 = 10.0;
+        let (children, cpu_s) = (self.board.children(), self.board.watch.history.lock().cpu_s());
+        if let Some(why) = children.outweigh(TIMES_AS_MUCH * cpu_s)
+            && live.nodes.len() > 1
+            && !std::mem::replace(&mut self.has_told_of_children, true)
+        {
+            tell_user(format_args!("warning: {why}"));
+        }
     }
 
     /// A child writes to the terminal behind our back, so it has it to itself.

@@ -162,6 +162,23 @@ fn a_deadlocked_program_is_told_which_lock() {
 }
 
 #[test]
+fn work_behind_a_wrapper_is_named_and_not_estimated() {
+    let scratch = TempDir::new().unwrap();
+    let (job_dir, said) = (path(&scratch, "job"), path(&scratch, "said"));
+    let mut command = Command::new(TESSELLATE);
+    command.args(["run", "--nodes", "2", "--job-dir", &job_dir, "--"]);
+    // The work is in a grandchild, which must not outlive the test.
+    command.args(["sh", "-c", "sh -c 'setpriv --pdeathsig KILL sha512sum /dev/zero; true'; true"]);
+    let _launcher = Owned(command.stderr(fs::File::create(&said).unwrap()).spawn().unwrap());
+    eventually("a warning", || {
+        fs::read_to_string(&said).unwrap().contains("--binary sha512sum").then_some(())
+    });
+    assert!(report(&job_dir)["estimate"].is_null());
+    let summary = tessellate(["report", &job_dir]).stdout;
+    assert!(summary.contains("sha512sum") && !summary.contains("gain"), "{summary}");
+}
+
+#[test]
 fn a_report_says_when_threads_were_spread_and_gathered() {
     let scratch = TempDir::new().unwrap();
     let job_dir = path(&scratch, "job");
