@@ -13,9 +13,9 @@ use crate::commit::{self, Opened};
 use crate::control::{Control, State};
 use crate::epoch::{self, End, Job, Mishap};
 use crate::pool::{Member, Name, Pool};
-use crate::record::Deposed;
+use crate::record::{Deposed, Standing};
 use crate::signals::{self, StopRule};
-use crate::{Recipe, tell_user};
+use crate::{Recipe, tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
 const FRUITLESS_EPOCHS: u32 = 30;
@@ -145,10 +145,18 @@ impl Driver {
 
     /// No thread runs and no file is being written, so a successor has nothing to wait for.
     fn step_down(&self) -> Error {
-        let left = self.host.iter().try_for_each(Host::leave);
-        let stepped =
-            self.board.keeper.update(|record| drop(record.holder.take_if(|_| left.is_ok())));
-        match stepped.and(left) {
+        let (keeper, host) = (&self.board.keeper, self.host.as_ref().expect("it can be stopped"));
+        // After this, no commit that is still under way can succeed.
+        let closed = keeper.update(|record| record.standing = record.standing.successor());
+        let undone = closed.and_then(|record| match record.standing {
+            Standing { saved: Some(_), .. } => Ok(()),
+            Standing { epoch, .. } => {
+                host.start_afresh(epoch, warn_user).context("the job's files are not undone")
+            }
+        });
+        let left = host.leave();
+        let stepped = keeper.update(|record| drop(record.holder.take_if(|_| left.is_ok())));
+        match stepped.and(left).and(undone) {
             Err(error) if error.is::<Deposed>() => return error,
             Err(error) => tell_user(format_args!("warning: while stopping: {error:#}")),
             Ok(()) => {}

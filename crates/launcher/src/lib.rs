@@ -41,6 +41,10 @@ pub const VERSION: &str = env!("TESSELLATE_VERSION");
 /// The exit status for Tessellate's own failures.
 pub const OWN_FAILURE: u8 = 125;
 
+fn warn_user(text: &str) {
+    tell_user(format_args!("warning: {text}"));
+}
+
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
     use std::io::Write;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tessellate_origin::{Host, Settings};
 
 use crate::board::Board;
@@ -13,10 +13,11 @@ use crate::control::{JobDir, State};
 use crate::driver::Driver;
 use crate::pool::Pool;
 use crate::record::{self, JobRecord, Keeper};
+use crate::resume::Unrestorable;
 use crate::signals::{STOPPED, StopRule, Stopped};
 use crate::stats::StatsFile;
 use crate::watch::Watchers;
-use crate::{OWN_FAILURE, Site, tell_user};
+use crate::{OWN_FAILURE, Site, tell_user, warn_user};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
 pub struct Outlets {
@@ -51,6 +52,12 @@ impl Outlets {
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool).and_then(|opened| {
             let host = host(site, keeper)?;
+            let standing = keeper.record().standing;
+            if let Some(host) = host.as_ref().filter(|_| site.is_rerun && standing.saved.is_none())
+            {
+                let undone = host.start_afresh(standing.epoch, warn_user);
+                undone.context("cannot undo what the last run did").map_err(Unrestorable)?;
+            }
             let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
             Driver::new(pool, board.clone(), host, control.clone(), stop_rule).drive(opened)

@@ -91,7 +91,8 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     Claim::make(register, (version, record), nodes, site).map(Takeover::Won)
 }
 
-/// Goes on with the job that this same command left, on the nodes that it has now.
+/// Goes on with the job that this same command left, on the nodes that it has now. Without a
+/// checkpoint, that is to undo its files and start afresh.
 pub(crate) fn rerun(
     outlets: Outlets,
     register: Register,
@@ -99,12 +100,19 @@ pub(crate) fn rerun(
     now: Recipe,
     site: &Site,
 ) -> Result<u8> {
-    let recipe = &mut record.recipe;
-    (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
-    recipe.checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
-    recipe.rerun_children = now.rerun_children;
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
-    tell_user(format_args!("going on from {}, in {job_dir}", record.standing.checkpoint()));
+    let recipe = &mut record.recipe;
+    let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
+    if let Some(saved) = record.standing.saved {
+        (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
+        (recipe.checkpoint_every, recipe.rerun_children) = (checkpoint_every, now.rerun_children);
+        tell_user(format_args!("going on from {}, in {job_dir}", saved.checkpoint));
+    } else {
+        *recipe = Recipe { checkpoint_every, nodes: recipe.nodes.clone(), ..now.clone() };
+        // Nothing on the former nodes is needed, so they need not be there.
+        record.standing.rolls.clear();
+        tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
+    }
     let site = &Site { is_rerun: true, ..site.clone() };
     let outcome = Claim::make(register, (version, record), now.nodes, site)?.lead(outlets, site);
     outcome.map_err(|error| match error.is::<Unrestorable>() {

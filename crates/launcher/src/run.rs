@@ -55,7 +55,7 @@ enum Way {
     Unfinished(Version, Box<JobRecord>),
 }
 
-/// Clears up after an earlier job, unless it has a checkpoint to go on from.
+/// Clears up after an earlier job, unless it has a checkpoint to go on from or files to undo.
 fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     if let Some(entry) = register.read()?
         && record::was_finished_by_another_build(&entry.bytes)
@@ -65,13 +65,18 @@ fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     let Some(found) = record::read(register)? else { return Ok(Way::Clear(Version::NONE)) };
     let (version, earlier) = record::await_vacancy(register, found)?
         .context("another job is running with that record")?;
-    if earlier.standing.saved.is_some() && earlier.exit_status.is_none() {
+    if earlier.recipe.checkpoint_every.is_some() && earlier.exit_status.is_none() {
+        if earlier.recipe.identity() == recipe.identity() {
+            return Ok(Way::Unfinished(version, earlier.into()));
+        }
         ensure!(
-            earlier.recipe.identity() == recipe.identity(),
+            earlier.standing.saved.is_none(),
             "the record holds another command's unfinished job: finish that with `tessellate \
              resume`, or choose another --job-dir"
         );
-        return Ok(Way::Unfinished(version, earlier.into()));
+        if earlier.holder.is_some() {
+            tell_user("warning: another command was cut short here, and its files are not undone");
+        }
     }
     if let Some(job_dir) = &site.job_dir {
         let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));

@@ -12,11 +12,11 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
-use tessellate_types::Epoch;
+use tessellate_types::{Epoch, JobTime, Tid};
 
 use crate::files::Files;
 use crate::image::{OriginImage, ProcessImage, Sink, Source, VERSION};
-use crate::streams::{HeldOutput, SavedInput};
+use crate::streams::{HeldOutput, ReplayedInput, SavedInput};
 use crate::undo::{self, FilesCut, Tracker};
 use crate::{Events, Host, Origin};
 
@@ -63,6 +63,35 @@ impl Cut {
         let Cut { process, inputs, .. } = self;
         Ok(OriginImage { version: VERSION, process, files, outputs, inputs })
     }
+}
+
+impl Host {
+    /// Undoes a job that has no checkpoint, so that its command can be run as for the first time.
+    /// As with [`Origin::restore`], any origin must have retired, and it can be tried again.
+    pub fn start_afresh(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
+        let fence = Arc::new(self.raise_fence(epoch)?);
+        undo::Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))?;
+        Ok(ReplayedInput::forget_all(&fence)?)
+    }
+}
+
+/// With no program running, there is nothing to tell of but warnings.
+struct NoProgram(fn(&str));
+
+impl Events for NoProgram {
+    fn now(&self) -> JobTime {
+        JobTime::default()
+    }
+
+    fn poke(&self, _: Tid) {}
+
+    fn thread_exited(&self, _: Tid) {}
+
+    fn warn(&self, text: &str) {
+        self.0(text);
+    }
+
+    fn finished(&self, _: u8) {}
 }
 
 impl Origin {

@@ -55,7 +55,7 @@ impl Files {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         let is_passed = || host.given.passed(file.inode).is_some();
         if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {
-            tracker.irreversible("has read from a terminal or a socket".into())?;
+            tracker.unrepeatable("has read from a terminal or a socket".into())?;
         }
         Ok(())
     }
@@ -69,7 +69,7 @@ impl Files {
             FileType::Fifo if host.given.passed(file.inode).is_none() => {
                 if let Some(name) = Location::of(file) {
                     file.named_pipe.get_or_init(|| self.named_pipes.open());
-                    tracker.irreversible(format!("has used the named pipe {}", name.display()))?;
+                    tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
                 }
             }
             _ => {}

@@ -19,6 +19,7 @@ use crate::start_thread;
 use crate::undo::Fence;
 
 /// What a pipe holds.
+const WAS_TAKEN: &str = "taken-";
 const PIECE: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -56,6 +57,12 @@ struct State {
 }
 
 impl ReplayedInput {
+    /// For when the job's command is to be run again, and with it whatever wrote its input.
+    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
+        let marks = fence.list(WAS_TAKEN)?;
+        marks.iter().try_for_each(|it| std::fs::remove_file(fence.own(format!("{WAS_TAKEN}{it}"))))
+    }
+
     /// What an earlier launcher took is gone with it, which matters if the guest could read on.
     pub fn new(
         number: i32,
@@ -64,7 +71,7 @@ impl ReplayedInput {
         saved: SavedInput,
         is_open: bool,
     ) -> Result<Arc<ReplayedInput>> {
-        let mark = fence.own(format!("taken-{number}"));
+        let mark = fence.own(format!("{WAS_TAKEN}{number}"));
         let was_taken = File::options().create(true).write(true).truncate(false).open(mark)?;
         fence.sync_directory()?;
         let has_ended = saved.is_exhausted || !is_open;

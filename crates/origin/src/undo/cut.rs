@@ -1,7 +1,6 @@
 //! Taking the files' part of a checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
@@ -167,7 +166,7 @@ impl Ledger {
         self.log = log;
         let touched = std::mem::take(&mut self.touched);
         self.unsynced.extend(touched.iter().filter_map(|name| name.parent()).map(Location::from));
-        (self.child_ran, self.is_irreversible) = (false, false);
+        (self.child_ran, self.is_irreversible, self.is_unrepeatable) = (false, false, false);
     }
 }
 
@@ -179,10 +178,7 @@ impl FilesCut {
             file.state.lock().stop_saving();
             self.changed.pop();
         }
-        // Those that have gone, or that we may not read, cannot be synced.
-        for directory in self.unsynced.iter().filter_map(|it| File::open(it.join(".")).ok()) {
-            self.tracker.fence.sync(&directory)?;
-        }
+        self.tracker.fence.sync_directories(&self.unsynced)?;
         for (location, identity) in self.image.inputs.iter_mut().filter(|_| self.may_hash) {
             identity.add_hash(location);
             if let Some(known) = self.tracker.ledger.lock().inputs.get_mut(location) {

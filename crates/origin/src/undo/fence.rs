@@ -4,6 +4,7 @@
 //! that lead through it. A successor removes the link first of all. No clock is involved: the
 //! kernel checks the epoch, in the same call that makes the change.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
@@ -11,6 +12,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tessellate_types::Epoch;
+
+use super::Location;
 
 const PREFIX: &str = "epoch-";
 const FINISHED: &str = "finished";
@@ -91,6 +94,11 @@ impl Fence {
 
     pub fn sync_directory(&self) -> io::Result<()> {
         if self.is_durable { File::open(&self.directory)?.sync_all() } else { Ok(()) }
+    }
+
+    /// Those that have gone, or that we may not read, cannot be synced.
+    pub fn sync_directories(&self, paths: &BTreeSet<Location>) -> io::Result<()> {
+        paths.iter().flat_map(|path| File::open(path.join("."))).try_for_each(|it| self.sync(&it))
     }
 
     /// From now on nobody rolls the job back.

@@ -34,6 +34,7 @@ pub struct Ledger {
     pub inputs: BTreeMap<Location, Identity>,
     pub child_ran: bool,
     pub is_irreversible: bool,
+    pub is_unrepeatable: bool,
     pub is_saving: bool,
     /// How many bytes each segment had in use at first, and those with under half of that left.
     pub segments: BTreeMap<Segment, u64>,
@@ -55,6 +56,7 @@ impl Ledger {
             inputs: BTreeMap::new(),
             child_ran: false,
             is_irreversible: false,
+            is_unrepeatable: false,
             is_saving: false,
             segments: BTreeMap::new(),
             sparse: BTreeSet::new(),

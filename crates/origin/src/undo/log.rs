@@ -28,6 +28,8 @@ pub enum Record {
     Child(String),
     /// The job did this, which cannot be undone.
     Irreversible(String),
+    /// The job did this to a stream, which only running its whole command again can repeat.
+    Unrepeatable(String),
 }
 
 pub struct Log {
@@ -108,6 +110,15 @@ pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
     replace(fence, FLOOR, &frame(&mark))?;
     for name in fence.list(PREFIX)?.into_iter().filter(|name| *name < mark.to_string()) {
         fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
+    }
+    Ok(())
+}
+
+/// For when all of it has been undone. The newest go first, so that what a crash leaves is true.
+pub fn discard_all(fence: &Fence) -> Result<()> {
+    for name in fence.list(PREFIX)?.into_iter().rev() {
+        fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
+        fence.sync_directory()?;
     }
     Ok(())
 }

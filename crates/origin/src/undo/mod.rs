@@ -91,10 +91,12 @@ impl Tracker {
         ledger.known(inode).is_some_and(|file| ledger.kept.has_link(file.key))
     }
 
-    pub fn irreversible(&self, what: String) -> Result<(), Errno> {
+    pub fn unrepeatable(&self, what: String) -> Result<(), Errno> {
         self.or_halt(|| {
             let mut ledger = self.ledger.lock();
-            ledger.irreversible(what);
+            if !std::mem::replace(&mut ledger.is_unrepeatable, true) {
+                ledger.log.add(Record::Unrepeatable(what));
+            }
             ledger.log.flush()
         })
     }

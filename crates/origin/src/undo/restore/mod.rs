@@ -55,6 +55,27 @@ impl<'a> Plan<'a> {
         fence: &'a Arc<Fence>,
         image: Option<&'a SavedFiles>,
     ) -> Result<Plan<'a>> {
+        Plan::of_log(host, fence, image, |_| true)
+    }
+
+    /// Returns the files to how the job first found them, and forgets that it ever ran.
+    pub fn undo_everything(host: &Host, fence: &Arc<Fence>, events: Arc<dyn Events>) -> Result<()> {
+        let plan = Plan::of_log(host, fence, None, |it| !matches!(it, Record::Unrepeatable(_)))?;
+        let restored = plan.carry_out(None, events)?;
+        let tracker = restored.tracker.clone();
+        restored.finish()?;
+        let directories = std::mem::take(&mut tracker.ledger.lock().unsynced);
+        fence.sync_directories(&directories)?;
+        log::discard_all(fence)?;
+        Ok(kept::Kept::new(fence.clone()).discard_before(Mark::default())?)
+    }
+
+    fn of_log(
+        host: &'a Host,
+        fence: &'a Arc<Fence>,
+        image: Option<&'a SavedFiles>,
+        matters: fn(&Record) -> bool,
+    ) -> Result<Plan<'a>> {
         let mark = image.map_or(Mark::default(), |image| image.mark);
         let floor = log::floor(fence)?;
         ensure!(floor <= Some(mark), "the job's files have been committed at a later checkpoint");
@@ -63,7 +84,7 @@ impl<'a> Plan<'a> {
         let saved = image.into_iter().flat_map(|image| image.files.clone());
         let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
         let mut child_ran = false;
-        for record in log::seal_since(fence, mark)? {
+        for record in log::seal_since(fence, mark)?.into_iter().filter(matters) {
             match record {
                 Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
                 Record::File(key, saved) => {
@@ -75,7 +96,7 @@ impl<'a> Plan<'a> {
                     "since its last checkpoint the job has run {program}, whose effects cannot be \
                      undone; if it is safe to run again, say so with --rerun-children"
                 ),
-                Record::Irreversible(what) => {
+                Record::Irreversible(what) | Record::Unrepeatable(what) => {
                     bail!("since its last checkpoint the job {what}, which cannot be undone")
                 }
             }

@@ -104,9 +104,26 @@ fn after_a_stop_with_no_checkpoint_new_input_is_read_afresh() {
     if desk.status()["checkpoints_committed"] != 0 {
         return desk.assert_refuses(&again, &["standard input was a pipe"]);
     }
-    let left = desk.read("log");
+    assert!(!desk.path("log").exists(), "the stop did not undo the job's files");
+    // Once they are undone, they are no longer the job's.
+    desk.write("log", "mine\n");
     desk.succeed(&again);
-    assert_eq!(desk.read("log"), left + "two\n");
+    assert_eq!(desk.read("log"), "mine\ntwo\n");
+}
+
+#[test]
+fn a_run_that_was_killed_before_any_checkpoint_is_undone_by_the_next() {
+    let desk = Desk::new();
+    desk.succeed("mkfifo named; echo old | tee log out > doomed");
+    let program = "bash -c 'read; read other < named; read old < doomed; : > doomed; \
+                   echo $old $other; while echo $REPLY >> log; [ $REPLY = one ]; do :; done'";
+    let line = |word| format!("echo {word} > named & echo {word} | {RUN} -n 2 -- {program} >> out");
+    let first = crate::support::Owned(desk.shell(&line("one")).spawn().unwrap());
+    desk.await_progress(2);
+    signal(desk.launcher(), Signal::KILL);
+    desk.assert_ends(first, 137);
+    desk.succeed(&line("two"));
+    assert_eq!([desk.read("log"), desk.read("out")], ["old\ntwo\n", "old\nold two\n"]);
 }
 
 #[test]
@@ -136,6 +153,8 @@ fn no_checkpoint_holds_a_child_that_the_signal_killed() {
     desk.assert_ends(launcher, 143);
     assert_eq!(desk.status()["checkpoints_committed"], 0);
     desk.await_no_process();
+    // Nobody knows what the child wrote, so to start afresh could repeat that.
+    desk.assert_refuses(&format!("{RUN} -n 2 -- {program}"), &["--rerun-children"]);
 }
 
 #[test]
