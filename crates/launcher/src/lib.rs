@@ -4,6 +4,7 @@
 //! and pokes from it, and knows where each thread is.
 //!
 //! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
+//!   `remove` discards one.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
 //! - `signals` go to the program, or stop the job until its command is run again.
@@ -20,6 +21,7 @@ mod options;
 mod outlets;
 mod pool;
 mod record;
+mod remove;
 mod resume;
 mod run;
 mod signals;
@@ -30,6 +32,7 @@ pub use control::{
     NodeStatus, State, Status, checkpoint, drain, join, live, migrate, report, status,
 };
 pub use options::{Nodes, Recipe, Site};
+pub use remove::remove;
 pub use resume::{Resumption, Source, resume};
 pub use run::run;
 pub use signals::{STOPPED, Stopped};

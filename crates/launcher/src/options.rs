@@ -85,3 +85,22 @@ pub struct Site {
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
 }
+
+impl Site {
+    /// With no directory, and nothing asked for.
+    pub fn new(credentials: fn(Option<&Path>) -> Result<Credentials>) -> Site {
+        Site {
+            job_dir: None,
+            record: None,
+            stats: None,
+            watching: crate::Watching::default(),
+            rerun_children: false,
+            output_received: None,
+            keep_new_files: false,
+            stop_signals: Vec::new(),
+            output_is_log: false,
+            is_rerun: false,
+            credentials,
+        }
+    }
+}

@@ -116,7 +116,7 @@ pub(crate) fn rerun(
     let site = &Site { is_rerun: true, ..site.clone() };
     let outcome = Claim::make(register, (version, record), now.nodes, site)?.lead(outlets, site);
     outcome.map_err(|error| match error.is::<Unrestorable>() {
-        true => anyhow!("{error:#}; to start afresh, remove {job_dir}"),
+        true => anyhow!("{error:#}; to start afresh, run `tessellate remove {job_dir}`"),
         false => error,
     })
 }

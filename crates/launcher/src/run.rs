@@ -72,7 +72,7 @@ fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
         ensure!(
             earlier.standing.saved.is_none(),
             "the record holds another command's unfinished job: finish that with `tessellate \
-             resume`, or choose another --job-dir"
+             resume`, discard it with `tessellate remove`, or choose another --job-dir"
         );
         if earlier.holder.is_some() {
             tell_user("warning: another command was cut short here, and its files are not undone");
@@ -81,7 +81,7 @@ fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     if let Some(job_dir) = &site.job_dir {
         let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
         let stores = earlier.stores.iter().filter(|name| pool::is_local(name));
-        stores.for_each(|name| Store::demolish(&job_dir.join(name), earlier.job));
+        stores.for_each(|name| Store::demolish(&job_dir.join(name)));
     }
     Ok(Way::Clear(version))
 }

@@ -74,8 +74,8 @@ impl Store {
     }
 
     /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
-    pub fn demolish(path: &Path, job: JobId) {
-        Directory(path.into()).demolish(job);
+    pub fn demolish(path: &Path) {
+        Directory(path.into()).demolish();
     }
 
     pub fn machine(&self) -> &Machine {

@@ -50,6 +50,7 @@ fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(arguments) => return run::run(*arguments),
         Command::Resume(arguments) => return run::resume(*arguments),
+        Command::Remove { job_dir } => run::remove(&job_dir)?,
         Command::Node { listen, key, store, machine } => {
             serve(&listen, &key, store.as_deref(), machine)?
         }

@@ -31,14 +31,10 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         job_dir: absolute(&arguments.job_dir)?,
         record: arguments.record.clone(),
         stats: arguments.stats.clone(),
-        rerun_children: false,
-        output_received: None,
-        keep_new_files: false,
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
         output_is_log: arguments.stopping.output_is_log(),
-        is_rerun: false,
-        credentials: credentials_from,
+        ..Site::new(credentials_from)
     };
     let is_one_of_many = binary.is_some();
     let recipe = recipe(arguments, binary)?;
@@ -81,8 +77,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
         output_is_log: arguments.stopping.output_is_log(),
-        is_rerun: false,
-        credentials: credentials_from,
+        ..Site::new(credentials_from)
     };
     let local =
         |count| Nodes::Local { count, cores_each: arguments.cores_per_node, slow_link: None };
@@ -98,6 +93,16 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         },
     };
     tessellate_launcher::resume(&resumption, &site)
+}
+
+pub fn remove(job_dir: &Path) -> Result<()> {
+    let job_dir = path::absolute(job_dir)?;
+    tessellate_launcher::remove(&Site {
+        job_dir: Some(job_dir.clone()),
+        ..Site::new(credentials_from)
+    })?;
+    venue::tidy_above(&job_dir);
+    Ok(())
 }
 
 /// An abort would read as the program's own SIGABRT.

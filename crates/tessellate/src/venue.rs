@@ -69,6 +69,11 @@ pub fn discard(job_dir: &Path) {
     // Half of a record must never be found under its name.
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
     let _ = fs::rename(job_dir, &doomed).and_then(|()| fs::remove_dir_all(&doomed));
+    tidy_above(job_dir);
+}
+
+/// Removes the directory of default job directories, if this was its last.
+pub fn tidy_above(job_dir: &Path) {
     let _ = job_dir.parent().filter(|it| it.ends_with(DEFAULT_JOB_DIRS)).map(fs::remove_dir);
 }
 

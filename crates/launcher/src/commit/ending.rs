@@ -66,12 +66,18 @@ fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
     if record.recipe.checkpoint_every.is_some() {
         // If the record does not say that the job is over, local stores must stay to say so.
         let stay = record.stores.iter().filter(|name| recorded.is_err() || !pool::is_local(name));
-        ask_briefly::<()>(pool, &record, stay, Routine::Forget);
+        forget(pool, &record, stay.collect());
     }
     if recorded.is_ok() {
-        pool.clean(record.job);
+        pool.clean();
     }
     Ok(())
+}
+
+/// Empties these stores of the job for good. Returns those that did not answer.
+pub fn forget<'a>(pool: &Pool, record: &JobRecord, stores: Vec<&'a Name>) -> Vec<&'a Name> {
+    let answers = ask_briefly::<()>(pool, record, stores.iter().copied(), Routine::Forget);
+    stores.into_iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|it| it.0).collect()
 }
 
 /// Whether some store knows that the job is over, though its record may not.

@@ -9,7 +9,7 @@ mod salvage;
 mod scribe;
 
 pub use bulk::Stored;
-pub use ending::{conclude, conclude_for_another, is_closed};
+pub use ending::{conclude, conclude_for_another, forget, is_closed};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use opening::{Opened, begin, reopen};
 pub use roll_call::identify;

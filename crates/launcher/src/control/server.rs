@@ -21,6 +21,7 @@ use crate::board::{Board, Wish};
 use crate::{Nodes, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
+const UNDO: &str = "undo-";
 
 pub struct JobDir(Directory);
 
@@ -55,7 +56,21 @@ impl JobDir {
     }
 
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
-        job_dir.join(format!("undo-{:016x}", job.0))
+        job_dir.join(format!("{UNDO}{:016x}", job.0))
+    }
+
+    /// Removes the undo directories, and what a launcher leaves for other commands.
+    pub fn clear(job_dir: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(job_dir)? {
+            let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
+            let id = name.to_str().and_then(|name| name.strip_prefix(UNDO));
+            if id.is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok()) {
+                fs::remove_dir_all(path)?;
+            } else if name == SOCKET || name == LAST_STATUS {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// For whoever holds the record. It takes the socket from any earlier launcher.

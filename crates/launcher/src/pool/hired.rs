@@ -11,7 +11,6 @@ use anyhow::{Result, bail, ensure};
 use tessellate_hosts::{Access, Crew, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
 use tessellate_store::Store;
-use tessellate_types::JobId;
 
 use super::Name;
 use super::local::{self, is_local};
@@ -92,11 +91,11 @@ impl Hired {
     }
 
     /// Ends the daemons, and removes their stores from the job's directory.
-    pub fn clean(self, job: JobId) {
+    pub fn clean(self) {
         drop(self.crew);
         let Some(job_dir) = self.job_dir else { return };
         let shared = self.addresses.keys().filter(|name| is_local(name));
-        shared.for_each(|name| Store::demolish(&job_dir.join(name), job));
+        shared.for_each(|name| Store::demolish(&job_dir.join(name)));
     }
 
     fn check_addresses(&self, names: &[Name]) -> Result<()> {

@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use tessellate_net::Credentials;
 use tessellate_node::LocalDaemon;
 use tessellate_store::Store;
-use tessellate_types::JobId;
 
 use super::scratch::Scratch;
 use super::{Name, cores};
@@ -85,10 +84,10 @@ impl Locals {
         Some(self.daemons.get(name)?.address.to_string())
     }
 
-    pub fn clean(&mut self, job: JobId) {
+    pub fn clean(&mut self) {
         for (name, daemon) in std::mem::take(&mut self.daemons) {
             drop(daemon);
-            Store::demolish(&self.parent.as_ref().expect("it has a store").join(name), job);
+            Store::demolish(&self.parent.as_ref().expect("it has a store").join(name));
         }
     }
 

@@ -12,12 +12,11 @@ use std::path::Path;
 
 use anyhow::Result;
 use tessellate_net::{Credentials, SlowLink};
-use tessellate_types::JobId;
 
 use crate::{Nodes, Site};
 use hired::Hired;
 use local::Locals;
-pub use local::is_local;
+pub use local::{is_local, stores_in};
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
@@ -197,9 +196,9 @@ impl Pool {
     }
 
     /// Ends the daemons that it started, and removes the stores in the job's directory.
-    pub fn clean(&mut self, job: JobId) {
-        self.locals.clean(job);
-        self.hired.take().into_iter().for_each(|hired| hired.clean(job));
+    pub fn clean(&mut self) {
+        self.locals.clean();
+        self.hired.take().into_iter().for_each(Hired::clean);
     }
 }
 

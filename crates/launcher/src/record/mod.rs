@@ -5,8 +5,8 @@ mod keeper;
 mod takeover;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use tessellate_types::{Block, JobId};
 
 pub use holder::Holder;
 pub use keeper::{Deposed, Keeper};
-pub use takeover::{Predecessor, await_vacancy, read};
+pub use takeover::{Predecessor, await_vacancy, falls_silent, read};
 
 use crate::pool::Name;
 use crate::{Recipe, Site, VERSION};
@@ -68,6 +68,15 @@ pub fn leave_pointer(site: &Site) -> Result<()> {
         fs::write(job_dir.join(POINTER), url).context("cannot write in the job's directory")?;
     }
     Ok(())
+}
+
+pub fn is_in(job_dir: &Path) -> bool {
+    [SUBDIRECTORY, POINTER].iter().any(|name| job_dir.join(name).exists())
+}
+
+pub fn clear(job_dir: &Path) -> io::Result<()> {
+    let _ = fs::remove_file(job_dir.join(POINTER));
+    if is_in(job_dir) { fs::remove_dir_all(job_dir.join(SUBDIRECTORY)) } else { Ok(()) }
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -44,6 +44,14 @@ pub fn read(register: &Register) -> Result<Option<(Version, JobRecord)>> {
     Ok(Some((entry.version, decode(&entry.bytes).context("cannot read the job's record")?)))
 }
 
+/// For a record that cannot be understood: whether it goes unwritten for as long as a dead one's.
+pub fn falls_silent(register: &Register) -> bool {
+    let version = || register.read().ok().flatten().map(|entry| entry.version);
+    let before = version();
+    thread::sleep(SILENCE);
+    version() == before
+}
+
 /// Returns the record once no launcher seems to hold it, or `None` as soon as one shows itself.
 pub fn await_vacancy(
     register: &Register,

@@ -86,15 +86,20 @@ impl Directory {
     }
 
     /// Removes what is ours, for when no job will use the store again.
-    pub fn demolish(&self, job: JobId) {
-        let _ = [self.job(job).path, self.0.join(DRAFTS)].map(fs::remove_dir_all);
+    pub fn demolish(&self) {
+        let shelves = self.jobs().into_iter().flatten().map(|job| self.job(job).path);
+        shelves.chain([self.0.join(DRAFTS)]).for_each(|path| _ = fs::remove_dir_all(path));
         let _ = fs::remove_file(self.0.join(IDENTITY)).and_then(|()| fs::remove_dir(&self.0));
     }
 
-    pub fn marked_jobs(&self) -> io::Result<Vec<JobId>> {
+    fn jobs(&self) -> io::Result<impl Iterator<Item = JobId>> {
         let names = fs::read_dir(&self.0)?.flatten().map(|entry| entry.file_name());
-        let jobs = names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok().map(JobId));
-        Ok(jobs.filter(|&job| self.job(job).ledger().is_ok_and(|it| it.mark.is_some())).collect())
+        Ok(names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok().map(JobId)))
+    }
+
+    pub fn marked_jobs(&self) -> io::Result<Vec<JobId>> {
+        let is_marked = |&job: &JobId| self.job(job).ledger().is_ok_and(|it| it.mark.is_some());
+        Ok(self.jobs()?.filter(is_marked).collect())
     }
 
     pub fn open(&self, segment: Segment) -> io::Result<File> {

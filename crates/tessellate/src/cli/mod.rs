@@ -30,6 +30,12 @@ The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellat
     Run(Box<RunArguments>),
     /// Finish a job whose launcher is gone, from its last committed checkpoint
     Resume(Box<ResumeArguments>),
+    /// Discard a stopped or halted job and its checkpoints. The files that it wrote stay
+    Remove {
+        /// The job's --job-dir
+        #[arg(value_name = "DIR")]
+        job_dir: PathBuf,
+    },
     /// Serve as a node, for whoever holds the key
     Node {
         #[arg(long, value_name = "ADDR:PORT", value_parser = values::address)]

@@ -22,7 +22,7 @@ fn store(bank: &Bank, node: usize) -> PathBuf {
     format!("{}/node-{node}", bank.job_dir).into()
 }
 
-fn segments(store: &Path) -> Vec<PathBuf> {
+pub fn segments(store: &Path) -> Vec<PathBuf> {
     let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
     let is_segment = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().contains('-');
     list(store).flat_map(|job| list(&job)).filter(is_segment).collect()

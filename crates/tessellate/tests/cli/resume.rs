@@ -17,6 +17,7 @@ use tessellate_record::{Directory, Record};
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{WORKER, signal};
+use crate::recovery::segments;
 use crate::support::{Daemon, Owned, TESSELLATE, assert_refused, eventually, tessellate};
 
 #[test]
@@ -67,6 +68,24 @@ fn a_store_is_known_by_its_disk_and_not_by_its_address() {
     signal(bank.pid(0, WORKER), Signal::KILL);
     bank.await_recoveries(1);
     bank.close();
+}
+
+#[test]
+fn a_job_that_is_removed_leaves_nothing_but_its_own_files() {
+    let machines = Machines::start(2);
+    for nodes in ["--nodes 2".into(), machines.hosts(0..2)] {
+        let mut bank = Bank::open(&format!("{nodes} {BY_HAND}"));
+        bank.order("checkpoint");
+        assert_refused(&tessellate(["remove", &bank.job_dir]), 125, &["running"]);
+        bank.kill_launcher();
+        fs::write(format!("{}/notes", bank.job_dir), "the user's").unwrap();
+        bank.order("remove");
+        let left = fs::read_dir(&bank.job_dir).unwrap().map(|it| it.unwrap().file_name());
+        assert_eq!(Vec::from_iter(left), ["notes"]);
+        assert!(bank.audits() > 0);
+        assert_refused(&tessellate(["remove", &bank.job_dir]), 125, &["no job"]);
+    }
+    assert!(machines.daemons.iter().all(|daemon| segments(daemon.store.path()).is_empty()));
 }
 
 #[test]
