@@ -29,7 +29,8 @@ pub struct Board {
     orders: Mutex<VecDeque<Arc<Order>>>,
     /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
     signals: Mutex<Signals>,
-    told_to_stop: OnceLock<Instant>,
+    /// When, and the status to exit with.
+    told_to_stop: OnceLock<(Instant, u8)>,
 }
 
 /// The present epoch, or else the last.
@@ -137,8 +138,17 @@ impl Board {
     }
 
     /// False if it had begun already.
-    pub fn begin_stopping(&self) -> bool {
-        self.told_to_stop.set(Instant::now()).is_ok()
+    pub fn begin_stopping(&self, status: u8) -> bool {
+        self.told_to_stop.set((Instant::now(), status)).is_ok()
+    }
+
+    pub fn status_after_stop(&self) -> Option<u8> {
+        self.told_to_stop.get().map(|&(_, status)| status)
+    }
+
+    /// Whether a signal that comes now is another than the one that began the stop.
+    pub fn has_long_been_stopping(&self) -> bool {
+        self.told_to_stop.get().is_some_and(|(told, _)| told.elapsed() > SIGNAL_SPREAD)
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -148,7 +158,7 @@ impl Board {
     /// The signal that stops us may have killed a child of the program's, or whoever was writing its
     /// input. What the program made of that must not be kept: it may take half an input for all.
     pub fn check_bystanders(&self, origin: &Origin) -> anyhow::Result<()> {
-        let Some(&told) = self.told_to_stop.get() else { return Ok(()) };
+        let Some(&(told, _)) = self.told_to_stop.get() else { return Ok(()) };
         let since = told - SIGNAL_SPREAD;
         ensure!(!origin.has_had_child_since(since), "the signal may have reached a child process");
         ensure!(!origin.may_have_lost_pipe_since(since), "the signal may have cut a pipe short");
@@ -159,6 +169,11 @@ impl Board {
         let mut signals = self.signals.lock();
         signals.sent.push_back(signal);
         self.job().inspect(|job| job.origin().signal(signal));
+    }
+
+    /// Those that have been passed on since the last checkpoint.
+    pub fn recent_signals(&self) -> Vec<i32> {
+        self.signals.lock().sent.clone().into()
     }
 
     /// Makes `job` the one that runs, and repeats the signals that it has missed.

@@ -14,7 +14,7 @@ use crate::control::{Control, State};
 use crate::epoch::{self, End, Job, Mishap};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
-use crate::signals::{self, StopRule};
+use crate::signals::{self, StopRule, is_forced};
 use crate::{Recipe, tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
@@ -77,6 +77,7 @@ impl Driver {
             let goes_on = match epoch::run(self, opened) {
                 Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
                     origin.retire();
+                    self.board.begin_stopping(status);
                     return Err(self.step_down());
                 }
                 Ok(End::Exited(status, origin)) => {
@@ -137,10 +138,14 @@ impl Driver {
         self.control.iter().for_each(|control| control.note());
     }
 
-    /// Whether the program's end may be the work of the signal that is stopping us. That can have
-    /// killed whoever was reading its output, too.
+    /// Whether the program's end may be the work of a signal from outside, and so must not cost
+    /// its checkpoint. One that is stopping us can have killed whoever was reading its output, too.
     fn is_in_doubt(&self, status: u8, origin: &Origin) -> bool {
-        self.board.is_stopping() && (status != 0 || self.board.check_bystanders(origin).is_err())
+        if self.board.is_stopping() {
+            return status != 0 || self.board.check_bystanders(origin).is_err();
+        }
+        let can_go_on = self.board.keeper.record().standing.saved.is_some();
+        can_go_on && self.stop_rule.is_some() && is_forced(status, &self.board.recent_signals())
     }
 
     /// No thread runs and no file is being written, so a successor has nothing to wait for.
@@ -161,7 +166,9 @@ impl Driver {
             Err(error) => tell_user(format_args!("warning: while stopping: {error:#}")),
             Ok(()) => {}
         }
-        self.stop_rule.as_ref().expect("it has been applied").verdict(&self.board).into()
+        let applied = self.stop_rule.as_ref().zip(self.board.status_after_stop());
+        let (rule, status) = applied.expect("it has been applied");
+        rule.verdict(&self.board, status).into()
     }
 
     /// Blames whoever ended the epoch. Fails if another epoch would do no better.

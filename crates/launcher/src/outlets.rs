@@ -14,7 +14,7 @@ use crate::driver::Driver;
 use crate::pool::Pool;
 use crate::record::{self, JobRecord, Keeper};
 use crate::resume::Unrestorable;
-use crate::signals::{STOPPED, StopRule, Stopped};
+use crate::signals::{StopRule, Stopped};
 use crate::stats::StatsFile;
 use crate::watch::Watchers;
 use crate::{OWN_FAILURE, Site, tell_user, warn_user};
@@ -71,8 +71,7 @@ impl Outlets {
         }
         let status = match &outcome {
             Ok(status) => *status,
-            Err(error) if error.is::<Stopped>() => STOPPED,
-            Err(_) => OWN_FAILURE,
+            Err(error) => error.downcast_ref::<Stopped>().map_or(OWN_FAILURE, |it| it.status),
         };
         self.watchers.finish(&board, state, status);
         if let Some(control) = control {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::{fmt, process, thread};
 
 use anyhow::Result;
-use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH};
+use libc::{
+    SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH,
+};
 use signal_hook::iterator::Signals;
 use tessellate_types::Checkpoint;
 
@@ -16,12 +18,16 @@ use crate::tell_user;
 const HEARD: [i32; 9] =
     [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH];
 
-/// The exit status of a stopped job, whatever the signal. Workflow engines try again after it.
+/// Those of them that ask it to end.
+const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+/// The exit status of a job that a scheduler has stopped. Workflow engines try again after it.
 pub const STOPPED: u8 = 128 + SIGTERM as u8;
 
 /// The job was told to stop, and has.
 #[derive(Debug)]
 pub struct Stopped {
+    pub status: u8,
     at: Option<Checkpoint>,
     job_dir: PathBuf,
 }
@@ -34,10 +40,23 @@ pub struct StopRule {
 }
 
 impl StopRule {
-    pub fn verdict(&self, board: &Board) -> Stopped {
+    pub fn verdict(&self, board: &Board, status: u8) -> Stopped {
         let at = board.keeper.record().standing.saved.map(|saved| saved.checkpoint);
-        Stopped { at, job_dir: self.job_dir.clone() }
+        Stopped { status, at, job_dir: self.job_dir.clone() }
     }
+}
+
+/// What a person has interrupted is not to be tried again by a machine.
+fn status_after(signal: i32) -> u8 {
+    if [SIGHUP, SIGINT].contains(&signal) { 128 + signal as u8 } else { STOPPED }
+}
+
+/// Whether a program that was passed these signals owes `status` to the outside, and not to itself.
+/// It may catch one, tidy up, and fail in its own way. `SIGPIPE` is a hang-up without a terminal.
+pub fn is_forced(status: u8, passed_on: &[i32]) -> bool {
+    let died_of = |signal: i32| i32::from(status) == 128 + signal;
+    let is_cause = |&signal: &i32| died_of(signal) || status != 0 && ENDING.contains(&signal);
+    died_of(SIGPIPE) || passed_on.iter().any(is_cause)
 }
 
 /// Until this is called a signal acts on the launcher itself, whose nodes die with it.
@@ -47,12 +66,15 @@ pub fn listen(board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
         for signal in signals.forever() {
             match rule.clone().filter(|rule| rule.signals.contains(&signal)) {
                 None => board.signal(signal),
-                // A scheduler's signal may come by several ways.
-                Some(_) if !board.begin_stopping() => {}
-                Some(rule) => {
+                Some(rule) if board.begin_stopping(status_after(signal)) => {
                     let board = board.clone();
-                    thread::spawn(move || stop(&board, &rule));
+                    thread::spawn(move || stop(&board, &rule, signal));
                 }
+                Some(rule) if signal == SIGINT && board.has_long_been_stopping() => {
+                    cut_short(&board, &rule, signal);
+                }
+                // One signal may come by several ways.
+                Some(_) => {}
             }
         }
     })?;
@@ -60,23 +82,36 @@ pub fn listen(board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
 }
 
 /// If the checkpoint is committed, the epoch ends by itself and the order is never answered.
-fn stop(board: &Board, rule: &StopRule) {
-    let Some(job) = board.job() else {
-        // Between epochs there is nothing new to save, and a recovery may take too long.
-        tell_user(rule.verdict(board));
-        process::exit(STOPPED.into())
-    };
+fn stop(board: &Board, rule: &StopRule, signal: i32) {
+    let Some(job) = board.job() else { return cut_short(board, rule, signal) };
     if board.check_bystanders(job.origin()).is_ok() {
+        if signal == SIGINT {
+            tell_user("taking a checkpoint before stopping; Ctrl-C again goes without it");
+        }
         let _ = board.order(Wish::Stop).recv();
     }
-    job.halt(rule.verdict(board).into());
+    job.halt(rule.verdict(board, status_after(signal)).into());
+}
+
+fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
+    let stopped = rule.verdict(board, status_after(signal));
+    let Some(job) = board.job() else {
+        // Between epochs there is nothing new to save, and a recovery may take too long.
+        tell_user(&stopped);
+        process::exit(stopped.status.into())
+    };
+    job.halt(stopped.into());
 }
 
 impl fmt::Display for Stopped {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let job_dir = self.job_dir.display();
         match self.at {
-            Some(at) => write!(f, "stopped at {at}, in {job_dir}: run the same command to go on"),
+            Some(at) => write!(
+                f,
+                "stopped at {at}, in {job_dir}: to go on, run the same command or `tessellate \
+                 resume {job_dir}`; to discard it, `tessellate remove {job_dir}`"
+            ),
             None => f.write_str("stopped before any checkpoint: the same command starts afresh"),
         }
     }

@@ -26,6 +26,7 @@ pub use exit::{SavedTail, Tail};
 pub use host::{Host, Settings};
 pub use image::{OriginImage, Sink, Source};
 use parking_lot::{Condvar, Mutex, RwLock};
+pub use process::ignored_signals;
 pub use program::{CannotRun, resolve_program};
 use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};

@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_launcher::{OWN_FAILURE, STOPPED, Stopped, tell_user};
+use tessellate_launcher::{OWN_FAILURE, Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
@@ -40,7 +40,7 @@ fn main() -> ExitCode {
     tessellate_sys::resolver::avoid_plugins();
     ExitCode::from(execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
-        let own = if error.is::<Stopped>() { STOPPED } else { OWN_FAILURE };
+        let own = error.downcast_ref::<Stopped>().map_or(OWN_FAILURE, |stopped| stopped.status);
         error.downcast_ref::<CannotRun>().map_or(own, |refusal| refusal.status)
     }))
 }

@@ -6,10 +6,11 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use libc::{SIGTERM, SIGUSR1, SIGUSR2};
+use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
 use tessellate_hosts::{slurm, ssh};
 use tessellate_launcher::{Nodes, Recipe, tell_user};
+use tessellate_origin::ignored_signals;
 
 use crate::cli::{Launching, Stopping};
 
@@ -38,13 +39,16 @@ impl Launching {
 }
 
 impl Stopping {
-    /// Under Slurm, `--signal` warns of the time limit, usually with one of the user's signals.
+    /// Call it before any signal is caught.
     pub fn signals(&self) -> Vec<i32> {
-        match &self.stop_on {
-            Some(signals) => signals.0.clone(),
-            None if slurm::is_in_allocation() => vec![SIGTERM, SIGUSR1, SIGUSR2],
-            None => vec![SIGTERM],
+        if let Some(signals) = &self.stop_on {
+            return signals.0.clone();
         }
+        // Under `nohup`, or in a script's background, the job is meant to outlast these.
+        let terminals = [SIGHUP, SIGINT].into_iter().filter(|&it| !ignored_signals().contains(it));
+        // Slurm's `--signal` warns of the time limit, usually with one of the user's signals.
+        let warnings = [SIGUSR1, SIGUSR2].into_iter().filter(|_| slurm::is_in_allocation());
+        terminals.chain(warnings).chain([SIGTERM]).collect()
     }
 
     /// Slurm's log has both streams and the script's own lines, and each submission has a new one.

@@ -19,7 +19,7 @@ pub fn first_table(job: Tid, program: &Path) -> Table {
 }
 
 /// Those that the launcher was started with, as by `nohup`. Rust's start-up adds `SIGPIPE`.
-fn ignored_signals() -> SigSet {
+pub fn ignored_signals() -> SigSet {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let field = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
     let bits = field.and_then(|hex| u64::from_str_radix(hex.trim(), 16).ok());

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use exec::Start;
+pub use host::ignored_signals;
 pub(crate) use host::{first_table, process_group, relatives};
 use signals::Pending;
 use table::Notice;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Condvar, Mutex};
 use rustix::event::PollFlags;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{FileType, OFlags, fcntl_setfl, fstat};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PIPE_BUF, PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
@@ -225,6 +225,8 @@ impl HeldOutput {
         let step = match fence.check().map(|()| rustix::io::write(&self.real, &bytes)) {
             Err(_) => Step::Fenced,
             Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Step::NoReader,
+            // As a terminal answers once it has hung up.
+            Ok(Err(Errno::IO)) if is_character_device(&self.real) => Step::NoReader,
             Ok(Err(Errno::AGAIN | Errno::INTR)) => Step::Reached(from),
             Ok(count) => Step::Reached(from + count.context("cannot write")? as u64),
         };
@@ -258,4 +260,8 @@ fn has_no_writer(pipe: &OwnedFd) -> bool {
     let mut watched = [rustix::event::PollFd::new(pipe, PollFlags::IN)];
     let _ = rustix::event::poll(&mut watched, Some(&Default::default()));
     watched[0].revents() == PollFlags::HUP
+}
+
+fn is_character_device(file: &OwnedFd) -> bool {
+    fstat(file).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_char_device())
 }

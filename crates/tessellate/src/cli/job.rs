@@ -205,7 +205,7 @@ pub struct Launching {
 
 #[derive(Args)]
 pub struct Stopping {
-    /// Take a checkpoint and exit 143 on these signals, or "none" [default: TERM; under Slurm TERM,USR1,USR2]
+    /// Take a checkpoint and exit on these signals, or "none" [default: TERM,HUP,INT; under Slurm also USR1,USR2]
     #[arg(long, value_name = "SIGNAL,...", env = "TESSELLATE_STOP_ON", value_parser = values::signals)]
     pub stop_on: Option<values::Signals>,
     /// Standard output is only a log: after a stop, a new one need not have what the old one got

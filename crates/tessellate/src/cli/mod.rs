@@ -26,7 +26,8 @@ Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
 
 The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
 126 means that the program cannot be executed, and 127 that it was not found.
-143 follows a stop by SIGTERM or a scheduler's warning: the same command then goes on from there.")]
+143 follows a stop by SIGTERM or a scheduler's warning: the same command then goes on from there.
+So it does after a hang-up or Ctrl-C, which give 129 and 130.")]
     Run(Box<RunArguments>),
     /// Finish a job whose launcher is gone, from its last committed checkpoint
     Resume(Box<ResumeArguments>),

@@ -1,4 +1,4 @@
-//! SIGTERM stops a job, and only the same command goes on with it.
+//! SIGTERM, a hang-up or Ctrl-C stops a job, and only the same command goes on with it.
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
@@ -7,6 +7,7 @@ use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, WORKER, signal};
 use crate::support::eventually;
 
+const JOB: &str = ".tessellate/job";
 const RUN: &str = "tessellate run --job-dir .tessellate/job";
 
 fn stop(desk: &Desk, line: &str, nodes: usize) {
@@ -42,6 +43,54 @@ fn a_stopped_job_loses_no_work_and_a_finished_one_starts_afresh() {
 
     desk.assert_ends(desk.start(&format!("{RUN} -n 2 {ACCOUNTS} > out")), 1);
     assert_eq!(desk.read("out"), "wrong file\n");
+}
+
+#[test]
+fn no_signal_from_outside_discards_a_checkpoint() {
+    let (desk, usual) = (Desk::new(), ACCOUNTS.replace("--stop-on TERM,USR1", ""));
+    // The first two stop the job with a checkpoint of their own. The others kill the program.
+    let cases = [(&*usual, Signal::HUP, 1), (&usual, Signal::INT, 2)];
+    let passed_on = [Signal::HUP, Signal::QUIT, Signal::ALARM].map(|sent| (ACCOUNTS, sent, 2));
+    for (options, sent, checkpoints) in cases.into_iter().chain(passed_on) {
+        let launcher = desk.start(&format!("{RUN} -n 2 {options} > out"));
+        desk.await_progress(2);
+        kill_process_group(Pid::from_child(&launcher.0), sent).unwrap();
+        desk.assert_ends(launcher, 128 + sent.as_raw());
+        let advice = ["resume", "remove"].map(|it| format!("{it} {}", desk.path(JOB).display()));
+        assert!(advice.iter().all(|it| desk.read("stderr").contains(it)), "{sent:?}");
+        assert_eq!(desk.status()["checkpoints_committed"], checkpoints);
+    }
+    let launcher = desk.start(&format!("tessellate resume {JOB} > out"));
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+}
+
+#[test]
+fn under_nohup_a_hang_up_changes_nothing() {
+    let (desk, usual) = (Desk::new(), ACCOUNTS.replace("--stop-on TERM,USR1", ""));
+    let launcher = desk.start(&format!("nohup {RUN} -n 2 {usual} > out"));
+    desk.await_progress(2);
+    signal(desk.launcher(), Signal::HUP);
+    desk.checkpoint();
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+}
+
+#[test]
+fn a_terminal_that_hangs_up_does_not_stand_in_the_way_of_going_on() {
+    let (desk, usual) = (Desk::new(), ACCOUNTS.replace("--stop-on TERM,USR1", ""));
+    let terminal = desk.start(&format!("script -qc 'exec {RUN} -n 2 {usual}' /dev/null"));
+    desk.await_progress(2);
+    drop(terminal);
+    desk.await_no_process();
+    assert_eq!(desk.status()["exit_status"], 129);
+    let launcher = desk.start(&format!("tessellate resume {JOB} > out"));
+    desk.await_progress(2);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
 }
 
 #[test]
