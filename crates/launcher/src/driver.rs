@@ -156,7 +156,7 @@ impl Driver {
         let undone = closed.and_then(|record| match record.standing {
             Standing { saved: Some(_), .. } => Ok(()),
             Standing { epoch, .. } => {
-                host.start_afresh(epoch, warn_user).context("the job's files are not undone")
+                host.undo_files(epoch, warn_user).context("the job's files are not undone")
             }
         });
         let left = host.leave();

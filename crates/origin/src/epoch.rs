@@ -66,11 +66,18 @@ impl Cut {
 }
 
 impl Host {
-    /// Undoes a job that has no checkpoint, so that its command can be run as for the first time.
-    /// As with [`Origin::restore`], any origin must have retired, and it can be tried again.
-    pub fn start_afresh(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
+    /// Undoes all that a job with no checkpoint has done to files. No origin has had `epoch`.
+    /// As with [`Origin::restore`], any earlier one must have retired, and it can be tried again.
+    pub fn undo_files(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
         let fence = Arc::new(self.raise_fence(epoch)?);
-        undo::Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))?;
+        undo::Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))
+    }
+
+    /// The same, for a command that is run again, and with it whatever feeds its streams.
+    pub fn start_afresh(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
+        self.undo_files(epoch, warn)?;
+        let fence = self.raise_fence(epoch)?;
+        undo::discard_undone(&fence, None)?;
         Ok(ReplayedInput::forget_all(&fence)?)
     }
 }

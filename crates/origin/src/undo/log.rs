@@ -114,9 +114,10 @@ pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
     Ok(())
 }
 
-/// For when all of it has been undone. The newest go first, so that what a crash leaves is true.
-pub fn discard_all(fence: &Fence) -> Result<()> {
-    for name in fence.list(PREFIX)?.into_iter().rev() {
+/// For a log that has been undone. The newest go first, so that what a crash leaves is true.
+pub fn discard_undone(fence: &Fence, except: Option<Mark>) -> Result<()> {
+    let spared = except.map(|mark| mark.to_string());
+    for name in fence.list(PREFIX)?.into_iter().rev().filter(|it| Some(it) != spared.as_ref()) {
         fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
         fence.sync_directory()?;
     }

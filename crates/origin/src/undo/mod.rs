@@ -25,7 +25,7 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Tracked};
 pub use ledger::Ledger;
-pub use log::{frame, unframe};
+pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex};
 pub use restore::Plan;
 use rustix::fs::fstat;

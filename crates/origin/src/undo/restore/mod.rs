@@ -55,26 +55,31 @@ impl<'a> Plan<'a> {
         fence: &'a Arc<Fence>,
         image: Option<&'a SavedFiles>,
     ) -> Result<Plan<'a>> {
-        Plan::of_log(host, fence, image, |_| true)
+        let mark = image.map_or(Mark::default(), |image| image.mark);
+        Plan::of_records(host, fence, image, log::seal_since(fence, mark)?)
     }
 
-    /// Returns the files to how the job first found them, and forgets that it ever ran.
+    /// Returns the files to how the job first found them. From then on they are not the job's, and
+    /// the log holds only what it did to streams.
     pub fn undo_everything(host: &Host, fence: &Arc<Fence>, events: Arc<dyn Events>) -> Result<()> {
-        let plan = Plan::of_log(host, fence, None, |it| !matches!(it, Record::Unrepeatable(_)))?;
-        let restored = plan.carry_out(None, events)?;
+        let records = log::seal_since(fence, Mark::default())?.into_iter();
+        let (streams, files) = records.partition(|it| matches!(it, Record::Unrepeatable(_)));
+        let restored = Plan::of_records(host, fence, None, files)?.carry_out(None, events)?;
         let tracker = restored.tracker.clone();
         restored.finish()?;
-        let directories = std::mem::take(&mut tracker.ledger.lock().unsynced);
-        fence.sync_directories(&directories)?;
-        log::discard_all(fence)?;
+        let mut ledger = tracker.ledger.lock();
+        fence.sync_directories(&ledger.unsynced)?;
+        streams.into_iter().for_each(|record| ledger.log.add(record));
+        ledger.log.flush()?;
+        log::discard_undone(fence, Some(ledger.log.mark))?;
         Ok(kept::Kept::new(fence.clone()).discard_before(Mark::default())?)
     }
 
-    fn of_log(
+    fn of_records(
         host: &'a Host,
         fence: &'a Arc<Fence>,
         image: Option<&'a SavedFiles>,
-        matters: fn(&Record) -> bool,
+        records: Vec<Record>,
     ) -> Result<Plan<'a>> {
         let mark = image.map_or(Mark::default(), |image| image.mark);
         let floor = log::floor(fence)?;
@@ -84,7 +89,7 @@ impl<'a> Plan<'a> {
         let saved = image.into_iter().flat_map(|image| image.files.clone());
         let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
         let mut child_ran = false;
-        for record in log::seal_since(fence, mark)?.into_iter().filter(matters) {
+        for record in records {
             match record {
                 Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
                 Record::File(key, saved) => {

@@ -154,6 +154,8 @@ fn after_a_stop_with_no_checkpoint_new_input_is_read_afresh() {
         return desk.assert_refuses(&again, &["standard input was a pipe"]);
     }
     assert!(!desk.path("log").exists(), "the stop did not undo the job's files");
+    let resume = format!("echo rest | tessellate resume {JOB}");
+    desk.assert_refuses(&resume, &["cannot be read again"]);
     // Once they are undone, they are no longer the job's.
     desk.write("log", "mine\n");
     desk.succeed(&again);
