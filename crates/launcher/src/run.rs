@@ -42,6 +42,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         stores: pool.names(),
         checkpoints_committed: 0,
         recoveries: 0,
+        revision: 0,
         holder: None,
         exit_status: None,
     };

@@ -64,7 +64,9 @@ fn confine(request: &mut Request) -> Option<Epoch> {
     let (job, epoch) = match request {
         Request::Jobs => return None,
         Request::List(job) => (job, None),
-        Request::Fence(job, epoch) | Request::Forget(job, epoch) => (job, Some(*epoch)),
+        Request::Fence(job, epoch)
+        | Request::Witness(job, epoch, _)
+        | Request::Forget(job, epoch) => (job, Some(*epoch)),
         Request::Mark(job, mark) => (job, Some(mark.epoch)),
         Request::Collect(job, sweep) => (job, Some(sweep.epoch)),
         Request::Relay(Relay { job, epoch, routine, below, .. }) => {
@@ -73,7 +75,7 @@ fn confine(request: &mut Request) -> Option<Epoch> {
                 Routine::List => (job, None),
                 Routine::Mark(mark) => (job, Some(mark.epoch)),
                 Routine::Collect(sweep) => (job, Some(sweep.epoch)),
-                Routine::Forget => (job, Some(*epoch)),
+                Routine::Witness(_) | Routine::Forget => (job, Some(*epoch)),
             }
         }
         Request::Read { segment, .. } => (&mut segment.job, None),

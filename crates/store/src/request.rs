@@ -29,6 +29,7 @@ pub enum Request {
     /// Answered with the [`Ledger`] as it was.
     Fence(JobId, Epoch),
     Mark(JobId, Mark),
+    Witness(JobId, Epoch, u64),
     Collect(JobId, Sweep),
     Forget(JobId, Epoch),
     /// Answered with the bytes, at most [`PIECE_BYTES`] of them.

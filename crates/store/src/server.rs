@@ -109,6 +109,7 @@ impl Store {
             Request::Jobs => session.send(&self.directory.marked_jobs().map_err(Cause::from)),
             Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
             Request::Mark(job, mark) => session.send(&shelf(job).mark(mark)),
+            Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
             Request::Relay(relay) => session.send(&Answer::Ok(self.relay(&relay))),
@@ -148,6 +149,7 @@ impl Store {
             let own = match &relay.routine {
                 Routine::List => self.list(relay.job).map(|inventory| encode(&inventory)),
                 Routine::Mark(mark) => shelf.mark(*mark).map(done),
+                Routine::Witness(revision) => shelf.witness(relay.epoch, *revision).map(done),
                 Routine::Collect(sweep) => shelf.collect(sweep).map(done),
                 Routine::Forget => shelf.forget(relay.epoch).map(done),
             };

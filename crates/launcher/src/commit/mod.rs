@@ -7,6 +7,7 @@ mod opening;
 mod roll_call;
 mod salvage;
 mod scribe;
+mod witness;
 
 pub use bulk::Stored;
 pub use ending::{conclude, conclude_for_another, forget, is_closed};

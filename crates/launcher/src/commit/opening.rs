@@ -6,10 +6,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tessellate_store::{self as store, Catalog, Client, Reader};
+use tessellate_store::{self as store, Catalog, Client, Inventory, Reader};
 use tessellate_types::Segment;
 
 use super::roll_call::roll_call;
+use super::witness::Outdated;
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper};
@@ -35,6 +36,7 @@ pub struct Opened {
 
 /// The first epoch has nothing to fence or to read.
 pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened {
+    keeper.trust();
     let client = client(pool, &keeper.record());
     let scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
     let (catalog, damaged) = Default::default();
@@ -57,7 +59,7 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
         let is_worth_waiting = may_pass && started.elapsed() < OUTAGE_PATIENCE;
         // Waiting uses up none: a machine that comes back refuses calls until its daemon is up.
         failures += u32::from(!is_worth_waiting);
-        if error.is::<Deposed>() || failures >= ATTEMPTS {
+        if error.is::<Deposed>() || error.is::<Outdated>() || failures >= ATTEMPTS {
             return Err(error);
         }
         thread::sleep(RETRY_PAUSE);
@@ -72,7 +74,11 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
         record.recipe.nodes = pool.nodes();
     })?;
     let client = client(pool, &record);
-    let present = roll_call(&client, pool, &record.stores, attempt == 0)?;
+    let present = roll_call(&client, pool, &record.stores, attempt == 0);
+    for (_, Inventory { ledger, .. }) in present.values() {
+        ensure!(keeper.is_trusted() || ledger.witnessed <= record.revision, Outdated);
+    }
+    ensure!(present.values().all(|(_, it)| it.ledger.admit(client.epoch).is_ok()), Deposed);
     let members = pool.choose(|name| present.contains_key(name));
     let members: Vec<_> = members.iter().map(|member| present[&member.name].0.clone()).collect();
     ensure!(!members.is_empty(), "no node is left");
@@ -102,6 +108,7 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
     scribe.turn = attempt;
     scribe.open()?;
+    keeper.trust();
     Ok(Opened {
         scribe,
         catalog,

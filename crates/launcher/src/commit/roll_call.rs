@@ -9,7 +9,6 @@ use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use crate::pool::{Member, Name, Pool};
-use crate::record::Deposed;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// For a node that has been silent for a whole lease already, or has left the job.
@@ -62,7 +61,7 @@ pub fn roll_call(
     pool: &mut Pool,
     names: &BTreeSet<Name>,
     is_first_attempt: bool,
-) -> Result<BTreeMap<Name, (Member, Inventory)>> {
+) -> BTreeMap<Name, (Member, Inventory)> {
     let mut names = Vec::from_iter(names);
     names.sort_by_key(|name| !pool.is_candidate(name));
     // Not over the tree, which would vouch for a node that only we cannot reach.
@@ -77,7 +76,6 @@ pub fn roll_call(
     let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());
     for (name, answer) in names.into_iter().cloned().zip(answers) {
         match answer {
-            Ok(inventory) if inventory.ledger.admit(client.epoch).is_err() => bail!(Deposed),
             Ok(inventory) if identities.insert(inventory.identity.clone()) => {
                 let member = Member { store: inventory.identity.clone(), ..pool.locate(&name) };
                 present.insert(name, (member, inventory));
@@ -86,7 +84,7 @@ pub fn roll_call(
             _ => {}
         }
     }
-    Ok(present)
+    present
 }
 
 fn list(client: &Client, store: &str) -> Result<Inventory, Error> {

@@ -7,6 +7,7 @@ use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
 use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
+use super::witness;
 use crate::pool::{Name, Pool};
 use crate::record::{self, JobRecord};
 
@@ -49,7 +50,8 @@ pub fn salvage(pool: &Pool, job: Option<JobId>) -> Result<JobRecord> {
                 salvage.on_record(mark, newest.insert(copy).standing.clone());
             }
             SalvageStep::Done(standing) => {
-                return Ok(JobRecord { standing, ..newest.expect("it was read") });
+                let revision = witness::first_revision(standing.epoch);
+                return Ok(JobRecord { standing, revision, ..newest.expect("it was read") });
             }
         }
     }

@@ -9,7 +9,7 @@ use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf
 use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, Routine, at_each};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
-use super::{Manifest, Stage};
+use super::{Manifest, Stage, witness};
 use crate::pool::Member;
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
 
@@ -49,8 +49,7 @@ impl Scribe {
 
     /// Checks that every member's store answers, and says whether they are on two machines.
     pub fn check_machines(&mut self) -> Result<bool> {
-        let addresses: Vec<_> = self.members.iter().map(|member| &member.address).collect();
-        let answers = self.client.everywhere::<Inventory>(&addresses, Routine::List);
+        let answers = self.client.everywhere::<Inventory>(&addresses(&self.members), Routine::List);
         for (member, answer) in self.members.iter().zip(answers) {
             self.machines.insert(member.store.clone(), answer?.machine);
         }
@@ -87,7 +86,16 @@ impl Scribe {
     pub fn commit(&mut self, checkpoint: Checkpoint, stage: &Stage<&Manifest>) -> Result<()> {
         let block = self.write(checkpoint, Author::Manifest, &record::encode(stage))?;
         let step = self.leader.commit(Saved { checkpoint, manifest: block }, stage.needs(&block));
-        self.follow(step, matches!(stage, Stage::Running(_)).into())
+        self.follow(step, matches!(stage, Stage::Running(_)).into())?;
+        witness::report(&self.client, &self.keeper, &addresses(&self.members));
+        Ok(())
+    }
+
+    /// Between commits, two machines are enough to remember how far the job's directory has come.
+    pub fn keep_witnesses(&self, goes_on: impl Fn() -> bool + Send + 'static) -> Result<()> {
+        let two = [self.members.first(), self.replica_for(0).or(self.members.last())];
+        let stores = two.into_iter().flatten().map(|member| member.address.clone()).collect();
+        witness::keep_reporting(self.client.clone(), self.keeper.clone(), stores, goes_on)
     }
 
     /// Replaces copies that were found damaged. Each is named with its store's address.
@@ -201,8 +209,7 @@ impl Scribe {
         stores: Vec<Member>,
         routine: Routine,
     ) -> BTreeMap<Identity, T> {
-        let addresses: Vec<_> = stores.iter().map(|store| &store.address).collect();
-        let answers = self.client.everywhere(&addresses, routine);
+        let answers = self.client.everywhere(&addresses(&stores), routine);
         let mut answered = BTreeMap::new();
         for (asked, answer) in stores.into_iter().zip(answers) {
             match answer {
@@ -215,6 +222,10 @@ impl Scribe {
         }
         answered
     }
+}
+
+fn addresses(stores: &[Member]) -> Vec<&str> {
+    stores.iter().map(|store| &*store.address).collect()
 }
 
 /// Whether a store has said that a newer epoch has begun.

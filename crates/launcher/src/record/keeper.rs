@@ -4,6 +4,7 @@
 //! the record and then waits for one whole term.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, thread};
 
@@ -34,6 +35,7 @@ pub struct Keeper {
     /// When it ends, by [`uptime`]. `None` once we are deposed.
     lease: Mutex<Option<Duration>>,
     renewed: Condvar,
+    is_trusted: AtomicBool,
 }
 
 impl Keeper {
@@ -52,6 +54,7 @@ impl Keeper {
             record: Mutex::new(record),
             lease: Mutex::new(Some(if is_contested { Duration::ZERO } else { Duration::MAX })),
             renewed: Condvar::new(),
+            is_trusted: AtomicBool::new(false),
         });
         keeper.update(|_| ())?;
         if is_contested {
@@ -63,6 +66,15 @@ impl Keeper {
 
     pub fn is_durable(&self) -> bool {
         self.register.is_some()
+    }
+
+    /// Until this is called the revision stands still, so that no old record can outgrow its age.
+    pub fn trust(&self) {
+        self.is_trusted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.is_trusted.load(Ordering::Relaxed)
     }
 
     pub fn record(&self) -> JobRecord {
@@ -101,6 +113,7 @@ impl Keeper {
         let mut version = self.version.lock();
         let mut record = self.record();
         change(&mut record)?;
+        record.revision += u64::from(self.is_trusted());
         while let Some(register) = &self.register {
             let asked_at = uptime();
             match register.swap(*version, &encode(&record)) {

@@ -16,7 +16,7 @@ use tessellate_record::{Directory, Etcd};
 use tessellate_types::{Block, JobId};
 
 pub use holder::Holder;
-pub use keeper::{Deposed, Keeper};
+pub use keeper::{BEAT, Deposed, Keeper};
 pub use takeover::{Predecessor, await_vacancy, falls_silent, read};
 
 use crate::pool::Name;
@@ -41,6 +41,8 @@ pub struct JobRecord {
     pub stores: BTreeSet<Name>,
     pub checkpoints_committed: u64,
     pub recoveries: u64,
+    /// Counts its rewritings, by launchers that had found it to be no copy from the past.
+    pub revision: u64,
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
 }

@@ -30,6 +30,8 @@ pub struct Ledger<Manifest = Block> {
     pub mark: Option<Mark<Manifest>>,
     /// The job is over, and all epochs are refused.
     pub closed: bool,
+    /// The highest revision of the record that a launcher has reported.
+    pub witnessed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +60,7 @@ impl Sweep {
 
 impl<Manifest> Default for Ledger<Manifest> {
     fn default() -> Self {
-        Ledger { fence: None, mark: None, closed: false }
+        Ledger { fence: None, mark: None, closed: false, witnessed: 0 }
     }
 }
 
@@ -88,6 +90,13 @@ impl<Manifest: Copy> Ledger<Manifest> {
         if self.mark.is_none_or(|held| rank(&held) < rank(&mark)) {
             self.mark = Some(mark);
         }
+        Ok(())
+    }
+
+    /// Whoever later comes with a lower revision has a record from the past.
+    pub fn witness(&mut self, epoch: Epoch, revision: u64) -> Result<(), Refusal> {
+        self.raise_fence(epoch)?;
+        self.witnessed = self.witnessed.max(revision);
         Ok(())
     }
 

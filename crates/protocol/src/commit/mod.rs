@@ -10,6 +10,8 @@
 //! 3. A salvage fences a majority of the members that the newest mark names. By 1 and 2, it meets
 //!    whatever was committed later, and stops whoever would commit next.
 //! 4. Nothing that a mark may point to is deleted until a newer mark is on every member.
+//! 5. The stores witness the record's revision after each commit, and now and then in between. A
+//!    record that is behind any of them has come back from an old disk, and is not gone on from.
 
 mod copies;
 mod leader;

@@ -19,11 +19,13 @@ use crate::request::Request;
 /// A silent store is waited for again afterwards, so the tree takes this small a part of the patience.
 const HASTE: u32 = 8;
 
-/// Each is like the [`Client`]'s method of that name, and can safely be repeated.
+/// Most are like the [`Client`]'s method of that name. Each can safely be repeated.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Routine {
     List,
     Mark(Mark),
+    /// See [`Ledger::witness`](crate::Ledger::witness).
+    Witness(u64),
     Collect(Sweep),
     Forget,
 }
@@ -100,6 +102,7 @@ impl Routine {
         match self.clone() {
             Routine::List => Request::List(job),
             Routine::Mark(mark) => Request::Mark(job, mark),
+            Routine::Witness(revision) => Request::Witness(job, epoch, revision),
             Routine::Collect(sweep) => Request::Collect(job, sweep),
             Routine::Forget => Request::Forget(job, epoch),
         }

@@ -51,6 +51,11 @@ impl JobShelf<'_> {
         self.step(self.ledger()?, |ledger| ledger.record(mark))
     }
 
+    pub fn witness(&self, epoch: Epoch, revision: u64) -> Result<(), Cause> {
+        let _lock = self.lock()?;
+        self.step(self.ledger()?, |ledger| ledger.witness(epoch, revision))
+    }
+
     pub fn collect(&self, sweep: &Sweep) -> Result<(), Cause> {
         let lock = self.lock()?;
         let step = |ledger: &mut Ledger| ledger.raise_fence(sweep.epoch).map(drop);

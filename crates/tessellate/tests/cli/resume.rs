@@ -219,6 +219,34 @@ fn a_paused_launcher_is_replaced_and_halts_when_it_wakes() {
 }
 
 #[test]
+fn a_directory_from_an_old_disk_is_not_gone_on_from() {
+    for (before, after) in [(0, 0), (0, 2), (1, 0), (1, 1)] {
+        let machines = Machines::start(2);
+        let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..2)));
+        let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
+        (0..before).for_each(|_| bank.order("checkpoint"));
+        // A file may go before it is copied.
+        Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+        (0..after).for_each(|_| bank.order("checkpoint"));
+        if after == 0 {
+            sleep(Duration::from_secs(5));
+        }
+        bank.kill_launcher();
+        fs::rename(&bank.job_dir, &newer)
+            .and_then(|()| fs::rename(&backup, &bank.job_dir))
+            .unwrap();
+        // Being tried again and again must not make it any newer.
+        for _ in 0..3 {
+            bank.launcher = bank.start_resuming("");
+            bank.assert_halts("older than the nodes' stores");
+        }
+        fs::remove_dir_all(&bank.job_dir).and_then(|()| fs::rename(&newer, &bank.job_dir)).unwrap();
+        bank.resume(&format!("--output-received {}", bank.received()));
+        bank.close();
+    }
+}
+
+#[test]
 fn the_nodes_copies_stand_in_for_a_lost_directory() {
     resume_from_copies(|bank, options| bank.resume(&format!("{options} --keep-new-files")));
 }

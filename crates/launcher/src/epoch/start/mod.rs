@@ -78,6 +78,8 @@ pub fn start(
         keep_migrating(job.clone(), interval)?;
     }
     if let Some(interval) = driver.recipe.checkpoint_every {
+        let epoch = job.clone();
+        scribe.keep_witnesses(move || epoch.is_current())?;
         let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
         let rounds = Rounds::new(job, &driver.board, scribe, cluster, budgets, interval);
         thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
