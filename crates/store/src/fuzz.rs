@@ -29,7 +29,10 @@ pub fn requests(mut input: &[u8]) -> [usize; 2] {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let mut gate = Gate::new(listener, credentials.clone()).unwrap();
-    let contents = || Directory(root.path().into()).job(JOB).list().unwrap();
+    let contents = || {
+        let (ledger, segments) = Directory(root.path().into()).job(JOB).list().unwrap();
+        (ledger.expect("nothing damages it"), segments)
+    };
 
     let [mut changes, mut latecomers] = [0; 2];
     for _ in 0..MOST_REQUESTS {

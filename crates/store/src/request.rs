@@ -72,7 +72,9 @@ pub struct Inventory {
     /// Goes with the directory, whatever address it is served at. An emptied one gets another.
     pub identity: String,
     pub machine: Machine,
+    /// As if it were new, if it is damaged.
     pub ledger: Ledger,
+    pub is_ledger_damaged: bool,
     /// With the size of each.
     pub segments: BTreeMap<Segment, u64>,
 }

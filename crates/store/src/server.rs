@@ -163,7 +163,8 @@ impl Store {
         Ok(Inventory {
             identity: self.identity.clone(),
             machine: self.machine.clone(),
-            ledger,
+            ledger: ledger.unwrap_or_default(),
+            is_ledger_damaged: ledger.is_none(),
             segments,
         })
     }

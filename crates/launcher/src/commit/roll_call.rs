@@ -9,6 +9,7 @@ use tessellate_store::{Cause, Client, Error, Inventory, Routine, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use crate::pool::{Member, Name, Pool};
+use crate::warn_user;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// For a node that has been silent for a whole lease already, or has left the job.
@@ -70,7 +71,8 @@ pub fn roll_call(
         let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
         let usual = client.limits.stretch(PATIENCE);
         client.patience = if is_doubtful && is_first_attempt { HASTE } else { usual };
-        list(&client, &pool.locate(&name).address)
+        let address = pool.locate(&name).address;
+        mend_ledger(&client, &address, client.list(&address)?)
     });
     pool.silent.clear();
     let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());
@@ -87,14 +89,14 @@ pub fn roll_call(
     present
 }
 
-fn list(client: &Client, store: &str) -> Result<Inventory, Error> {
-    match client.list(store) {
-        // Fencing starts a fresh ledger.
-        Err(Error::At { cause: Cause::DamagedLedger, .. }) => {
-            client.fence(store).and_then(|_| client.list(store))
-        }
-        answer => answer,
+/// A store whose ledger is damaged takes nothing until it is fenced, which begins a new one. It is
+/// then a store that has forgotten its mark, as after a return to an old disk.
+pub fn mend_ledger(client: &Client, store: &str, inventory: Inventory) -> Result<Inventory, Error> {
+    if inventory.is_ledger_damaged {
+        warn_user(&format!("the ledger at {store} is damaged, and is begun again"));
+        client.fence(store)?;
     }
+    Ok(inventory)
 }
 
 /// As opposed to a machine that answers, and has no daemon or no store.

@@ -9,6 +9,7 @@ use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf
 use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, Routine, at_each};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
+use super::roll_call::mend_ledger;
 use super::{Manifest, Stage, witness};
 use crate::pool::Member;
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
@@ -51,7 +52,8 @@ impl Scribe {
     pub fn check_machines(&mut self) -> Result<bool> {
         let answers = self.client.everywhere::<Inventory>(&addresses(&self.members), Routine::List);
         for (member, answer) in self.members.iter().zip(answers) {
-            self.machines.insert(member.store.clone(), answer?.machine);
+            let inventory = mend_ledger(&self.client, &member.address, answer?)?;
+            self.machines.insert(member.store.clone(), inventory.machine);
         }
         Ok(self.replica_for(0).is_some())
     }

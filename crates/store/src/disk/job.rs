@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
 use tessellate_types::{Epoch, JobId, Segment};
@@ -31,13 +32,14 @@ impl JobShelf<'_> {
         self.path.join(names::of(segment))
     }
 
-    /// Under the lock, so that nothing is listed between its renaming and its sync.
-    pub fn list(&self) -> Result<(Ledger, BTreeMap<Segment, u64>), Cause> {
+    /// Under the lock, so that nothing is listed between its renaming and its sync. There is no
+    /// ledger if it is damaged.
+    pub fn list(&self) -> Result<(Option<Ledger>, BTreeMap<Segment, u64>), Cause> {
         if !self.path.try_exists()? {
-            return Ok(Default::default());
+            return Ok((Some(Ledger::default()), BTreeMap::new()));
         }
         let _lock = self.lock()?;
-        Ok((self.load()?.unwrap_or_default(), self.segments()?))
+        Ok((self.load()?, self.segments()?))
     }
 
     /// A damaged ledger is begun again, and the answer shows a store that remembers nothing.
@@ -106,6 +108,8 @@ impl JobShelf<'_> {
     fn load(&self) -> io::Result<Option<Ledger>> {
         match fs::read(self.path.join(LEDGER)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(Ledger::default())),
+            // A bad sector. A new ledger is a new file, and does not need it.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(None),
             bytes => Ok(format::decode_ledger(&bytes?)),
         }
     }

@@ -61,7 +61,8 @@ impl Directory {
             let _ = draft.persist_noclobber(&path);
             File::open(&self.0)?.sync_all()?;
         }
-        Ok(fs::read_to_string(path)?.trim().into())
+        // One that is damaged is as good as another: the store then counts as a new one.
+        Ok(String::from_utf8_lossy(&fs::read(path)?).trim().into())
     }
 
     /// Only for the sake of another daemon that may be started here.

@@ -144,6 +144,21 @@ fn a_damaged_copy_is_passed_over_and_replaced() {
 }
 
 #[test]
+fn a_damaged_ledger_is_begun_again() {
+    let mut bank = on_nodes(2);
+    for node in 0..2 {
+        bank.order("checkpoint");
+        let ledger = segments(&store(&bank, node))[0].with_file_name("ledger");
+        fs::write(ledger, "X").unwrap();
+    }
+    bank.order("checkpoint");
+    signal(bank.pid(1, DAEMON), Signal::KILL);
+    bank.await_recoveries(1);
+    assert!(bank.read("stderr").contains("going on from checkpoint 3"));
+    bank.close();
+}
+
+#[test]
 fn a_job_halts_when_both_copies_are_gone_or_memory_is_short() {
     let mut bank = on_nodes(4);
     bank.order("checkpoint");
