@@ -173,6 +173,11 @@ impl Origin {
         (running.map(|(id, _)| id.0).collect(), table.children_cpu.user + table.children_cpu.system)
     }
 
+    /// The next cut will rely on no block of an earlier image. No save may be under way.
+    pub fn save_everything_again(&self) {
+        self.0.files.rollback.iter().for_each(|it| it.tracker.save_everything_again());
+    }
+
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
         let has_one = self.0.table.lock().has_running_child();
         has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)

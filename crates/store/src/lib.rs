@@ -3,6 +3,7 @@
 //! Each node's daemon serves one [`Store`]: a directory of immutable [`Segment`]s, and for each job
 //! a [`Ledger`] that holds its fence and commit mark. A segment is visible only once it is complete
 //! and synced. Nothing records where a segment lives; a [`Catalog`] is made by asking.
+//! Each store scrubs its segments in the background, and says which it has found damaged.
 //!
 //! | Who | Uses | To |
 //! |---|---|---|
@@ -19,6 +20,7 @@ mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod request;
+mod scrub;
 mod server;
 
 pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Routine, Writer, at_each};

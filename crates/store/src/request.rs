@@ -2,7 +2,7 @@
 //!
 //! The store speaks first, to say that it exists. Then each request gets an [`Answer`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -77,4 +77,6 @@ pub struct Inventory {
     pub is_ledger_damaged: bool,
     /// With the size of each.
     pub segments: BTreeMap<Segment, u64>,
+    /// Those of them that must not be counted on. Some of their blocks may still be sound.
+    pub damaged: BTreeSet<Segment>,
 }

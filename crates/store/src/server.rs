@@ -2,6 +2,7 @@
 
 use std::io::{self, BufReader};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
@@ -14,6 +15,7 @@ use tessellate_types::{Epoch, JobId, Segment};
 use crate::client::{Relay, Routine, Successes, Upload};
 use crate::disk::{Directory, Spool, format, uncache_behind};
 use crate::request::{Answer, PIECE_BYTES, Piece, Progress, Request, TRANSFER_PATIENCE};
+use crate::scrub::Scrubber;
 use crate::{Cause, Client, Inventory};
 
 /// A checkpoint may be long in the writing, but a client that is paused for good must not keep its
@@ -39,6 +41,7 @@ impl fmt::Display for Machine {
 
 pub struct Store {
     directory: Directory,
+    scrubber: Arc<Scrubber>,
     identity: String,
     machine: Machine,
     /// For copying to other stores.
@@ -61,7 +64,8 @@ impl Store {
     /// Makes the directory if need be.
     pub fn open(path: &Path, machine: Machine, credentials: Credentials) -> io::Result<Store> {
         let directory = Directory::prepare(path)?;
-        Ok(Store { identity: directory.identity()?, directory, machine, credentials })
+        let (identity, scrubber) = (directory.identity()?, Scrubber::start(directory.clone())?);
+        Ok(Store { identity, directory, scrubber, machine, credentials })
     }
 
     /// For a node that stands in for a machine. Its identity is its directory's name.
@@ -70,7 +74,8 @@ impl Store {
         let identity = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         directory.show_identity(&identity);
         let machine = Machine(format!("the stand-in at {}", path.display()));
-        Ok(Store { identity, directory, machine, credentials })
+        let scrubber = Scrubber::start(directory.clone())?;
+        Ok(Store { identity, directory, scrubber, machine, credentials })
     }
 
     /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
@@ -136,6 +141,9 @@ impl Store {
                     Err(Stop::There(cause)) => Ok(Progress::FailedThere(cause)),
                     Err(Stop::Here(cause)) => Err(cause),
                 };
+                if let Err(Cause::Damaged | Cause::Disk(_)) = outcome {
+                    self.scrubber.note_damaged(segment);
+                }
                 session.send(&outcome)
             }
         }
@@ -165,6 +173,7 @@ impl Store {
             machine: self.machine.clone(),
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
+            damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
         })
     }
@@ -176,7 +185,9 @@ impl Store {
         let draft = self.directory.draft()?;
         session.send(&Answer::Ok(draft.path().as_os_str()))?;
         session.receive::<()>()?;
-        shelf.publish(draft, segment, segment.epoch, false)
+        shelf.publish(draft, segment, segment.epoch, false)?;
+        self.scrubber.note_new(segment);
+        Ok(())
     }
 
     fn take_in(
@@ -196,7 +207,9 @@ impl Store {
             spool.pace();
         }
         spool.finish()?;
-        shelf.publish(draft, segment, by, is_copy)
+        shelf.publish(draft, segment, by, is_copy)?;
+        self.scrubber.note_new(segment);
+        Ok(())
     }
 
     fn copy(&self, asker: &mut Session, segment: Segment, by: Epoch, to: &str) -> Result<(), Stop> {

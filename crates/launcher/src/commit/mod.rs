@@ -15,4 +15,4 @@ pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use opening::{Opened, begin, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
-pub use scribe::{Scribe, is_refusal};
+pub use scribe::{Lost, Scribe, is_refusal};

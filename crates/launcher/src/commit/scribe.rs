@@ -13,6 +13,7 @@ use super::roll_call::mend_ledger;
 use super::{Manifest, Stage, witness};
 use crate::pool::Member;
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
+use crate::warn_user;
 
 /// See [`Member::store`].
 type Identity = String;
@@ -29,7 +30,13 @@ pub struct Scribe {
     pub turn: usize,
     /// The last thing that went wrong in the current task.
     complaint: Option<Error>,
+    has_warned_of: BTreeSet<Identity>,
 }
+
+/// Something that a checkpoint is made of has no sound copy within reach.
+#[derive(Debug, thiserror::Error)]
+#[error("no sound copy of {0} is left")]
+pub struct Lost(Segment);
 
 impl Scribe {
     pub fn new(
@@ -41,7 +48,18 @@ impl Scribe {
     ) -> Scribe {
         let names = members.iter().map(|member| member.store.clone()).collect();
         let leader = Leader::new(keeper.record().standing, names, needs);
-        Scribe { client, members, formers, keeper, leader, machines, turn: 0, complaint: None }
+        let (turn, complaint, has_warned_of) = Default::default();
+        Scribe {
+            client,
+            members,
+            formers,
+            keeper,
+            leader,
+            machines,
+            turn,
+            complaint,
+            has_warned_of,
+        }
     }
 
     pub fn committed(&self) -> Checkpoint {
@@ -53,6 +71,9 @@ impl Scribe {
         let answers = self.client.everywhere::<Inventory>(&addresses(&self.members), Routine::List);
         for (member, answer) in self.members.iter().zip(answers) {
             let inventory = mend_ledger(&self.client, &member.address, answer?)?;
+            if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
+                warn_user(&format!("the store at {} has damaged segments", member.address));
+            }
             self.machines.insert(member.store.clone(), inventory.machine);
         }
         Ok(self.replica_for(0).is_some())
@@ -152,7 +173,7 @@ impl Scribe {
             (_, Setback::Deposed) => Deposed.into(),
             (_, Setback::NoQuorum) => anyhow!("fewer than half of the former nodes can be fenced"),
             (Some(error), _) => error,
-            (None, Setback::NoCopy(segment)) => anyhow!("no copy of {segment} is left"),
+            (None, Setback::NoCopy(segment)) => Lost(segment).into(),
             (None, _) => anyhow!("there are not two machines to keep it on"),
         }
     }
@@ -183,7 +204,8 @@ impl Scribe {
         let shelf = |(name, inventory): (Identity, Inventory)| {
             let next = numbers.len();
             let machine = *numbers.entry(inventory.machine).or_insert(next);
-            (name, Shelf { machine, segments: inventory.segments.into_keys().collect() })
+            let sound = inventory.segments.into_keys().filter(|it| !inventory.damaged.contains(it));
+            (name, Shelf { machine, segments: sound.collect() })
         };
         Outcome::Surveyed(inventories.into_iter().map(shelf).collect())
     }

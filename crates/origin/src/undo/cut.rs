@@ -84,6 +84,12 @@ impl Tracker {
         })
     }
 
+    pub fn save_everything_again(&self) {
+        for file in self.ledger.lock().files.values().filter_map(Weak::upgrade) {
+            file.state.lock().forget_base();
+        }
+    }
+
     /// `blocks` are all of the image's.
     pub fn committed<'a>(
         &self,

@@ -106,6 +106,13 @@ impl State {
         }
         self.base = base;
     }
+
+    /// Each block that the last image holds is to be saved again.
+    pub fn forget_base(&mut self) {
+        for &index in std::mem::take(&mut self.base.1).keys() {
+            self.dirty.insert(index..index + 1, self.generation);
+        }
+    }
 }
 
 impl Tracked {

@@ -8,7 +8,9 @@
 //!
 //! A reader needs only its [`Block`]. The labels let a store check a segment as it copies it.
 
+use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 
 use tessellate_protocol::commit::Ledger;
 use tessellate_types::{Block, Segment};
@@ -62,6 +64,12 @@ pub fn check_while_copying<E: From<Cause>>(
             return Err(Cause::Damaged.into());
         }
     }
+}
+
+/// Whether a segment of `len` bytes ends as one should.
+pub fn is_complete(segment: &File, len: u64) -> bool {
+    let (mut label, position) = ([0; LABEL_BYTES], len.saturating_sub(LABEL_BYTES as u64));
+    segment.read_exact_at(&mut label, position).is_ok() && label == END
 }
 
 pub fn encode_ledger(ledger: &Ledger) -> Vec<u8> {

@@ -12,6 +12,7 @@ mod help;
 mod host_limits;
 mod hosts;
 mod hot_pages;
+mod latent_damage;
 mod launching;
 mod lines;
 mod live;

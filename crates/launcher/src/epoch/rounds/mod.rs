@@ -19,7 +19,7 @@ use tessellate_wire::{Progress, SavedPages};
 
 use super::job::{Event, Job, Post};
 use crate::board::{Answer, Board, Order, Wish};
-use crate::commit::{Scribe, is_refusal};
+use crate::commit::{Lost, Scribe, is_refusal};
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -30,6 +30,8 @@ const DELAY_PATIENCE: Duration = Duration::from_secs(30);
 const SOON: Duration = Duration::from_secs(1);
 /// A store's failure is most often the first sign of a lost node, which is reported otherwise.
 const GRACE: Duration = Duration::from_secs(1);
+/// How often the stores are asked whether scrubbing has found anything, if no checkpoint asks.
+const INSPECTION: Duration = Duration::from_secs(10);
 
 pub struct Rounds {
     job: Arc<Job>,
@@ -129,6 +131,10 @@ impl Rounds {
                 continue;
             }
             let (started, mut outcome) = (Instant::now(), self.take(&wish));
+            if outcome.as_ref().is_err_and(Error::is::<Lost>) {
+                self.build_on_nothing();
+                outcome = self.take(&wish);
+            }
             while outcome.as_ref().is_err_and(Error::is::<Delayed>)
                 && started.elapsed() < DELAY_PATIENCE
             {
@@ -148,6 +154,24 @@ impl Rounds {
                 (Err(error), order) => self.complain("no checkpoint was made", error, order)?,
             }
             since = Instant::now();
+        }
+    }
+
+    /// What the stores have lost, the running job still has. The next checkpoint saves it all.
+    fn build_on_nothing(&mut self) {
+        self.base = None;
+        self.job.origin().save_everything_again();
+    }
+
+    /// Replaces the copies that have been damaged or deleted since the last commit.
+    fn inspect(&mut self) {
+        // A store that does not answer is reported otherwise, and may only be paused.
+        if self.scribe.committed() == Checkpoint(0) || self.scribe.check_machines().is_err() {
+            return;
+        }
+        if self.scribe.mend().is_err() && self.job.is_current() {
+            // A commit makes whatever copies it lacks, or says why it cannot.
+            self.job.wants_checkpoint.store(true, Ordering::Relaxed);
         }
     }
 
@@ -186,7 +210,8 @@ impl Rounds {
     }
 
     /// Waits for an order, or until a checkpoint is due.
-    fn await_occasion(&self, since: Instant) -> Result<Option<Arc<Order>>, Over> {
+    fn await_occasion(&mut self, since: Instant) -> Result<Option<Arc<Order>>, Over> {
+        let mut inspected = Instant::now();
         loop {
             self.rest(Duration::ZERO)?;
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
@@ -196,7 +221,13 @@ impl Rounds {
                 self.job.wants_checkpoint.store(false, Ordering::Relaxed);
                 return Ok(order);
             }
-            let _ = self.answers.recv_timeout(left);
+            match INSPECTION.checked_sub(inspected.elapsed()) {
+                Some(until_next) => drop(self.answers.recv_timeout(left.min(until_next))),
+                None => {
+                    self.inspect();
+                    inspected = Instant::now();
+                }
+            }
         }
     }
 
