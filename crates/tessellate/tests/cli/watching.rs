@@ -227,6 +227,16 @@ fn progress_is_shown_only_on_a_terminal_and_gives_way_to_the_program() {
 }
 
 #[test]
+fn it_gives_way_to_output_that_was_held_too() {
+    let scratch = TempDir::new().unwrap();
+    let (log, crowd) = (path(&scratch, "log"), guest("crowd"));
+    let wait = format!("until grep -qs epoch {log}; do sleep 0.1; done; sleep 2.5");
+    let job = format!("{TESSELLATE} run --nodes 2 --log {log} -- {}", crowd.display());
+    let shown = on_terminal(&format!("({wait}) | {job}"));
+    assert!(shown.contains("cores busy") && shown.contains("\r\x1b[Kready\r\n"), "{shown:?}");
+}
+
+#[test]
 fn mistakes_get_one_line() {
     let manifest = Path::new(env!("CARGO_MANIFEST_DIR")).join("Cargo.toml");
     assert_refused(&tessellate(["report", manifest.to_str().unwrap()]), 125, &["not a report"]);
