@@ -38,6 +38,8 @@ pub struct Driver {
     proven: Vec<Name>,
     fruitless_epochs: u32,
     false_starts: u32,
+    /// Since the last commit. A bug that is met twice on the way to the next would be met for ever.
+    has_panicked: bool,
     forwards_signals: bool,
 }
 
@@ -62,6 +64,7 @@ impl Driver {
             proven: Vec::new(),
             fruitless_epochs: 0,
             false_starts: 0,
+            has_panicked: false,
             forwards_signals: false,
         }
     }
@@ -131,7 +134,7 @@ impl Driver {
     }
 
     pub fn on_commit(&mut self) {
-        self.fruitless_epochs = 0;
+        (self.fruitless_epochs, self.has_panicked) = (0, false);
         self.pool.forgive();
         let count = self.board.keeper.record().checkpoints_committed;
         self.board.watch.note(EventKind::Checkpoint, format!("checkpoint {count} committed"));
@@ -181,6 +184,9 @@ impl Driver {
         };
         if !has_hope {
             return Err(error).context("it has failed again and again");
+        }
+        if mishap.is_panic && std::mem::replace(&mut self.has_panicked, true) {
+            return Err(error).context("going back to the last checkpoint did not help");
         }
         let name = &members[mishap.node.index()].name;
         match mishap.accuser {

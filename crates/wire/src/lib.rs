@@ -53,6 +53,8 @@ pub enum ToLauncher {
     Tree(Up),
     /// The job cannot go on. The worker exits.
     Failed(String),
+    /// The worker has met a bug of ours, which a fresh one may not. It exits.
+    Panicked(String),
     Call(CallId, Caller, Call),
     /// Asks for an early reply to a call that is blocked. Follows its call on the same lane.
     Cancel(CallId),

@@ -111,20 +111,24 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     Ok(inbox)
 }
 
-/// A broken invariant stops the job, and the user hears why even if this node is far away.
+/// A broken invariant ends the epoch, and the user hears why even if this node is far away.
 fn report_panics(mesh: Mesh) {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         print(info);
         let (mesh, reason) = (mesh.clone(), format!("internal error: {info}").replace('\n', " "));
         // On another thread, since this one may hold the very lock that sending needs.
-        let _ = thread::Builder::new().spawn(move || fail(&mesh, reason));
+        let _ = thread::Builder::new().spawn(move || exit(&mesh, &ToLauncher::Panicked(reason)));
         thread::sleep(LAST_WORDS * 2);
     }));
 }
 
 fn fail(mesh: &Mesh, reason: String) -> ! {
-    mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Failed(reason));
+    exit(mesh, &ToLauncher::Failed(reason))
+}
+
+fn exit(mesh: &Mesh, last_words: &ToLauncher) -> ! {
+    mesh.send(NodeId::LAUNCHER, Lane::Urgent, last_words);
     mesh.flush(LAST_WORDS);
     process::exit(OWN_FAILURE)
 }

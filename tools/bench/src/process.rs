@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::Serialize;
-use tessellate_harness::Status;
+use tessellate_harness::{Status, ensure_no_panic};
 
 /// What `timeout` exits with when it had to stop the command.
 const TIMED_OUT: i32 = 124;
@@ -48,10 +48,12 @@ pub fn time(words: &[String], directory: &Path, timeout: &str) -> Result<Usage> 
     let status = Status::from(command.status().context("cannot start GNU time")?);
     let wall_s = started.elapsed().as_secs_f64();
 
+    let stderr = fs::read(directory.join("stderr"))?;
+    ensure_no_panic(&String::from_utf8_lossy(&stderr))?;
     match status {
         Status::Exited(0) => read_usage(&directory.join("usage"), wall_s),
         Status::Exited(TIMED_OUT) => bail!("timed out after {timeout}"),
-        _ => bail!("{status}: {}", last_line(&fs::read(directory.join("stderr"))?)),
+        _ => bail!("{status}: {}", last_line(&stderr)),
     }
 }
 

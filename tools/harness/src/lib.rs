@@ -27,7 +27,7 @@ mod stats;
 pub use build::{Build, Linkage};
 pub use etcd::EtcdCluster;
 pub use mode::Mode;
-pub use outcome::{Outcome, Status};
+pub use outcome::{Outcome, Status, ensure_no_panic};
 pub use paths::{repository, tessellate_binary};
 pub use proxy::Proxy;
 pub use run::Run;

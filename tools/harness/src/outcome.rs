@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tempfile::TempDir;
 
 use crate::stats::Stats;
@@ -38,6 +38,12 @@ impl fmt::Display for Status {
             Self::TimedOut => f.write_str("timed out"),
         }
     }
+}
+
+/// A job gets over a worker's panic, so its answer no longer shows one. A test must still fail.
+pub fn ensure_no_panic(stderr: &str) -> Result<()> {
+    let is_panic = |line: &&str| line.contains("tessellate: ") && line.contains("internal error");
+    stderr.lines().find(is_panic).map_or(Ok(()), |line| Err(anyhow!("{line}")))
 }
 
 /// A finished run. Displaying it gives the command, the status and the end of both streams.

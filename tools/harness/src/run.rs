@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open};
 
-use crate::outcome::{Outcome, STATS_FILE, Status, WORKING_DIRECTORY};
+use crate::outcome::{Outcome, STATS_FILE, Status, WORKING_DIRECTORY, ensure_no_panic};
 use crate::paths::tessellate_binary;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -86,6 +86,7 @@ impl Run {
     }
 
     /// Runs it. A program that fails or runs out of time is an [`Outcome`], not an error.
+    /// A panic in Tessellate is an error, even if the job got over it.
     pub fn finish(&self) -> Result<Outcome> {
         let scratch = tempfile::Builder::new().prefix("tessellate-test-").tempdir()?;
         let at = |name| scratch.path().join(name);
@@ -110,6 +111,7 @@ impl Run {
         let status = wait_then_kill_group(child, self.timeout)?;
         let wall = started.elapsed();
         let (stdout, stderr) = (read_text(&at("stdout"))?, read_text(&at("stderr"))?);
+        ensure_no_panic(&stderr).with_context(|| format!("a panic in {command_line}"))?;
         Ok(Outcome { command_line, status, stdout, stderr, wall, scratch })
     }
 

@@ -35,7 +35,7 @@ impl Fleet {
             if membership.epoch.0 == 0 {
                 anyhow!(text)
             } else {
-                Mishap { node, accuser, text }.into()
+                Mishap { accuser, ..Mishap::of(node, text) }.into()
             }
         })?;
         workers.sort_by_key(|worker| worker.node);

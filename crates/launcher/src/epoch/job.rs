@@ -53,6 +53,7 @@ pub enum Event {
 pub enum Trouble {
     /// The worker gave up, and said why.
     Failed(String),
+    Panicked(String),
     /// As seen by another node, or else by us.
     Lost(Loss, Option<NodeId>),
 }
@@ -297,6 +298,11 @@ impl Handler for Job {
                 self.report(Event::Trouble(peer, Trouble::Lost(loss, Some(from))));
             }
             Ok(ToLauncher::Failed(why)) => self.report(Event::Trouble(from, Trouble::Failed(why))),
+            Ok(ToLauncher::Panicked(why)) => {
+                // Here, since the epoch may be ending already, and then nobody looks into it.
+                self.warn(&format!("please report this: {from}: {why}"));
+                self.report(Event::Trouble(from, Trouble::Panicked(why)));
+            }
             Err(error) => self.report(Event::Trouble(from, Trouble::Failed(error.to_string()))),
         }
     }

@@ -12,7 +12,7 @@ mod supervisor;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow};
 use tessellate_net::{IoThreads, Membership, Mesh};
 use tessellate_origin::Origin;
 use tessellate_sys::idle;
@@ -51,12 +51,14 @@ pub struct Mishap {
     pub node: NodeId,
     /// Set if the node lives, and only this other one cannot reach it.
     pub accuser: Option<NodeId>,
+    /// Its worker met a bug of ours.
+    pub is_panic: bool,
     text: String,
 }
 
 impl Mishap {
     fn of(node: NodeId, text: String) -> Mishap {
-        Mishap { node, accuser: None, text }
+        Mishap { node, accuser: None, is_panic: false, text }
     }
 }
 
@@ -89,9 +91,10 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     let has_started = started.is_ok();
     let end = started.and_then(|()| watch(driver, &job, &mut supervisor));
     job.end_rounds();
-    // A loss that comes after the program's end undoes nothing.
+    // A loss that comes after the program's end undoes nothing. A bug may have caused that end.
+    let is_loss = |error: &Error| error.downcast_ref().is_some_and(|it: &Mishap| !it.is_panic);
     let end = end.or_else(|error| match job.exit_status.get() {
-        Some(&status) if error.is::<Mishap>() => Ok(End::Exited(status, job.origin().clone())),
+        Some(&status) if is_loss(&error) => Ok(End::Exited(status, job.origin().clone())),
         _ => Err(error),
     });
     let has_exited = matches!(end, Ok(End::Exited(..)));
@@ -158,6 +161,6 @@ fn gather<T>(job: &Job, mut next: impl FnMut() -> Result<Option<(NodeId, T)>>) -
     answers.into_iter().collect::<Option<_>>().with_context(out_of_turn)
 }
 
-fn out_of_turn() -> anyhow::Error {
+fn out_of_turn() -> Error {
     anyhow!("a worker spoke out of turn")
 }

@@ -10,7 +10,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::live::signal;
-use crate::support::{Daemon, KeyFile, Owned, TESSELLATE, eventually, guest, tessellate};
+use crate::support::{
+    Daemon, KeyFile, NoPanicIn, Owned, TESSELLATE, eventually, guest, tessellate,
+};
 
 /// Checkpoints are on, but taken only when a test asks.
 pub const BY_HAND: &str = "--checkpoint-every 1000h";
@@ -21,6 +23,7 @@ pub struct Bank {
     /// Every launcher's standard output is this one pipe.
     output: PipeWriter,
     reader: JoinHandle<u64>,
+    _stderr: NoPanicIn,
     scratch: TempDir,
 }
 
@@ -35,7 +38,8 @@ impl Bank {
         let launcher = Owned(launcher(&scratch, &output, &words).spawn().unwrap());
         let mut received = File::create(scratch.path().join("received")).unwrap();
         let reader = thread::spawn(move || io::copy(&mut from_job, &mut received).unwrap());
-        let mut bank = Bank { launcher, job_dir, output, reader, scratch };
+        let _stderr = NoPanicIn(scratch.path().join("stderr"));
+        let mut bank = Bank { launcher, job_dir, output, reader, _stderr, scratch };
         bank.await_progress();
         bank
     }

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tessellate_harness::{Outcome, Run, Status};
 
 use crate::live::{WORKER, signal};
-use crate::support::{Owned, TESSELLATE, eventually, guest, tessellate};
+use crate::support::{NoPanicIn, Owned, TESSELLATE, eventually, guest, tessellate};
 
 const BYTES_PER_TURN: u64 = 10_000;
 const TURNS: u64 = 400;
@@ -21,6 +21,7 @@ const TURNS: u64 = 400;
 /// `guests/copier.c`.
 struct Copier {
     launcher: Owned,
+    _stderr: NoPanicIn,
     home: TempDir,
 }
 
@@ -34,7 +35,9 @@ impl Copier {
         command.args("run --placement spread --job-dir job --stats stats".split(' '));
         command.args(options.split(' ')).arg("--").arg(guest("copier"));
         command.arg(turns_before_stop.to_string()).current_dir(&home).stdin(Stdio::null());
-        Copier { launcher: Owned(command.spawn().unwrap()), home }
+        let _stderr = NoPanicIn(home.path().join("stderr"));
+        command.stderr(fs::File::create(&_stderr.0).unwrap());
+        Copier { launcher: Owned(command.spawn().unwrap()), _stderr, home }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -54,7 +57,8 @@ impl Copier {
     /// Checks the copy, and returns the job's figures.
     fn finish(mut self) -> Value {
         fs::remove_file(self.path("hold")).unwrap();
-        assert!(eventually("the end", || self.launcher.0.try_wait().unwrap()).success());
+        let status = eventually("the end", || self.launcher.0.try_wait().unwrap());
+        assert!(status.success(), "{:?}", fs::read_to_string(self.path("stderr")));
         let read = |name| fs::read(self.path(name)).unwrap();
         assert!(read("in") == read("out"), "the copy differs");
         serde_json::from_slice(&read("stats")).unwrap()

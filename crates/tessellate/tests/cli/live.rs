@@ -8,7 +8,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Owned, TESSELLATE, assert_one_line, eventually, guest, is_alive, tessellate};
+use crate::support::{
+    NoPanicIn, Owned, TESSELLATE, assert_one_line, eventually, guest, is_alive, tessellate,
+};
 
 pub const DAEMON: usize = 0;
 pub const WORKER: usize = 1;
@@ -23,6 +25,7 @@ pub struct LiveJob {
     pub job_dir: String,
     /// Each node's daemon and worker.
     pub pids: Vec<[u32; 2]>,
+    _stderr: NoPanicIn,
     scratch: TempDir,
 }
 
@@ -51,7 +54,8 @@ impl LiveJob {
         command.stdin(Stdio::piped()).stdout(file("stdout")).stderr(file("stderr"));
         let launcher = Owned(command.spawn().unwrap());
 
-        let mut job = LiveJob { launcher, job_dir, pids: Vec::new(), scratch };
+        let _stderr = NoPanicIn(scratch.path().join("stderr"));
+        let mut job = LiveJob { launcher, job_dir, pids: Vec::new(), _stderr, scratch };
         job.await_output("ready\n");
         job.pids = job.of_each_node("pids");
         job

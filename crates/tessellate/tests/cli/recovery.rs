@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
+use tessellate_harness::{Build, repository};
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{DAEMON, WORKER, signal};
@@ -156,6 +158,31 @@ fn a_damaged_ledger_is_begun_again() {
     bank.await_recoveries(1);
     assert!(bank.read("stderr").contains("going on from checkpoint 3"));
     bank.close();
+}
+
+#[test]
+fn a_panic_costs_a_rollback_and_halts_the_job_only_if_it_recurs() {
+    let source = repository().join("crates/tessellate/tests/cli/guests/broken_clock.c");
+    let (mut machines, trigger) = (Machines::start(1), NamedTempFile::new().unwrap());
+    trigger.as_file().set_len(1).unwrap();
+    let mut command = Command::new(TESSELLATE);
+    command.env("LD_PRELOAD", Build::new(source).shared_library().compile().unwrap());
+    command.env("BROKEN_CLOCK", trigger.path());
+    machines.daemons.push(Daemon::start_by(command, &machines.key, TempDir::new().unwrap()));
+    let cause_panic = || trigger.as_file().write_all_at(&[1], 0).unwrap();
+
+    let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..2)));
+    for recoveries in 1..=2 {
+        bank.order("checkpoint");
+        cause_panic();
+        bank.await_recoveries(recoveries);
+    }
+    cause_panic();
+    bank.assert_halts("internal error");
+    bank.resume("");
+    // Any other test fails of what this one has caused.
+    let verdict = catch_unwind(AssertUnwindSafe(|| bank.close())).unwrap_err();
+    assert!(verdict.downcast_ref::<String>().unwrap().contains("internal error"));
 }
 
 #[test]

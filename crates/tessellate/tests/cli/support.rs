@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tessellate_harness::{Build, Outcome, Run, Status};
+use tessellate_harness::{Build, Outcome, Run, Status, ensure_no_panic};
 
 pub const TESSELLATE: &str = env!("CARGO_BIN_EXE_tessellate");
 
@@ -50,6 +50,18 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 /// An orphan's zombie is not counted: reaping it is up to the machine's `init`.
 pub fn is_alive(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// Where a test's launchers complain. Dropping it fails the test if a worker of theirs panicked.
+pub struct NoPanicIn(pub PathBuf);
+
+impl Drop for NoPanicIn {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            let said = fs::read(&self.0).unwrap_or_default();
+            ensure_no_panic(&String::from_utf8_lossy(&said)).unwrap();
+        }
+    }
 }
 
 /// A process that a test started, and that does not outlive it.

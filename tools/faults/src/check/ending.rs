@@ -1,5 +1,7 @@
 //! How the job ended, and what it left lying about.
 
+use tessellate_harness::ensure_no_panic;
+
 use super::{Promise, Report};
 use crate::fault::Fault;
 use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event};
@@ -63,6 +65,11 @@ fn last_words(history: &[Entry], speaker: usize) -> &str {
 
 fn check_tidiness(event: &Event, report: &mut Report) {
     match event {
+        Event::Stderr { line, .. } => {
+            if let Err(panic) = ensure_no_panic(line) {
+                report.breach(Promise::NoPanic, panic.to_string());
+            }
+        }
         Event::GaveUp { waiting_for } => {
             report.breach(Promise::NoHang, format!("gave up waiting for {waiting_for}"));
         }

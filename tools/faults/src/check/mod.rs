@@ -26,6 +26,7 @@ pub enum Promise {
     StoresArePrivate,
     DiskUseIsBounded,
     NoStrays,
+    NoPanic,
 }
 
 #[derive(Default)]

@@ -156,7 +156,10 @@ impl<'a> Supervisor<'a> {
         let deadline = Instant::now() + LAST_WORDS;
         while let Trouble::Lost(..) = trouble {
             match self.event_before(deadline) {
-                Some(Event::Trouble(from, reason @ Trouble::Failed(_))) if from == node => {
+                Some(Event::Trouble(
+                    from,
+                    reason @ (Trouble::Failed(_) | Trouble::Panicked(_)),
+                )) if from == node => {
                     trouble = reason;
                 }
                 Some(_) => {}
@@ -166,6 +169,10 @@ impl<'a> Supervisor<'a> {
         let name = self.fleet.name(node);
         let (loss, witness) = match trouble {
             Trouble::Failed(why) => return anyhow!("{name}: {why}"),
+            Trouble::Panicked(why) => {
+                return Mishap { is_panic: true, ..Mishap::of(node, format!("{name}: {why}")) }
+                    .into();
+            }
             Trouble::Lost(loss, witness) => (loss, witness),
         };
         let cause = loss.is_known_dead().then(|| self.fleet.cause_of_loss(node)).flatten();

@@ -18,7 +18,9 @@ use tempfile::TempDir;
 use tessellate_harness::{Build, repository};
 
 use crate::live::signal;
-use crate::support::{Owned, TESSELLATE, assert_one_line, eventually, guest, is_alive, tessellate};
+use crate::support::{
+    NoPanicIn, Owned, TESSELLATE, assert_one_line, eventually, guest, is_alive, tessellate,
+};
 
 /// For `guests/accounts.c`, which needs SIGUSR2 for itself.
 const ACCOUNTS: &str =
@@ -65,6 +67,7 @@ impl Desk {
         let search = format!("{}:/usr/bin:/bin", self.path("bin").display());
         command.current_dir(&self.0).env("PATH", search).env("HOME", self.0.path());
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
+        drop(NoPanicIn(self.path("stderr")));
         let _ = fs::remove_file(self.path("stderr"));
         command.stderr(File::create(self.path("stderr")).unwrap());
         command
@@ -194,5 +197,6 @@ impl Drop for Desk {
         if std::thread::panicking() {
             eprintln!("{}{}", self.read("stderr"), self.read("slurm.log"));
         }
+        drop(["stderr", "slurm.log"].map(|name| NoPanicIn(self.path(name))));
     }
 }
