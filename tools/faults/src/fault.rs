@@ -40,11 +40,22 @@ pub enum Fault {
     /// One store's segments are damaged, and then the job has to roll back.
     CorruptOneCopy,
     CorruptEveryCopy,
+    /// One store's segments are damaged, a checkpoint is confirmed, and another machine is lost.
+    DamageThenLoss,
+    DamagedLedger,
     ClockJump,
     /// Followed by `resume`, unless there is a standby.
     KillLauncher,
     /// The launcher dies, and the job's directory with it. It is resumed from the nodes' copies.
     LoseRecord,
+    /// The launcher dies, and the job's directory comes back as it was before the last checkpoint.
+    OldDirectory,
+    /// The launcher dies, and its command is run again.
+    Rerun,
+    /// SIGTERM, and then the same command.
+    Stop,
+    /// SIGHUP, and then `resume`.
+    HangUp,
     /// Until another has taken over.
     PauseLauncher,
     ShortPauseLauncher,
@@ -66,7 +77,25 @@ impl Fault {
     }
 
     pub fn ends_launcher(self) -> bool {
-        matches!(self, KillLauncher | LoseRecord | PauseLauncher)
+        matches!(self, KillLauncher | Rerun | PauseLauncher) || self.loses_record()
+    }
+
+    pub fn loses_record(self) -> bool {
+        matches!(self, LoseRecord | OldDirectory)
+    }
+
+    /// The launcher's exit status, if it is to stop the job in good order.
+    pub fn status_of_stop(self) -> Option<i32> {
+        match self {
+            Stop => Some(143),
+            HangUp => Some(129),
+            _ => None,
+        }
+    }
+
+    /// Whether it brings a new epoch even when all goes well.
+    pub fn is_handover(self) -> bool {
+        matches!(self, Drain | Stop | HangUp)
     }
 
     /// Among the faults that come in pairs: whether a store is out of reach until it is mended.
@@ -82,7 +111,8 @@ impl Fault {
     /// Whether the job may at most stall, and must lose no work.
     pub fn is_slight(self) -> bool {
         matches!(self, ShortPause | ShortPartition | DropConnections | ShortPauseLauncher)
-            || matches!(self, ClockJump | Drain)
+            || matches!(self, ClockJump | DamagedLedger)
+            || self.is_handover()
     }
 
     /// How soon threads must run again, in seconds.
@@ -90,6 +120,8 @@ impl Fault {
         match self {
             // The promise is only that the job ends well.
             KillLauncher | LoseRecord | PauseLauncher | Blackout | CorruptEveryCopy => None,
+            OldDirectory | Rerun => None,
+            DamageThenLoss | Stop | HangUp => Some(10.0),
             KillWorker | KillNode | OldDisk | EmptyDisk | CorruptOneCopy | Drain => Some(10.0),
             _ => Some(20.0),
         }

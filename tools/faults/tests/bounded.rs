@@ -43,6 +43,12 @@ fn it_does_so_when_gathered_or_restless_or_under_a_deep_tree() {
 }
 
 #[test]
+fn it_is_stopped_and_goes_on_and_outlasts_old_and_damaged_disks() {
+    let kinds = "--kinds stop,hang-up,rerun,old-directory,damage-then-loss,damaged-ledger";
+    passes(&format!("{PLAIN} --workloads ledger --trials 3 --jobs 3 --faults-per-trial 2 {kinds}"));
+}
+
+#[test]
 fn the_stand_in_gives_its_native_answer_though_nodes_die() {
     let faults = "--faults-per-trial 2 --kinds kill-worker,empty-disk";
     passes(&format!("{PLAIN} --workloads standin --trials 1 {faults}"));

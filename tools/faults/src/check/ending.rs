@@ -7,6 +7,7 @@ use crate::fault::Fault;
 use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event};
 
 const OWN_FAILURE: i32 = 125;
+const SAYS_OUTDATED: &str = "older than the nodes' stores";
 /// A store may hold so many times the guest's memory: its own pages and another's, in a committed
 /// checkpoint and in the next.
 const STORE_PER_GUEST_BYTE: u64 = 4;
@@ -28,9 +29,15 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                 let is_orderly = status == Some(OWN_FAILURE) && !words.contains("internal error");
                 let is_excused = match status {
                     None => was_struck(history, |it| it.ends_launcher()),
+                    _ if words.starts_with("tessellate: stopped") => {
+                        was_struck(history, |it| it.status_of_stop() == status)
+                    }
+                    _ if is_orderly && words.contains(SAYS_OUTDATED) => {
+                        was_struck(history, |it| it == Fault::OldDirectory)
+                    }
                     _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
                     _ if is_orderly && words.contains(ASKS_FOR_REMOVAL) => {
-                        was_struck(history, |it| it == Fault::LoseRecord)
+                        was_struck(history, Fault::loses_record)
                     }
                     _ => is_orderly && (may_halt || was_struck(history, is_pause)),
                 };

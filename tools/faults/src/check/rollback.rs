@@ -23,8 +23,7 @@ pub fn check(
         report.breach(Promise::SlightFaultsOnlyStall, how);
     };
     let sightings = sightings(history);
-    // A drain takes a new epoch even when all goes well.
-    if let Some(epoch) = unasked_epoch(&sightings, &window).filter(|_| fault != Fault::Drain) {
+    if let Some(epoch) = unasked_epoch(&sightings, &window).filter(|_| !fault.is_handover()) {
         breach(format!("epoch {epoch} began"));
     }
     let owed = owed_repeat(history, &sightings, marks, &window);
@@ -77,7 +76,7 @@ fn owed_repeat(
 ) -> Option<usize> {
     let (struck_at, fault) = history.iter().rev().find_map(|entry| match entry.event {
         Event::Struck { fault, .. } if entry.at < window.start => {
-            (!fault.is_slight() || fault == Fault::Drain).then_some((entry.at, fault))
+            (!fault.is_slight() || fault.is_handover()).then_some((entry.at, fault))
         }
         _ => None,
     })?;

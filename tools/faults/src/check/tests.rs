@@ -92,6 +92,7 @@ fn each_false_event_breaks_its_promise() {
         (6, struck(Fault::ShortPause), SlightFaultsOnlyStall),
         (10, Event::Exited { launcher: 0, status: Some(125) }, Finishes),
         (7, Event::Exited { launcher: 1, status: None }, Finishes),
+        (7, Event::Stderr { launcher: 0, line: "tessellate: internal error".into() }, NoPanic),
         (11, Event::Ran { epoch: 0, node: "a".into(), by: 1.0, after: 7.1 }, OldThreadsStopFirst),
         (13, stored(1 << 30, Vec::new()), DiskUseIsBounded),
         (13, stored(0, vec!["x".into()]), StoresArePrivate),

@@ -85,6 +85,15 @@ impl Disk {
         self.run("rm -rf disk/store")
     }
 
+    /// A segment may be collected before its turn.
+    pub fn truncate_segments(&self) -> Result<()> {
+        self.run("truncate --no-create --size 0 disk/store/*/*-*")
+    }
+
+    pub fn corrupt_ledgers(&self) -> Result<()> {
+        self.run("for ledger in disk/store/*/ledger; do printf X >>$ledger; done")
+    }
+
     /// Flips bits all through each segment that has `part` in its name, and returns their number.
     pub fn corrupt(&self, part: &str) -> Result<usize> {
         let is_segment = |file: &DirEntry| file.file_name().to_string_lossy().contains(part);

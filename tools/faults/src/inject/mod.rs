@@ -123,6 +123,9 @@ impl Trial {
 
     /// Returns whether the job runs on.
     fn suffer(&mut self, blow: Blow) -> Result<bool> {
+        if blow.fault == Fault::OldDirectory {
+            self.back_up_directory()?;
+        }
         if blow.moment != Moment::BeforeFirstCheckpoint && !self.settle() {
             return Ok(false);
         }
@@ -142,12 +145,7 @@ impl Trial {
         if let Some(second) = blow.second.filter(|_| self.await_recovery(epoch)) {
             wounds.push(self.strike(second, [victims[2], victims[1]], true)?);
         }
-        if blow.fault == Fault::LoseRecord {
-            let (hosts, key) = (self.cluster.addresses().join(","), self.cluster.key.display());
-            self.job.resume(&["--from-copies", "--hosts", &hosts, "--key", &key.to_string()])?;
-        } else if wounds.iter().any(|wound| wound.fault.ends_launcher()) && !self.plan.has_standby {
-            self.job.resume(&[])?;
-        }
+        wounds.iter().try_for_each(|wound| self.relaunch(wound.fault))?;
         let machines_down = wounds.iter().filter(|it| it.fault.takes_a_machine_away()).count();
         if wounds.len() > 1 && machines_down < 2 {
             self.job.must_commit("a checkpoint before anything is mended");
@@ -160,6 +158,34 @@ impl Trial {
         let runs = self.hold(blow.fault) || self.await_new_epoch(epoch);
         wounds.into_iter().try_for_each(|wound| self.heal(wound))?;
         Ok(runs)
+    }
+
+    /// Does what an operator would about a launcher that `fault` has ended.
+    fn relaunch(&self, fault: Fault) -> Result<()> {
+        if self.plan.has_standby || !fault.ends_launcher() && fault.status_of_stop().is_none() {
+            return Ok(());
+        }
+        if !matches!(fault, Fault::KillLauncher | Fault::PauseLauncher) {
+            self.job.await_end();
+        }
+        match fault {
+            Fault::LoseRecord => self.resume_from_copies(),
+            Fault::OldDirectory if self.job.has_finished() => Ok(()),
+            Fault::OldDirectory => {
+                self.job.resume(&[])?;
+                self.job.await_end();
+                self.resume_from_copies()
+            }
+            // An assembler may just have finished, and its command would then run it a second time.
+            Fault::Rerun | Fault::Stop if self.plan.workload.is_ledger() => self.job.rerun(),
+            _ => self.job.resume(&[]),
+        }
+    }
+
+    fn resume_from_copies(&self) -> Result<()> {
+        fs::remove_dir_all(self.job.job_dir())?;
+        let (hosts, key) = (self.cluster.addresses().join(","), self.cluster.key.display());
+        self.job.resume(&["--from-copies", "--hosts", &hosts, "--key", &key.to_string()])
     }
 
     /// Several failures may take both copies, or a majority, and so stall or halt the job. Once the

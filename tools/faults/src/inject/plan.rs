@@ -87,7 +87,7 @@ impl Dealer {
         }
         let rng = &mut self.rng;
         let loses_launcher = blows.iter().any(|blow| blow.fault.ends_launcher());
-        let loses_record = blows.iter().any(|blow| blow.fault == LoseRecord);
+        let loses_record = blows.iter().any(|blow| blow.fault.loses_record());
         Plan {
             number,
             seed: rng.random::<u32>().into(),
@@ -109,7 +109,9 @@ impl Dealer {
             self.deck.shuffle(&mut self.rng);
         }
         let fault = self.deck.pop().expect("there is a kind of fault");
-        let needs_checkpoint = fault.must_be_last() || matches!(fault, OldDisk | LoseRecord);
+        let needs_checkpoint = fault.must_be_last()
+            || fault.loses_record()
+            || matches!(fault, OldDisk | DamageThenLoss | DamagedLedger);
         let moment = match self.rng.random_range(0..9) {
             0..2 if is_first && !needs_checkpoint => Moment::BeforeFirstCheckpoint,
             0..4 => Moment::DuringCheckpoint,

@@ -1,6 +1,8 @@
 //! How each fault is caused, and put right.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -32,7 +34,8 @@ impl Trial {
     ) -> Result<Wound> {
         let launcher_pid = self.job.status.lock().launcher_pid;
         let target = match fault {
-            KillLauncher | LoseRecord | PauseLauncher | ShortPauseLauncher => "the launcher".into(),
+            ShortPauseLauncher | Stop | HangUp => "the launcher".into(),
+            _ if fault.ends_launcher() => "the launcher".into(),
             _ => self.cluster.machines[machine].address.clone(),
         };
         self.job.history.note(Event::Struck { fault, target: target.clone(), is_second });
@@ -51,13 +54,30 @@ impl Trial {
             SlowDisk => victim.disk.freeze()?,
             CorruptOneCopy => self.corrupt(&[machine], other)?,
             CorruptEveryCopy => self.corrupt(&Vec::from_iter(0..self.plan.nodes), other)?,
+            DamageThenLoss => {
+                let disk = &self.cluster.machines[other].disk;
+                match self.rng.random_range(0..3) {
+                    0 => disk.truncate_segments()?,
+                    1 => _ = disk.corrupt("-node")?,
+                    _ => _ = disk.corrupt("-")?,
+                }
+                self.job.must_commit("a checkpoint after the damage");
+                self.cluster.machines[machine].kill();
+            }
+            DamagedLedger => {
+                victim.disk.corrupt_ledgers()?;
+                self.job.must_commit("a checkpoint after the damage");
+            }
             ClockJump => victim.set_clock(self.rng.random_range(-YEAR_S..YEAR_S))?,
-            KillLauncher => self.signal_launcher(launcher_pid, Signal::KILL),
-            LoseRecord => {
+            KillLauncher | Rerun | LoseRecord => self.signal_launcher(launcher_pid, Signal::KILL),
+            OldDirectory => {
                 self.signal_launcher(launcher_pid, Signal::KILL);
                 self.job.await_end();
                 fs::remove_dir_all(self.job.job_dir())?;
+                fs::rename(self.directory_backup(), self.job.job_dir())?;
             }
+            Stop => self.signal_launcher(launcher_pid, Signal::TERM),
+            HangUp => self.signal_launcher(launcher_pid, Signal::HUP),
             PauseLauncher | ShortPauseLauncher => self.signal_launcher(launcher_pid, Signal::STOP),
             Drain => {
                 let members = self.job.status.lock().members();
@@ -71,6 +91,23 @@ impl Trial {
             _ => self.partition(fault, machine, other)?,
         }
         Ok(Wound { fault, machine, launcher_pid })
+    }
+
+    /// The launcher stands still meanwhile, so that the copy is of one moment, as a disk's would be.
+    pub(super) fn back_up_directory(&self) -> Result<()> {
+        let launcher_pid = self.job.status.lock().launcher_pid;
+        self.signal_launcher(launcher_pid, Signal::STOP);
+        // A call that is under way may yet remove a file.
+        sleep(0.1);
+        let mut copy = Command::new("cp");
+        let _ = shell::run(copy.arg("-a").arg(self.job.job_dir()).arg(self.directory_backup()));
+        self.signal_launcher(launcher_pid, Signal::CONT);
+        ensure!(self.directory_backup().exists(), "the job's directory could not be copied");
+        Ok(())
+    }
+
+    fn directory_backup(&self) -> PathBuf {
+        self.job.job_dir().with_extension("backup")
     }
 
     fn signal_launcher(&self, pid: u32, signal: Signal) {
@@ -126,7 +163,7 @@ impl Trial {
     pub(super) fn hold(&mut self, fault: Fault) -> bool {
         let seconds = match fault {
             ShortPause | ShortPartition | ShortPauseLauncher => self.rng.random_range(0.1..2.0),
-            DropConnections | Drain => 0.0,
+            DropConnections | Drain | DamagedLedger => 0.0,
             ClockJump => 3.0,
             FullDisk | SlowDisk => self.rng.random_range(3.0..25.0),
             _ => return false,
@@ -151,7 +188,7 @@ impl Trial {
         if fault.is_partition() {
             self.cluster.network()?.mend(machine)?;
         }
-        if matches!(fault, KillNode | OldDisk | EmptyDisk | Drain) {
+        if matches!(fault, KillNode | OldDisk | EmptyDisk | Drain | DamageThenLoss) {
             self.cluster.boot(machine)?;
         }
         self.job.history.note(Event::Healed { fault });

@@ -28,20 +28,31 @@ impl Launcher {
 }
 
 impl Job {
-    pub(super) fn run(self: &Arc<Job>) -> Result<()> {
-        let setup = &self.setup;
-        let mut command = Command::new(&setup.tessellate);
+    /// The same command again. Whoever reads its pipe has all that went down the last one.
+    pub fn rerun(self: &Arc<Job>) -> Result<()> {
+        self.run(if self.setup.stdout_is_file { &[] } else { &["--stdout-is-log"] })
+    }
+
+    pub(super) fn run(self: &Arc<Job>, options: &[&str]) -> Result<()> {
+        let (setup, mut command) = (&self.setup, self.tessellate());
         command.args(["run", "--placement", &setup.placement, "--hosts", &setup.hosts.join(",")]);
         command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
-        command.args(&setup.options).arg("--");
+        command.args(&setup.options).args(options).arg("--");
         command.args(setup.workload.command(&setup.programs, setup.hosts.len()));
         self.launch(command)
     }
 
     pub fn resume(self: &Arc<Job>, options: &[&str]) -> Result<()> {
-        let mut command = Command::new(&self.setup.tessellate);
+        let mut command = self.tessellate();
         command.arg("resume").arg(self.job_dir()).args(options);
         self.launch(command)
+    }
+
+    /// If we run under `nohup`, it would ignore a hang-up too.
+    fn tessellate(&self) -> Command {
+        let mut command = Command::new("env");
+        command.arg("--default-signal=HUP").arg(&self.setup.tessellate);
+        command
     }
 
     pub fn has_launcher(&self) -> bool {

@@ -75,7 +75,7 @@ impl Job {
             is_closed: AtomicBool::new(false),
             watchers: Mutex::default(),
         });
-        job.run()?;
+        job.run(&[])?;
         job.watch(|job| status::watch(job));
         if job.setup.is_local && job.setup.workload.is_ledger() {
             job.watch(|job| pulse::watch(job));
