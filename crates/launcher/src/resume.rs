@@ -143,7 +143,7 @@ impl Claim {
 
         // In one swap with the claim, so that no late swap of the old epoch can follow it.
         record.standing = record.standing.successor();
-        let keeper = Keeper::claim(Some(register), version, record)?;
+        let keeper = Keeper::claim(Some(register), version, record, site)?;
         Ok(Claim { keeper, pool: pool.into(), predecessor })
     }
 

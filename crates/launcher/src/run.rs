@@ -46,7 +46,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         holder: None,
         exit_status: None,
     };
-    let keeper = Keeper::claim(register, expected, record)?;
+    let keeper = Keeper::claim(register, expected, record, site)?;
     outlets.lead(site, &keeper, pool, |pool| Ok(commit::begin(&keeper, pool, members)))
 }
 

@@ -6,11 +6,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tessellate_store::{self as store, Catalog, Client, Inventory, Reader};
+use tessellate_store::{self as store, Catalog, Client, Reader};
 use tessellate_types::Segment;
 
 use super::roll_call::roll_call;
-use super::witness::Outdated;
+use super::witness::{self, Outdated};
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
 use crate::record::{Deposed, JobRecord, Keeper};
@@ -75,8 +75,9 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
     })?;
     let client = client(pool, &record);
     let present = roll_call(&client, pool, &record.stores, attempt == 0);
-    for (_, Inventory { ledger, .. }) in present.values() {
-        ensure!(keeper.is_trusted() || ledger.witnessed <= record.revision, Outdated);
+    if !keeper.is_trusted() {
+        let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
+        witness::check(keeper, witnessed.max().unwrap_or(0))?;
     }
     ensure!(present.values().all(|(_, it)| it.ledger.admit(client.epoch).is_ok()), Deposed);
     let members = pool.choose(|name| present.contains_key(name));

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Error, Result, anyhow};
 use tessellate_store::{Client, Routine};
 use tessellate_types::Epoch;
 
@@ -15,16 +15,25 @@ use crate::record::{BEAT, Keeper};
 
 /// The job's directory is older than what the stores remember of it.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the job's directory is older than the nodes' stores, as if from a backup: put the newer one \
-     back, or move it away and use `tessellate resume --from-copies`"
-)]
-pub struct Outdated;
+#[error("{0}")]
+pub struct Outdated(Error);
+
+/// For a launcher that has taken a job over. `witnessed` is the most that any store has heard.
+pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
+    let record = keeper.record();
+    if record.revision < witnessed {
+        return Err(Outdated(anyhow!(
+            "the job's record is older than the nodes' stores, as if from a backup: put the newer \
+             one back, or use `tessellate resume --from-copies` with a new directory"
+        )));
+    }
+    keeper.stamp.iter().try_for_each(|stamp| stamp.check(&record, witnessed)).map_err(Outdated)
+}
 
 /// Reports the record's present revision. One store that hears it is enough, so it cannot fail.
 pub fn report(client: &Client, keeper: &Keeper, stores: &[impl AsRef<str>]) {
-    if keeper.is_durable() {
-        client.everywhere::<()>(stores, Routine::Witness(keeper.record().revision));
+    if let Some(revision) = keeper.settled_revision() {
+        client.everywhere::<()>(stores, Routine::Witness(revision));
     }
 }
 

@@ -14,7 +14,9 @@ use tessellate_record::{Error, Version};
 use tessellate_sys::uptime;
 use tessellate_wire::LEASE;
 
+use super::stamp::Stamp;
 use super::{Holder, JobRecord, Register, Standing, decode, encode};
+use crate::Site;
 
 /// How often the record is rewritten, to show a standby that we live.
 pub const BEAT: Duration = Duration::from_secs(2);
@@ -36,6 +38,7 @@ pub struct Keeper {
     lease: Mutex<Option<Duration>>,
     renewed: Condvar,
     is_trusted: AtomicBool,
+    pub stamp: Option<Stamp>,
 }
 
 impl Keeper {
@@ -44,10 +47,12 @@ impl Keeper {
         register: Option<Register>,
         expected: Version,
         mut record: JobRecord,
+        site: &Site,
     ) -> Result<Arc<Keeper>> {
         let (holder, is_contested) = (Holder::this(), register.is_some());
         record.holder = Some(holder.clone());
         let keeper = Arc::new(Keeper {
+            stamp: Stamp::of(site, record.job),
             register,
             holder,
             version: Mutex::new(expected),
@@ -75,6 +80,15 @@ impl Keeper {
 
     pub fn is_trusted(&self) -> bool {
         self.is_trusted.load(Ordering::Relaxed)
+    }
+
+    /// The present revision, once all of the job's directory has come that far for good.
+    pub fn settled_revision(&self) -> Option<u64> {
+        // Two threads must not note theirs in the wrong order.
+        let _no_swap = self.version.lock();
+        let revision = self.record.lock().revision;
+        let is_noted = self.stamp.iter().all(|stamp| stamp.write(revision).is_ok());
+        (self.is_durable() && is_noted).then_some(revision)
     }
 
     pub fn record(&self) -> JobRecord {

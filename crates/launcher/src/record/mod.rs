@@ -2,6 +2,7 @@
 
 mod holder;
 mod keeper;
+mod stamp;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -49,16 +50,19 @@ pub struct JobRecord {
 
 /// `None` if the job has nowhere to keep a record.
 pub fn locate(site: &Site) -> Result<Option<Register>> {
-    let pointer = |job_dir: &Path| fs::read_to_string(job_dir.join(POINTER)).ok();
-    let location = site.record.clone().or_else(|| pointer(site.job_dir.as_deref()?));
-    Ok(match (location, &site.job_dir) {
+    Ok(match (location(site), &site.job_dir) {
         (Some(url), _) => Some(Box::new(url.trim().parse::<Etcd>()?)),
         (None, Some(job_dir)) => Some(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?)),
         (None, None) => None,
     })
 }
 
-/// The same for a new job, which follows no earlier one's pointer.
+/// Where the record is, if not in the job's directory.
+fn location(site: &Site) -> Option<String> {
+    site.record.clone().or_else(|| fs::read_to_string(site.job_dir.as_ref()?.join(POINTER)).ok())
+}
+
+/// Like [`locate`], for a new job, which follows no earlier one's pointer.
 pub fn locate_anew(site: &Site) -> Result<Option<Register>> {
     let _ = site.job_dir.as_ref().map(|job_dir| fs::remove_file(job_dir.join(POINTER)));
     locate(site)

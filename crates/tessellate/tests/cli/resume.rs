@@ -247,6 +247,26 @@ fn a_directory_from_an_old_disk_is_not_gone_on_from() {
 }
 
 #[test]
+fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
+    let (machines, etcd) = (Machines::start(2), EtcdCluster::start(1));
+    let record = format!("--record {}", etcd.url("job"));
+    let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));
+    let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
+    Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+    sleep(Duration::from_secs(5));
+    bank.kill_launcher();
+    fs::rename(&bank.job_dir, &newer).and_then(|()| fs::rename(&backup, &bank.job_dir)).unwrap();
+    for _old_and_then_missing in 0..2 {
+        bank.launcher = bank.start_resuming(&record);
+        bank.assert_halts("undo log here is missing or out of date");
+        fs::remove_dir_all(&bank.job_dir).unwrap();
+    }
+    fs::rename(&newer, &bank.job_dir).unwrap();
+    bank.resume("");
+    bank.close();
+}
+
+#[test]
 fn the_nodes_copies_stand_in_for_a_lost_directory() {
     resume_from_copies(|bank, options| bank.resume(&format!("{options} --keep-new-files")));
 }

@@ -1,0 +1,53 @@
+//! Dates the undo directory of a job whose record is kept elsewhere.
+//!
+//! A record in the job's directory is as old as the undo log beside it. One in etcd says nothing of
+//! that, so its revision is noted in the undo directory too.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tessellate_types::JobId;
+
+use super::JobRecord;
+use crate::Site;
+use crate::control::JobDir;
+
+pub struct Stamp {
+    path: PathBuf,
+    may_be_lost: bool,
+}
+
+impl Stamp {
+    pub fn of(site: &Site, job: JobId) -> Option<Stamp> {
+        let job_dir = site.job_dir.as_deref().filter(|_| super::location(site).is_some())?;
+        let path = JobDir::undo_directory(job_dir, job).join("revision");
+        Some(Stamp { path, may_be_lost: site.keep_new_files })
+    }
+
+    pub fn write(&self, revision: u64) -> io::Result<()> {
+        let directory = self.path.parent().expect("it is in the undo directory");
+        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+        write!(draft, "{revision}")?;
+        draft.as_file().sync_all()?;
+        draft.persist(&self.path)?;
+        File::open(directory)?.sync_all()
+    }
+
+    /// `witnessed` is the highest revision that any store has heard of.
+    pub fn check(&self, record: &JobRecord, witnessed: u64) -> Result<()> {
+        let is_good = match fs::read_to_string(&self.path).ok().and_then(|it| it.parse().ok()) {
+            Some(revision) => witnessed <= revision,
+            // A checkpoint can tell which files have appeared since. The start cannot.
+            None => witnessed == 0 || record.standing.saved.is_some() || self.may_be_lost,
+        };
+        ensure!(
+            is_good,
+            "the undo log here is missing or out of date: give the directory that the last \
+             launcher had; or remove the files that the job made since its checkpoint, and give a \
+             new one with --keep-new-files"
+        );
+        Ok(())
+    }
+}
