@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessellate_net::{decode, encoded_size};
 use tessellate_wire::{ToLauncher, ToWorker};
 
-use crate::network::peer::Peer;
+use crate::messages::Peer;
 
 pub fn decoder(bytes: &[u8]) {
     decode_as::<Peer>(bytes);

@@ -8,6 +8,8 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use tessellate_sys::uptime;
 
+use crate::mailbox::Mailbox;
+
 /// Times are readings of [`uptime`], which goes on while the machine is suspended.
 #[derive(Default)]
 pub struct Lease {
@@ -24,9 +26,15 @@ impl Lease {
     }
 
     /// Waits until the lease is good, and returns when it ends.
-    pub fn await_valid(&self) -> Duration {
-        let mut until = self.until.lock();
-        self.renewed.wait_while(&mut until, |until| *until <= uptime());
-        *until
+    pub fn await_valid(&self, mailbox: &Mailbox) -> Duration {
+        let until = *self.until.lock();
+        if until > uptime() {
+            return until;
+        }
+        mailbox.block_on(|| {
+            let mut until = self.until.lock();
+            self.renewed.wait_while(&mut until, |until| *until <= uptime());
+            *until
+        })
     }
 }

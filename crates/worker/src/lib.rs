@@ -1,52 +1,64 @@
 //! One node's share of a job: it runs guest threads, and drives the protocols against the kernel.
 //!
-//! - [`node`] is what all of a worker's threads share, and [`network`] is how messages come and go.
-//! - [`memory`] holds the pages, and [`threads`] the list of guest threads.
-//! - [`guest`] is one guest thread: its trap loop, and everything that may wait on its behalf.
-//! - [`origin`] has the node's shortcuts to the guest's files.
-//! - [`placement`] watches the threads, and moves them when the job is spread or gathered.
-//! - [`checkpoint`] saves and restores all that, and the [`lease`] says whether threads may run.
-//! - The [`sampler`] finds out what the threads are doing, and [`stats`] counts what they did.
+//! Each module uses only those that come before it here, and a test checks that.
 //!
-//! Only guest threads, the evictor and loaders ever wait for another node, each at its own [`mailbox`].
-//! Whatever handles a message finishes without waiting.
+//! - [`messages`] are what workers say to each other. [`stats`] count what they did, and [`tracing`] records it.
+//! - The [`link`] sends them, and a thread waits for the answer, or for anything else, at its [`mailbox`].
+//! - The [`lease`] says whether guest code may run.
+//! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
+//!   [`eviction`], [`huge`] frames, and the guest's [`mappings`].
+//! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
+//! - [`origin`] gets their system calls answered.
+//! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
+//! - Each thread guesses what to [`prefetch`], serves its own [`faults`] and makes its own [`futex`] calls.
+//! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
+//! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
+//!
+//! Only guest threads, the evictor, the sweeper and loaders ever wait for another node. Whatever
+//! handles a message finishes without waiting.
 //!
 //! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table, mailboxes.
 
 mod checkpoint;
+mod directory;
+mod discard;
+mod dispatch;
+mod eviction;
+mod faults;
+mod futex;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod guest;
+mod huge;
 mod lease;
+mod link;
 mod mailbox;
+mod mappings;
 mod memory;
-mod network;
+mod messages;
 mod node;
 mod origin;
 mod placement;
+mod prefetch;
 mod sampler;
 mod stats;
 mod threads;
 mod tracing;
+mod usage;
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 use std::{panic, process, thread};
 
-use tessellate_net::{Handler, IoThreads, Lane, Loss, Mesh};
+use tessellate_net::{Handler, IoThreads, Loss, Mesh};
 use tessellate_store::Home;
 use tessellate_sys::{self as sys, Window};
-use tessellate_types::NodeId;
+use tessellate_types::{NodeId, Usage};
 use tessellate_wire::{Answer, NodeReport, ToLauncher};
 
-use crate::network::errands;
-use crate::network::inbox::Inbox;
-use crate::network::relay::Relay;
+use crate::dispatch::Inbox;
+use crate::link::{LAST_WORDS, Relay, exit, fail};
+use crate::memory::errands;
 use crate::node::Surroundings;
-
-const OWN_FAILURE: i32 = 125;
-/// How long the reason for a failure may take to reach the launcher.
-const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// Takes part in a job until the launcher hangs up.
 pub fn run(mesh: Mesh, store: Home) -> ! {
@@ -56,12 +68,13 @@ pub fn run(mesh: Mesh, store: Home) -> ! {
         let _ = mesh.start(Arc::new(Deaf), IoThreads::default());
         fail(&mesh, reason)
     });
-    let usage = || {
-        let node = inbox.node.get().inspect(|node| node.note_overhead());
-        node.inspect(|node| node.relay.add_figures(node.sampler.take()));
-        node.map(|node| node.usage()).unwrap_or_default()
-    };
-    inbox.surroundings.relay.keep_beating(usage)
+    let relay = &inbox.surroundings.relay;
+    relay.keep_beating(|| {
+        let Some(node) = inbox.node.get() else { return Usage::default() };
+        node.accounting.note_overhead();
+        relay.add_figures(node.sampler.take());
+        node.accounting.usage()
+    })
 }
 
 struct Deaf;
@@ -121,14 +134,4 @@ fn report_panics(mesh: Mesh) {
         let _ = thread::Builder::new().spawn(move || exit(&mesh, &ToLauncher::Panicked(reason)));
         thread::sleep(LAST_WORDS * 2);
     }));
-}
-
-fn fail(mesh: &Mesh, reason: String) -> ! {
-    exit(mesh, &ToLauncher::Failed(reason))
-}
-
-fn exit(mesh: &Mesh, last_words: &ToLauncher) -> ! {
-    mesh.send(NodeId::LAUNCHER, Lane::Urgent, last_words);
-    mesh.flush(LAST_WORDS);
-    process::exit(OWN_FAILURE)
 }

@@ -5,13 +5,9 @@ use std::time::Duration;
 
 use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::coherence::{Body, Message};
-use tessellate_sys::{PageFault, Trap};
-use tessellate_trace::{self as trace, Event, Fault, Kind, Span, Work};
-use tessellate_types::{Addr, Extent, NodeId, PageSet, Registers, Tid};
+use tessellate_trace::{self as trace, Event, Kind, Span, Work};
+use tessellate_types::{Extent, NodeId, PageSet};
 use tessellate_wire::ToLauncher;
-
-use crate::node::Node;
-use crate::sampler::places::place;
 
 /// All that a job which is killed loses of its trace.
 const SEND_EVERY: Duration = Duration::from_millis(50);
@@ -31,31 +27,6 @@ pub fn start(mesh: &Mesh) -> impl FnOnce() + use<> {
 /// On the urgent lane, so that the last of it arrives before this node says that it has finished.
 pub fn flush(mesh: &Mesh) {
     trace::drain(|batch| mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Trace(batch)));
-}
-
-/// Lasts while a fault or a system call is served.
-pub fn trap(node: &Node, thread: Tid, registers: &Registers, trap: &Trap) -> Option<Span> {
-    match *trap {
-        Trap::Fault(it) => Some(fault(node, thread, registers, it)),
-        Trap::Syscall => Some(call(node, thread, registers)),
-        _ => None,
-    }
-}
-
-fn fault(node: &Node, thread: Tid, registers: &Registers, fault: PageFault) -> Span {
-    trace::span(|| {
-        let stack = Addr(registers.rsp);
-        let [data, code] = [fault.addr, Addr(registers.rip)].map(|addr| place(node, addr, stack));
-        Event::Fault(Box::new(Fault { thread, access: fault.access, data, code, stack }))
-    })
-}
-
-fn call(node: &Node, thread: Tid, registers: &Registers) -> Span {
-    trace::span(|| {
-        let stack = Addr(registers.rsp);
-        let code = place(node, Addr(registers.rip), stack);
-        Event::Call { thread, number: registers.rax, code, stack }
-    })
 }
 
 pub fn work(work: Work, extent: Extent) -> Span {
@@ -97,7 +68,7 @@ fn purpose<C>(from: NodeId, body: &Body<C>) -> (Kind, PageSet, NodeId) {
         }
         Body::Branch(branch) => (Kind::Recall, &branch.grant),
         Body::Ack { grant, .. } => (Kind::Recall, grant),
-        Body::Response(response) => (Kind::Response, &response.grant),
+        Body::Response(reply) => (Kind::Response, &reply.grant),
     };
     (kind, grant.pages, grant.requester)
 }

@@ -11,11 +11,11 @@ use tessellate_store::Home;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
 use tessellate_wire::{Load, Share};
 
-use super::in_parallel;
 use super::index::{Chunk, Index};
-use crate::mailbox::{Mail, unpack};
-use crate::memory::{Content, MOST_NEEDED_PAGES, ROOM_RETRY};
-use crate::node::Node;
+use super::{Parts, in_parallel};
+use crate::mailbox::{Mail, Mailbox};
+use crate::memory::{MOST_NEEDED_PAGES, Memory, ROOM_RETRY};
+use crate::messages::{Content, unpack};
 
 /// Each loader waits for a store and then for a home, so there are more of them than cores.
 const LOADERS_PER_CORE: usize = 2;
@@ -24,23 +24,24 @@ const LOADERS_PER_SHARED_PART: usize = 96;
 
 /// Returns the copies that were found damaged.
 pub fn load(
-    node: &'static Node,
+    parts: &Parts,
     store: &Home,
     load: Load,
     shares: Vec<Share>,
 ) -> Result<BTreeSet<(Segment, String)>, String> {
-    node.authority.lock().restore(&load.regions, load.heap);
-    if node.id == NodeId(0) {
-        *node.earlier_cpu_time.lock() = load.cpu_time;
+    let Parts { link, memory, mailboxes, .. } = *parts;
+    parts.mappings.authority.lock().restore(&load.regions, load.heap);
+    if link.id == NodeId(0) {
+        *parts.accounting.earlier_cpu_time.lock() = load.cpu_time;
         // Every node is about to touch pages.
-        node.keep_directory(false);
+        parts.directory.keep_here(false);
     }
     let reader = store.reader(load.catalog);
     let read = |block: &_| reader.read(block).map_err(|error| error.to_string());
 
     // A part that many nodes share out comes from one store, over one link. So it is begun at
     // once, beside this node's own, and few loaders are enough.
-    let loaders = node.cores.len() * LOADERS_PER_CORE;
+    let loaders = link.cores.len() * LOADERS_PER_CORE;
     let (mut own, mut shared_out, mut sharing_loaders) = (Vec::new(), Vec::new(), 0);
     for share in shares {
         let index: Index = postcard::from_bytes(&read(&share.index)?)
@@ -63,7 +64,13 @@ pub fn load(
         let len = chunk.stored.count() as usize * PAGE_SIZE as usize;
         let bytes = tessellate_net::unpack(chunk.packing, read(&chunk.block)?, len)
             .map_err(|error| format!("cannot understand {}: {error}", chunk.block.segment))?;
-        install(node, *extent, chunk.pages, &Content::from_parts(chunk.stored, bytes));
+        install(
+            memory,
+            mailboxes.open(),
+            *extent,
+            chunk.pages,
+            &Content::from_parts(chunk.stored, bytes),
+        );
         Ok(())
     };
     let groups = [(loaders, own), (sharing_loaders, shared_out)];
@@ -73,15 +80,20 @@ pub fn load(
     Ok(reader.damaged())
 }
 
-fn install(node: &'static Node, extent: Extent, mut left: PageSet, content: &Content) {
-    let mailbox = node.mailboxes.open();
+fn install(
+    memory: &'static Memory,
+    mailbox: Mailbox,
+    extent: Extent,
+    mut left: PageSet,
+    content: &Content,
+) {
     while !left.is_empty() {
         let (ticket, pages) = (mailbox.ticket(), left.take(MOST_NEEDED_PAGES));
         let need = Need { extent, goal: Goal::Write, pages, want: left };
-        node.shard(extent).step(extent, |shard, host| shard.acquire(host, ticket, need));
+        memory.shard(extent).step(extent, |shard, host| shard.acquire(host, ticket, need));
         let outcome = unpack!(mailbox.wait(), Mail::Pages(outcome) => outcome);
 
-        let filled = node.shard(extent).step(extent, |shard, host| {
+        let filled = memory.shard(extent).step(extent, |shard, host| {
             let has = shard.holdings(extent);
             assert!(!has.resident.overlaps(left), "two parts hold the same page");
             // Only what no other node has an unpopulated copy of.

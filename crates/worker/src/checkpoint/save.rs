@@ -9,8 +9,9 @@ use tessellate_wire::SavedPages;
 
 use super::in_parallel;
 use super::index::{Chunk, Index};
-use crate::memory::Content;
-use crate::node::Node;
+use crate::link::Link;
+use crate::memory::Memory;
+use crate::messages::Content;
 
 /// Saving takes one core in this many from the guest.
 const CORES_PER_SAVER: usize = 4;
@@ -80,18 +81,19 @@ impl Saving {
     /// Saves whatever the guest has not already forced out.
     fn save_changed(
         &self,
-        node: &'static Node,
+        link: &Link,
+        memory: &'static Memory,
         snapshots: &[ExtentSnapshot],
     ) -> Result<(), String> {
         let changed: Vec<_> = snapshots.iter().filter(|snapshot| !snapshot.unchanged).collect();
         let pages: u64 = changed.iter().map(|snapshot| u64::from(snapshot.pages.count())).sum();
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
-        self.packs.get_or_init(|| node.plan.shortcuts.compression && is_large);
+        self.packs.get_or_init(|| link.plan.shortcuts.compression && is_large);
 
         // Each extent is last copied before its own turn here ends, so none is left waiting.
-        in_parallel(node.cores.len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
+        in_parallel(link.cores.len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
             let extent = snapshot.extent;
-            node.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
+            memory.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
             self.write_waiting();
             self.writer.pace();
             Ok(())
@@ -101,14 +103,15 @@ impl Saving {
     /// Returns once the node's part is on two machines.
     pub(super) fn finish(
         &self,
-        node: &'static Node,
+        link: &Link,
+        memory: &'static Memory,
         snapshots: &[ExtentSnapshot],
         previous: Index,
         replica: &str,
     ) -> Result<(Index, SavedPages), String> {
         tessellate_sys::thread::mark_batch();
-        self.save_changed(node, snapshots)?;
-        node.memory.end_saving();
+        self.save_changed(link, memory, snapshots)?;
+        memory.end_saving();
 
         let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;
         let written_bytes = written.iter().map(|(_, chunk)| chunk.block.len).sum();

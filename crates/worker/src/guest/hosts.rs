@@ -4,18 +4,23 @@
 use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
+use tessellate_linux::Program;
 use tessellate_sys::{self as sys, Deadline, Vcpu};
 use tessellate_wire::{Consistency, ThreadImage};
 
-use super::Guest;
-use crate::network::errands::{self, Role};
-use crate::node::Node;
+use super::{Guest, Services};
+use crate::link::Link;
+use crate::memory::errands;
+use crate::memory::errands::Role;
+use crate::prefetch::fetch_stack_and_tls;
 
 const MOST_SPARES: usize = 256;
 
-/// A channel to each host thread that has no guest. The last is the most likely to be in a cache.
-#[derive(Default)]
-pub struct SpareHosts(Mutex<Vec<Sender<ThreadImage>>>);
+pub struct HostThreads {
+    services: &'static Services,
+    /// A channel to each that has no guest. The last is the most likely to be in a cache.
+    spares: Mutex<Vec<Sender<ThreadImage>>>,
+}
 
 /// What a host thread keeps from one guest to the next.
 pub(super) struct HostThread {
@@ -25,43 +30,75 @@ pub(super) struct HostThread {
 
 impl HostThread {
     /// Sets up the calling thread.
-    pub fn new(node: &'static Node) -> HostThread {
+    pub fn new(link: &Link) -> HostThread {
         sys::thread::mark_ordinary();
         errands::take_role(Role::Guest);
-        if node.plan.consistency == Consistency::Sequential
-            && let Err(error) = sys::thread::pin(&node.cores[..1])
+        if link.plan.consistency == Consistency::Sequential
+            && let Err(error) = sys::thread::pin(&link.cores[..1])
         {
-            node.fail(format!("cannot confine threads to one core: {error}"));
+            link.fail(format!("cannot confine threads to one core: {error}"));
         }
-        let vcpu = Vcpu::new(&node.plan.cluster.cpu_model);
+        let vcpu = Vcpu::new(&link.plan.cluster.cpu_model);
         let lease_end = Deadline::for_this_thread().unwrap_or_else(|error| {
-            node.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
+            link.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
         });
         HostThread { vcpu, lease_end }
     }
 }
 
-/// The thread table must be expecting the thread.
-pub fn lodge(node: &'static Node, image: ThreadImage) {
-    let spare = node.spare_hosts.0.lock().pop();
-    match spare {
-        Some(spare) => spare.send(image).expect("a spare host waits for ever"),
-        None => node.spawn("guest", move || keep_house(node, image)),
+impl HostThreads {
+    pub fn new(services: &'static Services) -> HostThreads {
+        HostThreads { services, spares: Mutex::default() }
     }
-}
 
-fn keep_house(node: &'static Node, first: ThreadImage) {
-    let (door, arrivals) = mpsc::channel();
-    let mut host = Guest::carry_on(node, HostThread::new(node), first);
-    loop {
-        let mut spares = node.spare_hosts.0.lock();
-        if spares.len() == MOST_SPARES || !node.plan.shortcuts.spare_threads {
-            return;
+    /// Loads the program, and runs its first thread.
+    pub fn launch(&self, program: Program) {
+        let services = self.services;
+        services.threads.expect(false);
+        services.link.spawn("guest", move || {
+            Guest::launch(services, HostThread::new(services.link), program)
+        });
+    }
+
+    /// Runs a thread that a node has sent: a new one, or one that is migrating.
+    pub fn receive(&'static self, image: ThreadImage) {
+        let Services { link, threads, faults, .. } = self.services;
+        threads.expect(true);
+        faults.stats.migrations.add(u32::from(image.moves > 0));
+        // They come while its host thread wakes. A stop waits for the thread, and then for its
+        // transfers, so they cannot cross a cut.
+        fetch_stack_and_tls(link, faults.memory, &image.thread.registers);
+        self.start(image);
+    }
+
+    /// Runs a thread from a checkpoint.
+    pub fn restore(&'static self, image: ThreadImage) {
+        self.services.threads.expect(false);
+        self.start(image);
+    }
+
+    /// The thread table must be expecting the thread.
+    fn start(&'static self, image: ThreadImage) {
+        let spare = self.spares.lock().pop();
+        match spare {
+            Some(spare) => spare.send(image).expect("a spare host waits for ever"),
+            None => self.services.link.spawn("guest", move || self.host(image)),
         }
-        spares.push(door.clone());
-        drop(spares);
-        let image = arrivals.recv().expect("we have a sender");
-        host.vcpu.start_afresh();
-        host = Guest::carry_on(node, host, image);
+    }
+
+    fn host(&self, first: ThreadImage) {
+        let (sender, arrivals) = mpsc::channel();
+        let mut host = Guest::carry_on(self.services, HostThread::new(self.services.link), first);
+        loop {
+            let mut spares = self.spares.lock();
+            if spares.len() == MOST_SPARES || !self.services.link.plan.shortcuts.spare_threads {
+                return;
+            }
+            spares.push(sender.clone());
+            drop(spares);
+            let image = arrivals.recv().expect("we have a sender");
+            host.vcpu.start_afresh();
+            host = Guest::carry_on(self.services, host, image);
+        }
     }
 }

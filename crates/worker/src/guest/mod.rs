@@ -1,180 +1,141 @@
-//! One guest thread, on the host thread that runs it while it is on this node.
+//! One guest thread, on the [host](hosts) thread that runs it while it is on this node.
 //!
 //! The thread can be stopped or moved only at the top of [`Guest::run`], where it is nothing but
 //! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
 //!
-//! A trap is either a [`fault`], which policy may widen by looking [`ahead`], or one of the [`calls`].
+//! A trap is either a fault, or a system call that comes back to the thread as its [`machine`].
 
-mod ahead;
-mod calls;
-mod fault;
 mod hosts;
-mod profile;
-mod wait;
+mod machine;
+mod traps;
 
-use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use calls::fork::UndoLog;
-use fault::Miss;
-use fault::grip::Grip;
-use fault::stall::Stall;
 use hosts::HostThread;
-pub use hosts::SpareHosts;
-use profile::Profile;
+pub use hosts::HostThreads;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
-use tessellate_policy::{Latency, ReadAhead, Walks};
-use tessellate_sys::{self as sys, Deadline, Trap, Vcpu};
+use tessellate_sys::{self as sys, Trap};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Addr, NodeId, Page, Tid};
+use tessellate_types::{NodeId, Tid};
 use tessellate_wire::{ThreadImage, ToLauncher};
-use wait::Patience;
 
-use crate::mailbox::Mailbox;
-use crate::network::peer::Peer;
-use crate::node::Node;
-use crate::threads::{Activity, ThreadHandle};
-use crate::tracing;
+use crate::faults::{Faults, Miss, Parts};
+use crate::futex::Futexes;
+use crate::lease::Lease;
+use crate::link::{Link, Queries};
+use crate::mailbox::{Interrupt, Mailbox, Mailboxes};
+use crate::mappings::MappingClient;
+use crate::messages::Peer;
+use crate::origin::OriginClient;
+use crate::placement::{Placer, Profile};
+use crate::threads::{Forks, ThreadHandle, ThreadTable};
+
+/// The parts of the node that a guest thread calls on.
+pub struct Services {
+    pub link: &'static Link,
+    pub mailboxes: &'static Mailboxes,
+    pub queries: &'static Queries,
+    pub threads: &'static ThreadTable,
+    pub forks: &'static Forks,
+    pub placer: &'static Placer,
+    pub lease: Arc<Lease>,
+    pub faults: Parts,
+}
 
 struct Guest {
-    node: &'static Node,
-    /// Names the thread to the origin when the worker calls on its own account.
-    caller: Caller,
-    lease_end: Deadline,
+    link: &'static Link,
+    services: &'static Services,
+    tid: Tid,
+    host: HostThread,
+    mailbox: Rc<Mailbox>,
+    handle: Arc<ThreadHandle>,
+    faults: Faults,
+    mappings: MappingClient,
+    origin: OriginClient,
     profile: Option<Profile>,
-    vcpu: Vcpu,
-    mailbox: Mailbox<'static>,
-    attention: Arc<ThreadHandle>,
     cpu_time_elsewhere: Duration,
     moves: u64,
-    read_ahead: ReadAhead,
-    walks: Walks,
-    /// The page and instruction of the last fault, if it was served as a load.
-    last_load: Option<(Page, Addr)>,
-    last_fault: Addr,
-    grip: Option<Grip>,
-    /// Since its last wake, the thread has waited for a page while a hot lock was taken.
-    stalled_with_lock: bool,
-    /// How long this thread's faults have lately taken.
-    latency: Latency,
-    /// Whether the fault being served is part of a loop that only waits for another node's store.
-    is_spinning: bool,
-    stall: Stall,
-    /// The last thread that this one made over a line, which the launcher takes to start here, and
-    /// how many pokes the node had missed before that.
-    announced: Cell<Option<(Tid, u64)>>,
-    /// Present while this thread stands in for a forked child.
-    undo: Option<UndoLog>,
-}
-
-/// Loads the program, and runs its first thread.
-pub fn launch(node: &'static Node, program: Program) {
-    node.threads.expect(false);
-    node.spawn("guest", move || {
-        let caller = Caller { process: program.pid, thread: program.pid };
-        let mut guest = Guest::new(node, HostThread::new(node), caller, false, 0);
-        let thread = Thread::launch(&program, &mut guest);
-        guest.run(thread);
-    });
-}
-
-/// Runs a thread that a node has sent: a new one, or one that is migrating.
-pub fn receive(node: &'static Node, image: ThreadImage) {
-    node.threads.expect(true);
-    node.stats.migrations.add(u32::from(image.moves > 0));
-    // They come while its host thread wakes. A stop waits for the thread, and then for its
-    // transfers, so they cannot cross a cut.
-    node.fetch_stack_and_tls(&image.thread.registers);
-    hosts::lodge(node, image);
-}
-
-/// Runs a thread from a checkpoint.
-pub fn restore(node: &'static Node, image: ThreadImage) {
-    node.threads.expect(false);
-    hosts::lodge(node, image);
 }
 
 impl Guest {
     fn new(
-        node: &'static Node,
-        host: HostThread,
+        services: &'static Services,
+        mut host: HostThread,
         caller: Caller,
         placed_by_hand: bool,
         moves: u64,
     ) -> Guest {
-        let HostThread { mut vcpu, lease_end } = host;
-        if node.plan.shortcuts.direct_calls {
-            vcpu.allow_direct_calls();
+        let Services { link, faults, .. } = services;
+        if link.plan.shortcuts.direct_calls {
+            host.vcpu.allow_direct_calls();
         }
-        let mailbox = node.mailboxes.open_for_guest();
-        let activity = Activity::new(mailbox.dozing(), placed_by_hand, moves);
+        let mailbox = Rc::new(services.mailboxes.open_for_guest());
+        let (status, kicker) = (mailbox.status.clone(), host.vcpu.kicker());
+        let handle = Arc::new(ThreadHandle::new(status, kicker, placed_by_hand, moves));
+        services.threads.join(caller.thread, handle.clone());
         Guest {
-            node,
-            caller,
-            lease_end,
-            attention: node.threads.join(caller.thread, vcpu.kicker(), activity),
-            profile: Profile::start(node),
-            vcpu,
+            link,
+            services,
+            tid: caller.thread,
+            host,
+            faults: Faults::new(faults, mailbox.clone(), caller),
+            mappings: MappingClient::new(faults.mappings, mailbox.clone()),
+            origin: OriginClient::new(faults.origin, mailbox.clone()),
+            profile: Profile::start(services.placer, handle.clone()),
             mailbox,
+            handle,
             cpu_time_elsewhere: Duration::ZERO,
             moves,
-            read_ahead: ReadAhead::default(),
-            walks: Walks::default(),
-            last_load: None,
-            last_fault: Addr::NULL,
-            grip: None,
-            stalled_with_lock: false,
-            latency: Latency::default(),
-            is_spinning: false,
-            stall: Stall::default(),
-            announced: Cell::new(None),
-            undo: None,
         }
+    }
+
+    fn launch(services: &'static Services, host: HostThread, program: Program) {
+        let caller = Caller { process: program.pid, thread: program.pid };
+        let mut guest = Guest::new(services, host, caller, false, 0);
+        let thread = Thread::launch(&program, &mut guest);
+        guest.run(thread);
     }
 
     /// Returns when the thread has left this node.
-    fn carry_on(node: &'static Node, host: HostThread, image: ThreadImage) -> HostThread {
+    fn carry_on(services: &'static Services, host: HostThread, image: ThreadImage) -> HostThread {
         let ThreadImage { thread, vector_state, cpu_time, moves, placed_by_hand } = image;
-        let mut guest = Guest::new(node, host, thread.caller(), placed_by_hand, moves);
+        let mut guest = Guest::new(services, host, thread.caller(), placed_by_hand, moves);
         guest.cpu_time_elsewhere = cpu_time;
-        if guest.vcpu.set_vector_state(&vector_state).is_err() {
-            node.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
+        if guest.host.vcpu.set_vector_state(&vector_state).is_err() {
+            services.link.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
         }
         guest.run(thread);
-        HostThread { vcpu: guest.vcpu, lease_end: guest.lease_end }
-    }
-
-    fn tid(&self) -> Tid {
-        self.caller.thread
+        guest.host
     }
 
     fn run(&mut self, mut thread: Thread) {
-        let node = self.node;
-        if node.threads.must_report(self.tid()) {
-            node.tell_launcher(&ToLauncher::Arrived { thread: self.tid(), moves: self.moves });
+        let Services { link, threads, .. } = self.services;
+        if threads.must_report(self.tid) {
+            link.tell_launcher(&ToLauncher::Arrived { thread: self.tid, moves: self.moves });
         }
         self.check_lease();
-        trace::emit(|| Event::Arrival { thread: self.tid() });
+        trace::emit(|| Event::Arrival { thread: self.tid });
         loop {
-            if self.attention.must_stop() {
-                node.threads.park(node, &self.attention, self.capture(thread.clone()));
+            if self.mailbox.status.is_raised(Interrupt::Stop) {
+                threads.park(&self.mailbox, self.capture(thread.clone()));
             }
             // A forked child's undo log cannot move, so it ignores the request.
-            if let Some(to) = self.attention.take_destination()
-                && self.undo.is_none()
+            if let Some(to) = self.handle.take_destination()
+                && !self.faults.is_forked_child()
             {
                 return self.depart(thread, to);
             }
-            let flow = match self.attention.is_poked() {
+            let flow = match self.mailbox.status.is_raised(Interrupt::Poke) {
                 true => thread.on_poke(self),
                 false => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {
-                self.book_cpu_time();
-                node.threads.leave(node, self.tid());
+                self.profile.iter_mut().for_each(Profile::book_cpu_time);
+                threads.leave(self.tid);
                 return;
             }
         }
@@ -182,51 +143,64 @@ impl Guest {
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
         let let_go = thread.registers;
-        let trap = match self.stall.is_stuck() {
-            true => self.force_one_instruction(&mut thread.registers),
-            false => self.vcpu.run(&mut thread.registers),
+        let trap = match self.faults.is_stuck() {
+            true => self.faults.force_one_instruction(&mut self.host.vcpu, &mut thread.registers),
+            false => self.host.vcpu.run(&mut thread.registers),
         };
-        self.attention.activity.wait_state.on_trap(&thread.registers);
-        let _span = tracing::trap(self.node, self.tid(), &thread.registers, &trap);
+        self.mailbox.status.wait_state.on_trap(&thread.registers);
+        let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
             Trap::Kicked => {
-                self.on_interruption(&let_go, &thread.registers);
+                if self
+                    .profile
+                    .as_mut()
+                    .is_some_and(|it| it.on_interruption(&let_go, &thread.registers))
+                {
+                    self.mailbox.yield_now();
+                }
                 self.check_lease();
                 Flow::Resume
             }
             Trap::Stepped => Flow::Resume,
-            Trap::Fault(fault) => match self.on_fault(&thread.registers, fault) {
-                Ok(()) => {
-                    self.stall.on_fault(&thread.registers, fault);
-                    Flow::Resume
+            Trap::Fault(fault) => {
+                self.profile.iter_mut().for_each(|it| it.sample_fault(&thread.registers));
+                match self.faults.on_fault(&thread.registers, fault) {
+                    // If it was interrupted, the instruction faults again wherever it next runs.
+                    Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
+                    Err(Miss::Refused(refusal)) => {
+                        thread.on_exception(self, refusal.exception(fault))
+                    }
                 }
-                // The instruction had no effect, and faults again wherever it next runs.
-                Err(Miss::Interrupted) => Flow::Resume,
-                Err(Miss::Refused(refusal)) => thread.on_exception(self, refusal.exception(fault)),
-            },
+            }
         }
     }
 
     fn capture(&self, thread: Thread) -> ThreadImage {
-        let (vector_state, cpu_time) = (self.vcpu.vector_state(), self.thread_cpu_time());
-        let placed_by_hand = self.attention.activity.placed_by_hand.load(SeqCst);
+        let (vector_state, cpu_time) = (self.host.vcpu.vector_state(), self.thread_cpu_time());
+        let placed_by_hand = self.handle.placed_by_hand.load(SeqCst);
         ThreadImage { thread, vector_state, cpu_time, moves: self.moves, placed_by_hand }
     }
 
     fn depart(&mut self, thread: Thread, to: NodeId) {
-        trace::emit(|| Event::Departure { thread: self.tid(), to });
+        trace::emit(|| Event::Departure { thread: self.tid, to });
         self.moves += 1;
         let image = Box::new(self.capture(thread));
-        self.node.threads.note_sent(to);
-        self.node.threads.leave(self.node, self.tid());
-        self.node.tell(to, Peer::Thread(image));
+        self.services.threads.note_sent(to);
+        self.services.threads.leave(self.tid);
+        self.link.tell(to, Peer::Thread(image));
     }
 
     /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.
     fn check_lease(&self) {
-        let end = self.node.lease.await_valid();
-        self.lease_end.set(self.next_look().map_or(end, |soon| end.min(sys::uptime() + soon)));
+        let end = self.services.lease.await_valid(&self.mailbox);
+        let next_look = self.profile.as_ref().and_then(Profile::next_look);
+        self.host.lease_end.set(next_look.map_or(end, |soon| end.min(sys::uptime() + soon)));
+    }
+
+    fn futexes(&mut self) -> Futexes<'_> {
+        let (link, memory) = (self.link, self.services.faults.memory);
+        Futexes { tid: self.tid, link, memory, mailbox: &self.mailbox, faults: &mut self.faults }
     }
 }

@@ -9,16 +9,15 @@ use tessellate_protocol::futex::Answer;
 use tessellate_trace::Work;
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
 
-use super::{Content, Notes};
+use super::shard::Notes;
+use super::{Memory, errands};
 use crate::mailbox::Mail;
-use crate::network::errands;
-use crate::network::peer::Peer;
-use crate::node::Node;
+use crate::messages::{Content, Peer};
 use crate::tracing;
 
 /// Carries out what the protocol asks for during one step.
 pub struct Driver<'a> {
-    pub(super) node: &'static Node,
+    pub(super) memory: &'static Memory,
     pub(super) notes: &'a mut Notes,
     pub(super) last_taken: Option<(Extent, PageSet)>,
     pub(super) wakes: &'a mut u64,
@@ -37,16 +36,16 @@ impl Driver<'_> {
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
             if let Some(heat) = self.notes.heat.get_mut(&extent) {
-                heat.on_taken(pages, self.node.now());
+                heat.on_taken(pages, self.memory.link.now());
             }
             self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
         }
     }
 
     fn note_writable(&mut self, extent: Extent, pages: PageSet) {
-        self.node.memory.unsettled.note(self.node, extent);
+        self.memory.unsettled.note(extent);
         if let Some(locks) = self.notes.locks.get_mut(&extent) {
-            locks.on_arrival(pages, |word| self.node.window.try_load_u32(word).unwrap_or(0));
+            locks.on_arrival(pages, |word| self.memory.window.try_load_u32(word).unwrap_or(0));
         }
     }
 }
@@ -55,40 +54,40 @@ impl Host for Driver<'_> {
     type Content = Content;
 
     fn send(&mut self, to: NodeId, message: Message<Content>) {
-        tracing::sent(self.node.id, to, &message);
-        if to == self.node.id {
-            self.node.stats.note_arrival(&message);
+        tracing::sent(self.memory.link.id, to, &message);
+        if to == self.memory.link.id {
+            self.memory.stats.note_arrival(&message);
             return self.to_self.push_back(message);
         }
-        self.node.stats.page_transfers.add(message.content_pages());
+        self.memory.stats.page_transfers.add(message.content_pages());
         errands::send(to, Peer::Coherence(message));
     }
 
     fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
-        errands::wake(self.node.mailboxes.leave(ticket, Mail::Pages(outcome)));
+        errands::wake(self.memory.mailboxes.leave(ticket, Mail::Pages(outcome)));
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
         *self.wakes += u64::from(answer == Answer::Woken);
-        errands::wake(self.node.mailboxes.leave(ticket, Mail::Futex(answer)));
+        errands::wake(self.memory.mailboxes.leave(ticket, Mail::Futex(answer)));
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
-        if self.in_place { Ok(most) } else { self.node.memory.frames.reserve(least, most) }
+        if self.in_place { Ok(most) } else { self.memory.frames.reserve(least, most) }
     }
 
     fn unreserve(&mut self, frames: u32) {
-        self.node.memory.frames.unreserve(frames);
+        self.memory.frames.unreserve(frames);
     }
 
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
         let _span = tracing::work(Work::Install, extent);
-        self.node.memory.frames.occupy(pages.count());
+        self.memory.frames.occupy(pages.count());
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
         }
-        spans(extent, pages).for_each(|span| self.node.cached_mappings.close_if_preopened(span));
-        content.install(self.node.window, extent, pages, access);
+        spans(extent, pages).for_each(|span| self.memory.cached_mappings.close_if_preopened(span));
+        content.install(self.memory.window, extent, pages, access);
         if access == Access::Write {
             self.note_writable(extent, pages);
         }
@@ -97,43 +96,43 @@ impl Host for Driver<'_> {
     fn protect(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Protect, extent);
         self.note_taken(extent, pages);
-        spans(extent, pages).for_each(|span| self.node.window.write_protect(span));
+        spans(extent, pages).for_each(|span| self.memory.window.write_protect(span));
     }
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Unprotect, extent);
-        spans(extent, pages).for_each(|span| self.node.window.unprotect(span));
+        spans(extent, pages).for_each(|span| self.memory.window.unprotect(span));
         self.note_writable(extent, pages);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
         let _span = tracing::work(Work::Copy, extent);
-        Content::copy(self.node.window, extent, pages)
+        Content::copy(self.memory.window, extent, pages)
     }
 
     fn remove(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Remove, extent);
         self.note_taken(extent, pages);
-        self.node.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
-        self.node.memory.frames.vacate(pages.count());
+        self.memory.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
+        self.memory.frames.vacate(pages.count());
     }
 
     fn load(&mut self, word: Addr) -> u32 {
         // One load, since other threads may be storing to the word. If the host's protection is
         // in the way they cannot be, and a copy is as good.
-        self.node.window.try_load_u32(word).unwrap_or_else(|_| {
+        self.memory.window.try_load_u32(word).unwrap_or_else(|_| {
             let mut bytes = [0; 4];
-            self.node.window.copy_out(word, &mut bytes);
+            self.memory.window.copy_out(word, &mut bytes);
             u32::from_ne_bytes(bytes)
         })
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        let saving = self.node.memory.saving.lock().clone().expect("a cut is being saved");
-        saving.add(extent, pages, self.copy(extent, pages));
+        let saving = self.memory.saving.lock().clone().expect("a cut is being saved");
+        saving(extent, pages, self.copy(extent, pages));
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
-        self.notes.heat.entry(extent).or_default().withhold(wanted, self.node.now())
+        self.notes.heat.entry(extent).or_default().withhold(wanted, self.memory.link.now())
     }
 }

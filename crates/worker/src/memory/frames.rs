@@ -15,7 +15,7 @@ pub struct Frames {
     peak_resident: AtomicU64,
     /// A reservation has failed since the evictor last looked.
     stuck: AtomicBool,
-    pub(super) evictor: OnceLock<Thread>,
+    pub evictor: OnceLock<Thread>,
 }
 
 impl Frames {
@@ -69,7 +69,7 @@ impl Frames {
         (self.resident.load(Relaxed), self.peak_resident.load(Relaxed))
     }
 
-    pub(super) fn take_stuck(&self) -> bool {
+    pub fn take_stuck(&self) -> bool {
         self.stuck.swap(false, Relaxed)
     }
 }

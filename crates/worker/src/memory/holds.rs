@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tessellate_policy::LONGEST_VISIT;
-use tessellate_policy::locks::{FREE, LONGEST_SECTION};
+use tessellate_policy::locks::LONGEST_SECTION;
 use tessellate_protocol::Ticket;
-use tessellate_types::{Addr, Extent, JobTime, Page, PageSet};
+use tessellate_types::{Extent, JobTime, Page, PageSet};
 
-use super::{Locked, ShardState};
-use crate::node::Node;
+use super::shard::ShardState;
+use super::{Locked, Memory};
 
 /// How often to look at a lock that is keeping its page from another node.
 const LOCK_POLL: Duration = Duration::from_micros(100);
@@ -52,12 +52,15 @@ pub(super) struct Alarms {
     earlier: Condvar,
 }
 
-impl Locked {
+/// The holds of a locked shard.
+pub struct Holds<'a>(pub(super) &'a mut Locked);
+
+impl Holds<'_> {
     /// Releases the ticket's pin after `time`.
     pub fn hold(&mut self, extent: Extent, pages: PageSet, ticket: Ticket, time: Duration) {
-        let now = self.node.now();
+        let now = self.0.memory.link.now();
         let (until, limit) = (now + time, now + LONGEST_VISIT);
-        self.state.holds.push(Hold {
+        self.0.state.holds.push(Hold {
             extent,
             pages,
             ticket,
@@ -72,8 +75,8 @@ impl Locked {
 
     /// Makes a hold end after `time`, or `grace` past its limit. Returns false if it has ended.
     pub fn reset_hold(&mut self, ticket: Ticket, time: Duration, grace: Duration) -> bool {
-        let now = self.node.now();
-        let mut holds = self.state.holds.iter_mut();
+        let now = self.0.memory.link.now();
+        let mut holds = self.0.state.holds.iter_mut();
         let Some(hold) = holds.find(|hold| hold.ticket == ticket && hold.end() > now) else {
             return false;
         };
@@ -86,7 +89,7 @@ impl Locked {
     /// A critical section has waited this long for another page, which leaves the rest of the visit
     /// for the threads that queued behind it.
     pub fn excuse_hold(&mut self, ticket: Ticket, time: Duration) {
-        if let Some(hold) = self.state.holds.iter_mut().find(|hold| hold.ticket == ticket) {
+        if let Some(hold) = self.0.state.holds.iter_mut().find(|hold| hold.ticket == ticket) {
             let time = time.min(LONGEST_SECTION - hold.excused);
             (hold.limit, hold.excused) = (hold.limit + time, hold.excused + time);
         }
@@ -95,7 +98,7 @@ impl Locked {
     /// If the page is being held, keeps it until `woken` more threads have inherited the hold, or
     /// its limit comes.
     pub fn bequeath_hold(&mut self, page: Page, woken: u64) {
-        let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
+        let holds = self.0.state.holds.iter_mut().filter(|hold| hold.is_of(page));
         if let Some(hold) = holds.min_by_key(|hold| hold.until) {
             hold.woken += woken;
         }
@@ -105,8 +108,8 @@ impl Locked {
     /// Returns the hold that it chose: one that was bequeathed, or else the one nearest its end,
     /// which no other thread needs.
     pub fn inherit_hold(&mut self, page: Page, time: Duration) -> Option<Ticket> {
-        let until = self.node.now() + time;
-        let holds = self.state.holds.iter_mut().filter(|hold| hold.is_of(page));
+        let until = self.0.memory.link.now() + time;
+        let holds = self.0.state.holds.iter_mut().filter(|hold| hold.is_of(page));
         let hold = holds.min_by_key(|hold| (hold.woken == 0, hold.until))?;
         hold.woken = hold.woken.saturating_sub(1);
         hold.until = hold.until.max(until.min(hold.limit));
@@ -118,36 +121,36 @@ impl Locked {
     /// For pages that nobody will want any more. The next step lets go of them.
     pub fn cut_holds_short(&mut self, extent: Extent, pages: PageSet) {
         let is_moot = |hold: &&mut Hold| hold.extent == extent && hold.pages.overlaps(pages);
-        for hold in self.state.holds.iter_mut().filter(is_moot) {
+        for hold in self.0.state.holds.iter_mut().filter(is_moot) {
             (hold.until, hold.woken) = (MOOT, 0);
         }
     }
 
     pub(super) fn release_expired_holds(&mut self) {
-        if self.state.holds.is_empty() {
+        if self.0.state.holds.is_empty() {
             return;
         }
-        let (now, mut index) = (self.node.now(), 0);
-        while let Some(hold) = self.state.holds.get(index) {
+        let (now, mut index) = (self.0.memory.link.now(), 0);
+        while let Some(hold) = self.0.state.holds.get(index) {
             if hold.end() > now || self.guards_lock(index, now) {
                 index += 1;
             } else {
-                let Hold { extent, ticket, .. } = self.state.holds.swap_remove(index);
-                self.drive(|shard, host| shard.release(host, extent, ticket));
+                let Hold { extent, ticket, .. } = self.0.state.holds.swap_remove(index);
+                self.0.drive(|shard, host| shard.release(host, extent, ticket));
             }
         }
     }
 
     /// A lock's page is held until it is asked for, since only then does the lock's state matter.
     pub(super) fn release_lingering_holds(&mut self, extent: Extent) {
-        if self.locks(extent).is_some() && self.state.protocol.is_contended(extent) {
+        if self.0.locks(extent).is_some() && self.0.state.protocol.is_contended(extent) {
             self.release_expired_holds();
         }
     }
 
     /// Whether a hold that has expired should last a little longer, for a lock in its page.
     fn guards_lock(&mut self, index: usize, now: JobTime) -> bool {
-        let ShardState { holds, notes, protocol, .. } = &mut *self.state;
+        let ShardState { holds, notes, protocol, .. } = &mut *self.0.state;
         let Hold { extent, pages, until, limit, excused, .. } = holds[index];
         let Some(locks) = notes.locks.get_mut(&extent).filter(|_| until != MOOT) else {
             return false;
@@ -159,7 +162,7 @@ impl Locked {
         if !protocol.is_contended(extent) {
             return now < limit;
         }
-        if !locks.ours(pages).any(|word| self.node.is_locked(word)) {
+        if !locks.ours(pages).any(|word| self.0.memory.is_locked(word)) {
             return false;
         }
         if now + excused >= limit + LONGEST_SECTION {
@@ -172,24 +175,17 @@ impl Locked {
     }
 
     pub(super) fn watch_holds(&mut self, extent: Extent) {
-        if self.state.holds.is_empty() || !self.state.protocol.is_contended(extent) {
+        if self.0.state.holds.is_empty() || !self.0.state.protocol.is_contended(extent) {
             return;
         }
-        let now = self.node.now();
-        for hold in self.state.holds.iter_mut().filter(|hold| hold.extent == extent) {
+        let now = self.0.memory.link.now();
+        for hold in self.0.state.holds.iter_mut().filter(|hold| hold.extent == extent) {
             // An alarm that rings early sets the next.
             if hold.alarm.is_none_or(|alarm| alarm <= now || alarm > hold.end()) {
                 hold.alarm = Some(hold.end());
-                self.node.memory.alarms.set(hold.end(), extent);
+                self.0.memory.alarms.set(hold.end(), extent);
             }
         }
-    }
-}
-
-impl Node {
-    /// False if its page is not here.
-    pub fn is_locked(&self, word: Addr) -> bool {
-        self.window.try_load_u32(word).is_ok_and(|value| value != FREE)
     }
 }
 
@@ -202,10 +198,10 @@ impl Alarms {
         }
     }
 
-    fn next(&self, node: &Node) -> Extent {
+    fn next(&self, memory: &Memory) -> Extent {
         let mut due = self.due.lock();
         loop {
-            let now = node.now();
+            let now = memory.link.now();
             match due.peek() {
                 Some(&Reverse((at, extent))) if at <= now => {
                     due.pop();
@@ -219,10 +215,10 @@ impl Alarms {
 }
 
 /// The thread that ends contended holds on time.
-pub fn end_holds(node: &'static Node) {
+pub fn end_holds(memory: &'static Memory) {
     tessellate_sys::thread::mark_latency_critical();
     loop {
-        let extent = node.memory.alarms.next(node);
-        node.shard(extent).step(extent, |_, _| ());
+        let extent = memory.alarms.next(memory);
+        memory.shard(extent).step(extent, |_, _| ());
     }
 }

@@ -2,112 +2,180 @@
 //!
 //! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
-//! - Pages are kept by [`holds`], and leave by [`eviction`] or [`discard`].
-//! - When a job is gathered, the directory follows by [`migration`], and that node may [`mod@reclaim`] pages.
+//! - Pages are kept a little longer than their faults need them by [`holds`].
+//! - A message that comes may be [`postponed`] or left to the [`porters`], and those that go are [`errands`].
 
 mod cached_mappings;
-mod content;
-mod discard;
 mod driver;
-mod eviction;
+pub mod errands;
 mod frames;
 mod holds;
-mod huge;
-pub mod migration;
-mod reclaim;
+mod porters;
+mod postponed;
 mod shard;
+mod unsettled;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use antidote::Mutex;
-pub use cached_mappings::CachedMappings;
-pub use content::Content;
-pub use discard::{MOST_SWEEPS, Sweep, sweep};
-pub use eviction::{adopt, evict};
+use cached_mappings::CachedMappings;
+use errands::{Courier, Due};
 use frames::Frames;
 use holds::Alarms;
 pub use holds::end_holds;
-use huge::Unsettled;
-pub use huge::make_huge_pages;
-pub use reclaim::reclaim;
+pub use porters::Porters;
+pub use postponed::Postponed;
 pub use shard::Locked;
-use shard::{Notes, ShardState, shard_index};
-use tessellate_policy::{HugeSpeculation, Lookups, Updates};
-use tessellate_protocol::coherence::{ExtentSnapshot, Shard};
-use tessellate_types::{Extent, NodeId, PAGE_SIZE, Span, WINDOW};
+use shard::ShardState;
+use tessellate_policy::Lap;
+use tessellate_policy::locks::FREE;
+use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
+use tessellate_sys::Window;
+use tessellate_trace::Work;
+use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, PageSet, Region, Span, WINDOW};
 use tessellate_wire::{Placement, Plan};
+use unsettled::Unsettled;
+pub use unsettled::block_of;
 
-use crate::checkpoint::Saving;
-use crate::node::Node;
+use crate::link::Link;
+use crate::mailbox::Mailboxes;
+use crate::messages::{Content, SHARDS, shard_index};
+use crate::stats::Stats;
+use crate::tracing;
 
-/// Page-table calls are made under a shard's lock, so there are many more shards than cores.
-const SHARDS: usize = 128;
 /// Nobody needs more pages than this at once, so the smallest budget can make room for them.
 pub const MOST_NEEDED_PAGES: u32 = 16;
 /// How long to give the evictor before asking for room again.
 pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 
+/// Takes a copy of an extent's snapshot, under its shard's lock.
+pub type Saver = Arc<dyn Fn(Extent, PageSet, Content) + Send + Sync>;
+
 pub struct Memory {
-    shards: Vec<Mutex<ShardState>>,
+    pub window: &'static Window,
+    pub cached_mappings: CachedMappings,
     pub frames: Frames,
-    pub updates: Mutex<Updates>,
-    pub lookups: Mutex<Lookups>,
-    speculations: Mutex<HugeSpeculation>,
+    pub unsettled: Unsettled,
+    link: &'static Link,
+    mailboxes: &'static Mailboxes,
+    stats: &'static Stats,
+    shards: Vec<Mutex<ShardState>>,
     alarms: Alarms,
-    unsettled: Unsettled,
+    courier: Courier,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
-    saving: Mutex<Option<Arc<Saving>>>,
-    /// On the central node: whether it wants the other homes' entries.
-    keeping_directory: Mutex<bool>,
+    saving: Mutex<Option<Saver>>,
+}
+
+/// Whether a job starts with the whole directory on the central node.
+pub fn starts_centralized(plan: &Plan) -> bool {
+    plan.shortcuts.directory_migration && plan.placement != Placement::Spread
 }
 
 impl Memory {
-    pub fn new(me: NodeId, plan: &Plan) -> Memory {
-        let centralized = plan.shortcuts.directory_migration && plan.placement != Placement::Spread;
+    pub fn new(
+        link: &'static Link,
+        mailboxes: &'static Mailboxes,
+        stats: &'static Stats,
+        window: &'static Window,
+    ) -> Memory {
+        let plan = &link.plan;
         let shard = |_| {
-            let protocol = Shard::new(me, plan.nodes, plan.fan_out);
-            let protocol = if centralized { protocol.centralized() } else { protocol };
-            Mutex::new(ShardState {
-                protocol,
-                holds: Vec::new(),
-                notes: Notes::default(),
-                wakes: 0,
-            })
+            let protocol = Shard::new(link.id, plan.nodes, plan.fan_out);
+            let protocol = if starts_centralized(plan) { protocol.centralized() } else { protocol };
+            let (holds, notes, wakes) = Default::default();
+            Mutex::new(ShardState { protocol, holds, notes, wakes })
         };
         Memory {
-            shards: (0..SHARDS).map(shard).collect(),
+            window,
+            cached_mappings: CachedMappings::new(window),
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
-            updates: Mutex::default(),
-            lookups: Mutex::default(),
-            speculations: Mutex::new(HugeSpeculation::new(
-                plan.memory_budget_bytes / tessellate_sys::HUGE_PAGE_SIZE,
-            )),
+            unsettled: Unsettled::new(plan.shortcuts.huge_pages && window.has_huge_pages()),
+            link,
+            mailboxes,
+            stats,
+            shards: (0..SHARDS).map(shard).collect(),
             alarms: Alarms::default(),
-            unsettled: Unsettled::default(),
+            courier: Courier::default(),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
-            keeping_directory: Mutex::new(centralized),
         }
     }
 
-    pub fn refuse_offers(&self, refuse: bool) {
-        self.refusing_offers.store(refuse, Ordering::SeqCst);
+    pub fn shard(&'static self, extent: Extent) -> Locked {
+        let _span = crate::tracing::work(Work::LockShard, extent);
+        let state = self.shards[shard_index(extent)].lock();
+        Locked { memory: self, state, _errands: Due(self) }
     }
 
-    pub fn awaits_nothing(&self) -> bool {
-        self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
+    /// The shards of two extents. The second is `None` if it is the same as the first.
+    pub fn two_shards(&'static self, a: Extent, b: Extent) -> (Locked, Option<Locked>) {
+        if shard_index(a) > shard_index(b) {
+            let second = self.shard(b);
+            return (self.shard(a), Some(second));
+        }
+        (self.shard(a), (shard_index(a) != shard_index(b)).then(|| self.shard(b)))
     }
 
-    /// Every snapshot of the cut has been preserved.
-    pub fn end_saving(&self) {
-        *self.saving.lock() = None;
+    /// For work on a whole shard, which sends nothing and changes no page.
+    pub fn with_shard<T>(&self, index: usize, work: impl FnOnce(&mut Shard<Content>) -> T) -> T {
+        work(&mut self.shards[index].lock().protocol)
     }
-}
 
-impl Node {
+    fn receive(&'static self, from: NodeId, message: Message<Content>) {
+        let _span = tracing::handling(from, &message);
+        let extent = message.extent;
+        self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
+    }
+
+    pub fn holdings(&'static self, extent: Extent) -> Holdings {
+        self.shard(extent).holdings(extent)
+    }
+
+    /// What `pick` makes of each extent that is held, given the time of its last fault.
+    pub fn survey<T>(&self, pick: impl Fn(Extent, Holdings, JobTime) -> Option<T>) -> Vec<T> {
+        let mut picked = Vec::new();
+        for shard in &self.shards {
+            let shard = shard.lock();
+            picked.extend(shard.protocol.all_holdings().filter_map(|(extent, has)| {
+                let heat = shard.notes.heat.get(&extent).copied().unwrap_or_default();
+                pick(extent, has, heat.last_fault())
+            }));
+        }
+        picked
+    }
+
+    pub fn dirty_frames(&self) -> u64 {
+        let of_shard = |shard: &mut Shard<Content>| -> u64 {
+            shard.all_holdings().map(|(_, has)| u64::from(has.dirty().count())).sum()
+        };
+        (0..SHARDS).map(|index| self.with_shard(index, of_shard)).sum()
+    }
+
+    pub fn forget_stale_worth(&self, lap: Lap) {
+        for shard in &self.shards {
+            shard.lock().notes.worth.retain(|_, worth| !worth.is_stale(lap));
+        }
+    }
+
+    /// Whether pages of this extent are being evicted, or are bound to be, so that more of it is no
+    /// bargain.
+    pub fn is_squeezed(&'static self, extent: Extent, region: Region) -> bool {
+        let frames = &self.frames;
+        self.link.plan.shortcuts.ranked_eviction
+            && frames.reserved() > frames.marks.tight()
+            && (region.span.len() > self.link.plan.memory_budget_bytes
+                || self.shard(extent).state.notes.worth.contains_key(&extent))
+    }
+
+    /// False if its page is not here.
+    pub fn is_locked(&self, word: Addr) -> bool {
+        self.window.try_load_u32(word).is_ok_and(|value| value != FREE)
+    }
+
     /// Prepares for a heap to grow over `span`, and on to the end of its extent.
     pub fn open_ahead(&'static self, span: Span) {
         for extent in Extent::covering(span) {
@@ -119,15 +187,35 @@ impl Node {
         }
     }
 
+    /// For pages that no thread here asked for. Returns `None` while a cut is being made.
+    pub fn take_offer(
+        &'static self,
+        extent: Extent,
+        goal: Goal,
+        pages: PageSet,
+    ) -> Option<PageSet> {
+        let mut shard = self.shard(extent);
+        (!self.refusing_offers.load(SeqCst)).then(|| shard.prefetch(extent, goal, pages))
+    }
+
+    pub fn refuse_offers(&self, refuse: bool) {
+        self.refusing_offers.store(refuse, SeqCst);
+    }
+
+    pub fn awaits_nothing(&self) -> bool {
+        self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
+    }
+
     /// See [`Shard::cut`].
-    pub fn cut(
-        &self,
-        saving: Arc<Saving>,
-        can_reuse: impl Fn(Extent) -> bool,
-    ) -> Vec<ExtentSnapshot> {
-        *self.memory.saving.lock() = Some(saving);
+    pub fn cut(&self, saving: Saver, can_reuse: impl Fn(Extent) -> bool) -> Vec<ExtentSnapshot> {
+        *self.saving.lock() = Some(saving);
         // One walk of the page tables, and one interruption of the other cores.
         self.window.write_protect(WINDOW);
-        self.memory.shards.iter().flat_map(|shard| shard.lock().protocol.cut(&can_reuse)).collect()
+        self.shards.iter().flat_map(|shard| shard.lock().protocol.cut(&can_reuse)).collect()
+    }
+
+    /// Every snapshot of the cut has been preserved.
+    pub fn end_saving(&self) {
+        *self.saving.lock() = None;
     }
 }

@@ -8,14 +8,13 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::locks::Locks;
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::coherence::{Goal, Holdings, Shard};
-use tessellate_trace::Work;
 use tessellate_types::{Addr, Extent, Page, PageSet};
 
+use super::Memory;
 use super::driver::Driver;
-use super::holds::Hold;
-use super::{Content, SHARDS};
-use crate::network::errands::Due;
-use crate::node::Node;
+use super::errands::Due;
+use super::holds::{Hold, Holds};
+use crate::messages::Content;
 
 /// What is known of an extent that has had no fault for this long can be forgotten.
 const COLD: Duration = Duration::from_secs(20);
@@ -39,34 +38,12 @@ pub(super) struct Notes {
     pub(super) locks: FxHashMap<Extent, Locks>,
 }
 
-/// The home takes the hash's high bits, so one home's extents still use every shard.
-pub(super) fn shard_index(extent: Extent) -> usize {
-    (extent.hash() >> 24) as usize % SHARDS
-}
-
 /// One shard, locked.
 pub struct Locked {
-    pub(super) node: &'static Node,
+    pub(super) memory: &'static Memory,
     pub(super) state: MutexGuard<'static, ShardState>,
     /// Dropped after the lock.
     pub(super) _errands: Due,
-}
-
-impl Node {
-    pub fn shard(&'static self, extent: Extent) -> Locked {
-        let _span = crate::tracing::work(Work::LockShard, extent);
-        let state = self.memory.shards[shard_index(extent)].lock();
-        Locked { node: self, state, _errands: Due(self) }
-    }
-
-    /// The shards of two extents. The second is `None` if it is the same as the first.
-    pub fn two_shards(&'static self, a: Extent, b: Extent) -> (Locked, Option<Locked>) {
-        if shard_index(a) > shard_index(b) {
-            let second = self.shard(b);
-            return (self.shard(a), Some(second));
-        }
-        (self.shard(a), (shard_index(a) != shard_index(b)).then(|| self.shard(b)))
-    }
 }
 
 impl Locked {
@@ -76,10 +53,10 @@ impl Locked {
         extent: Extent,
         step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T,
     ) -> T {
-        self.release_expired_holds();
+        self.holds().release_expired_holds();
         let result = self.drive(step);
-        self.release_lingering_holds(extent);
-        self.watch_holds(extent);
+        self.holds().release_lingering_holds(extent);
+        self.holds().watch_holds(extent);
         result
     }
 
@@ -89,7 +66,7 @@ impl Locked {
     ) -> T {
         let ShardState { protocol, notes, wakes, .. } = &mut *self.state;
         let mut driver = Driver {
-            node: self.node,
+            memory: self.memory,
             notes,
             wakes,
             last_taken: None,
@@ -98,7 +75,7 @@ impl Locked {
         };
         let result = step(protocol, &mut driver);
         while let Some(message) = driver.to_self.pop_front() {
-            protocol.receive(&mut driver, self.node.id, message);
+            protocol.receive(&mut driver, self.memory.link.id, message);
         }
         result
     }
@@ -136,14 +113,43 @@ impl Locked {
 
     pub fn note_lock(&mut self, word: Addr) {
         let locks = self.state.notes.locks.entry(word.page().extent()).or_default();
-        locks.on_wait(word, self.node.now());
+        locks.on_wait(word, self.memory.link.now());
+    }
+
+    pub fn holds(&mut self) -> Holds<'_> {
+        Holds(self)
+    }
+
+    /// A copy of such a page would be of use only to look at the lock before taking it.
+    pub fn has_hot_lock(&self, page: Page) -> bool {
+        let locks = self.state.notes.locks.get(&page.extent());
+        locks.is_some_and(|it| it.are_busy_in(page, self.memory.link.now())) && self.is_hot(page)
+    }
+
+    pub fn worth(&mut self, extent: Extent) -> &mut Worth {
+        self.state.notes.worth.entry(extent).or_default()
+    }
+
+    pub fn on_evicted(&mut self, extent: Extent, pages: PageSet) {
+        self.state.notes.worth.entry(extent).and_modify(|worth| worth.on_evicted(pages));
+    }
+
+    /// All of the extent has appeared, in frames that were reserved.
+    ///
+    /// Not a whole `step`, which could end a hold and so give away pages that it still takes for unpopulated.
+    pub fn note_filled(&mut self, extent: Extent) {
+        let filled = self.drive(|shard, host| {
+            host.in_place = true;
+            shard.fill(host, extent, PageSet::ALL, PageSet::ALL, &Content::default())
+        });
+        filled.expect("its frames were reserved");
     }
 
     /// Without this, every extent that was ever here would cost memory until the job ends.
     fn forget_cold_before_growing(&mut self) {
         let ShardState { protocol, notes: Notes { heat, .. }, .. } = &mut *self.state;
         if heat.len() == heat.capacity() {
-            let now = self.node.now();
+            let now = self.memory.link.now();
             heat.retain(|&extent, heat| {
                 let is_gone = protocol.holdings(extent).held.is_empty();
                 now.since(heat.last_fault()) < if is_gone { COLD_IF_GONE } else { COLD }

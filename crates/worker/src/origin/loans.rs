@@ -1,40 +1,50 @@
 //! The open files that the origin has lent to this node: see [`tessellate_protocol::loan`].
 
 use std::mem;
-use std::thread::{self, Thread};
 
 use parking_lot::Mutex;
 use tessellate_linux::calls::{CHUNK, Caller, FileCall, FileReply, Position};
 use tessellate_net::Lane;
+use tessellate_protocol::Ticket;
 use tessellate_protocol::loan::{Attempt, Borrower, Descriptor, ToBorrower, ToLender};
+use tessellate_types::NodeId;
 use tessellate_wire::ToLauncher;
 
-use crate::node::Node;
+use crate::link::Link;
+use crate::mailbox::{Mail, Mailbox, Mailboxes};
 
-pub struct Loans(Mutex<State>);
+pub struct Loans {
+    link: &'static Link,
+    mailboxes: &'static Mailboxes,
+    state: Mutex<State>,
+}
 
 struct State {
     borrower: Borrower,
-    waiting: Vec<Thread>,
+    waiting: Vec<Ticket>,
 }
 
-impl Default for Loans {
-    fn default() -> Loans {
-        Loans(Mutex::new(State { borrower: Borrower::new(CHUNK as usize), waiting: Vec::new() }))
+impl Loans {
+    pub fn new(link: &'static Link, mailboxes: &'static Mailboxes) -> Loans {
+        let state = State { borrower: Borrower::new(CHUNK as usize), waiting: Vec::new() };
+        Loans { link, mailboxes, state: Mutex::new(state) }
     }
-}
 
-impl Node {
     pub fn on_lender(&self, file: Descriptor, message: ToBorrower) {
         let waiting = self.with_loan(file, |state| {
             state.borrower.receive(file, message);
             mem::take(&mut state.waiting)
         });
-        waiting.iter().for_each(Thread::unpark);
+        waiting.into_iter().for_each(|ticket| self.mailboxes.deliver(ticket, Mail::Loan));
     }
 
-    /// After `Wait`, the calling thread is unparked when it should try again.
-    pub fn try_on_loan(&self, caller: Caller, call: &FileCall) -> Attempt<FileReply> {
+    /// After `Wait`, `mailbox` gets mail when its thread should try again.
+    pub fn try_on_loan(
+        &self,
+        mailbox: &Mailbox,
+        caller: Caller,
+        call: &FileCall,
+    ) -> Attempt<FileReply> {
         use FileCall::{Close, Read, Seek, Write};
         let (Read { fd, .. } | Write { fd, .. } | Seek { fd, .. } | Close(fd)) = call else {
             return Attempt::Forward;
@@ -43,20 +53,20 @@ impl Node {
         self.with_loan(file, |state| {
             let attempt = serve(&mut state.borrower, file, call);
             if matches!(attempt, Attempt::Wait) {
-                state.waiting.push(thread::current());
+                state.waiting.push(mailbox.ticket());
             }
             attempt
         })
     }
 
     fn with_loan<T>(&self, file: Descriptor, step: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.loans.0.lock();
+        let mut state = self.state.lock();
         let (result, message) = (step(&mut state), state.borrower.poll(file));
         drop(state);
         if let Some(message) = message {
             let lane =
                 if matches!(message, ToLender::Store(_)) { Lane::Bulk } else { Lane::Urgent };
-            self.tell_launcher_on(lane, &ToLauncher::Loan(file, message));
+            self.link.mesh.send(NodeId::LAUNCHER, lane, &ToLauncher::Loan(file, message));
         }
         result
     }

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 use tessellate_policy::placement::{Controller, Layout, Orders, Restless, Sample, TICK};
 use tessellate_wire::{Decision, Placement};
 
-use super::Message;
-use crate::node::Node;
+use super::Placer;
+use crate::directory::Directory;
+use crate::link::Link;
+use crate::messages::PlacementMessage;
+use crate::sampler::Sampler;
 
 /// A longer tick means that this node was paused, or had no core for us.
 const LONGEST_TICK: Duration = TICK.saturating_mul(5);
@@ -17,7 +20,10 @@ enum Policy {
 }
 
 pub struct Director {
-    node: &'static Node,
+    link: &'static Link,
+    placer: &'static Placer,
+    directory: &'static Directory,
+    sampler: &'static Sampler,
     policy: Policy,
     latest: Vec<Sample>,
     began: Instant,
@@ -25,24 +31,32 @@ pub struct Director {
 }
 
 impl Director {
-    pub fn new(node: &'static Node) -> Director {
-        let nodes = node.plan.capacities.clone();
-        let policy = match node.plan.placement {
+    pub fn new(
+        placer: &'static Placer,
+        directory: &'static Directory,
+        sampler: &'static Sampler,
+    ) -> Director {
+        let link = placer.link;
+        let nodes = link.plan.capacities.clone();
+        let policy = match link.plan.placement {
             Placement::Restless => Policy::Restless(Restless::new(nodes)),
-            _ => Policy::Measured(Box::new(Controller::new(nodes, node.plan.shortcuts.scouts))),
+            _ => Policy::Measured(Box::new(Controller::new(nodes, link.plan.shortcuts.scouts))),
         };
         Director {
-            node,
+            link,
+            placer,
+            directory,
+            sampler,
             policy,
-            latest: vec![Sample::default(); node.plan.nodes.into()],
+            latest: vec![Sample::default(); link.plan.nodes.into()],
             began: Instant::now(),
             width: 1,
         }
     }
 
     pub fn on_tick(&mut self, elapsed: Duration) {
-        let node = self.node;
-        for (from, sample) in std::mem::take(&mut *node.placer.reports.lock()) {
+        let Director { link, placer, sampler, .. } = *self;
+        for (from, sample) in std::mem::take(&mut *placer.reports.lock()) {
             self.latest[from.index()] = sample;
         }
         let Orders { layout, moves } = match &mut self.policy {
@@ -52,30 +66,30 @@ impl Director {
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
         self.place_directory();
         if let Some(Layout { width, reason }) = layout {
-            node.on_placement(Message::Width(width));
-            node.sampler.note_layout(tessellate_figures::Layout {
-                at: node.now(),
+            placer.on_message(PlacementMessage::Width(width));
+            sampler.note_layout(tessellate_figures::Layout {
+                at: link.now(),
                 nodes: width,
                 reason: reason.clone(),
             });
-            node.placer.decisions.lock().push(Decision {
+            placer.decisions.lock().push(Decision {
                 at: self.began.elapsed(),
                 nodes: width,
                 reason,
             });
         }
-        moves.into_iter().for_each(|it| node.on_placement(Message::Move(it)));
+        moves.into_iter().for_each(|it| placer.on_message(PlacementMessage::Move(it)));
     }
 
     /// The directory is with the threads while most are here, if their pages fit too.
     fn place_directory(&self) {
-        let (plan, nodes) = (&self.node.plan, &self.latest);
+        let (plan, nodes) = (&self.link.plan, &self.latest);
         let heap: u64 = nodes.iter().map(|node| node.owned_bytes).sum();
         let has_begun = nodes.iter().any(|node| node.movable > 0);
         // Taking it needs a connection to every node.
-        let is_few = plan.nodes <= self.node.mesh.limits().connections;
+        let is_few = plan.nodes <= self.link.mesh.limits().connections;
         if plan.shortcuts.directory_migration && is_few && has_begun {
-            self.node.keep_directory(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
+            self.directory.keep_here(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
         }
     }
 }

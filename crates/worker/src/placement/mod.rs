@@ -3,26 +3,32 @@
 //! Every node samples its threads and does as it is told. Node 0 also runs the controller. Nothing
 //! here is saved in a checkpoint, and threads and pages move only by the ordinary means.
 
+mod census;
 mod director;
 mod meter;
-mod route;
+mod profile;
+mod reclaim;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use census::Census;
 use director::Director;
 pub use meter::Meter;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+pub use profile::Profile;
 use tessellate_policy::placement::{self as policy, Move, Sample, TICK};
-use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet};
-use tessellate_wire::{Decision, Placement, Plan};
+use tessellate_types::{NodeId, PAGE_SIZE};
+use tessellate_wire::{Decision, Placement};
 
-use crate::memory;
-use crate::network::peer::Peer;
-use crate::node::Node;
+use crate::directory::Directory;
+use crate::link::Link;
+use crate::memory::Memory;
+use crate::messages::{Peer, PlacementMessage};
+use crate::sampler::Sampler;
+use crate::threads::ThreadTable;
 
 const DIRECTOR: NodeId = NodeId(0);
 /// Counting a node's pages may take one part in this many of a core.
@@ -31,17 +37,10 @@ const COUNTING_SHARE: u32 = 500;
 const OFFERS: u32 = 3;
 const BETWEEN_OFFERS: Duration = Duration::from_millis(200);
 
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Message {
-    Samples(Vec<(NodeId, Sample)>),
-    /// Threads belong on this many nodes.
-    Width(u16),
-    Move(Move),
-    /// Please take these pages, which no thread here needs any more.
-    Leftovers(Vec<(Extent, PageSet)>),
-}
-
 pub struct Placer {
+    link: &'static Link,
+    memory: &'static Memory,
+    census: Census,
     /// Present if placement is automatic, and there is a choice.
     pub meter: Option<Meter>,
     width: AtomicU16,
@@ -58,8 +57,16 @@ pub struct Placer {
 }
 
 impl Placer {
-    pub fn new(plan: &Plan) -> Placer {
+    pub fn new(
+        link: &'static Link,
+        memory: &'static Memory,
+        threads: &'static ThreadTable,
+    ) -> Placer {
+        let plan = &link.plan;
         Placer {
+            link,
+            memory,
+            census: Census(threads),
             meter: (plan.placement != Placement::Spread && plan.nodes > 1).then(Meter::default),
             width: AtomicU16::new(1),
             era: AtomicU32::new(0),
@@ -79,92 +86,128 @@ impl Placer {
     pub fn is_crowded(&self) -> bool {
         self.crowded.load(SeqCst)
     }
-}
 
-impl Node {
     /// Where the process's `ordinal`-th thread starts.
     pub fn place(&self, ordinal: u64) -> NodeId {
-        let width = self.placer.width.load(SeqCst).into();
-        match self.plan.placement {
-            Placement::Spread => policy::spread(ordinal, self.plan.nodes),
+        let width = self.width.load(SeqCst).into();
+        match self.link.plan.placement {
+            Placement::Spread => policy::spread(ordinal, self.link.plan.nodes),
             Placement::Auto | Placement::Restless => {
-                policy::deal(ordinal, &self.plan.capacities[..width])
+                policy::deal(ordinal, &self.link.plan.capacities[..width])
             }
         }
     }
 
-    pub fn on_placement(&'static self, message: Message) {
-        let placer = &self.placer;
+    pub fn on_message(&'static self, message: PlacementMessage) {
         match message {
-            Message::Samples(samples) => placer.reports.lock().extend(samples),
-            Message::Width(width) => {
+            PlacementMessage::Samples(samples) => self.reports.lock().extend(samples),
+            PlacementMessage::Width(width) => {
                 self.pass_width_down(width);
-                let era = placer.era.fetch_add(1, SeqCst) + 1;
-                placer.meter.iter().for_each(Meter::forget_fetches);
-                self.threads.forget_hands();
-                let before = placer.width.swap(width, SeqCst);
+                let era = self.era.fetch_add(1, SeqCst) + 1;
+                self.meter.iter().for_each(Meter::forget_fetches);
+                self.census.forget_hands();
+                let before = self.width.swap(width, SeqCst);
                 if width < before {
-                    placer.deserted.store(before - width, SeqCst);
-                    placer.gathered_in.store(era, SeqCst);
+                    self.deserted.store(before - width, SeqCst);
+                    self.gathered_in.store(era, SeqCst);
                     self.send_strays_home();
-                } else if self.plan.placement == Placement::Restless {
+                } else if self.link.plan.placement == Placement::Restless {
                     // Threads that sleep much would otherwise stay gathered, and test nothing.
-                    self.threads.send_idle(self.id, |tid| self.place(tid.0 as u64));
+                    self.census.send_idle(self.link.id, |tid| self.place(tid.0 as u64));
                 }
             }
-            Message::Move(order) if order.from != self.id => self.pass_move_down(order),
-            Message::Move(Move { to, threads, .. }) => self.threads.send_busy(threads, to),
-            Message::Leftovers(pages) => {
-                let era = placer.era.load(SeqCst);
+            PlacementMessage::Move(order) if order.from != self.link.id => {
+                self.pass_move_down(order)
+            }
+            PlacementMessage::Move(Move { to, threads, .. }) => self.census.send_busy(threads, to),
+            PlacementMessage::Leftovers(pages) => {
+                let era = self.era.load(SeqCst);
                 let still_wanted = move || {
-                    placer.era.load(SeqCst) == era && placer.width.load(SeqCst) < self.plan.nodes
+                    self.era.load(SeqCst) == era && self.width.load(SeqCst) < self.link.plan.nodes
                 };
-                memory::reclaim(self, pages, placer.deserted.load(SeqCst), still_wanted);
+                reclaim::reclaim(
+                    self.link,
+                    self.memory,
+                    pages,
+                    self.deserted.load(SeqCst),
+                    still_wanted,
+                );
             }
         }
     }
 
     /// Whether a gathering has left this node out.
     fn is_deserted(&self) -> bool {
-        self.placer.gathered_in.load(SeqCst) > 0 && self.id.0 >= self.placer.width.load(SeqCst)
+        self.gathered_in.load(SeqCst) > 0 && self.link.id.0 >= self.width.load(SeqCst)
     }
 
     fn send_strays_home(&self) {
         if self.is_deserted() {
-            self.threads.send_all(|tid| self.place(tid.0 as u64));
+            self.census.send_all(|tid| self.place(tid.0 as u64));
         }
     }
 
-    fn tell_placer(&'static self, to: NodeId, message: Message) {
-        self.tell(to, Peer::Placement(message));
+    /// Samples go up the tree, with those that have come from below since the last tick.
+    fn send_samples(&self, own: Option<Sample>) {
+        let mut reports = self.reports.lock();
+        reports.extend(own.map(|sample| (self.link.id, sample)));
+        if self.link.id != DIRECTOR && !reports.is_empty() {
+            let samples = PlacementMessage::Samples(std::mem::take(&mut reports));
+            drop(reports);
+            let parent = self.link.mesh.tree().parent(self.link.id);
+            self.tell(if parent == NodeId::LAUNCHER { DIRECTOR } else { parent }, samples);
+        }
+    }
+
+    /// Orders come down the launcher's tree, with the director in the launcher's place. All take that
+    /// way, so a node gets them in the order in which they were given.
+    fn pass_width_down(&self, width: u16) {
+        let tree = self.link.mesh.tree();
+        let siblings = tree.children(NodeId::LAUNCHER).skip(1).filter(|_| self.link.id == DIRECTOR);
+        for node in siblings.chain(tree.children(self.link.id)) {
+            self.tell(node, PlacementMessage::Width(width));
+        }
+    }
+
+    /// `order` is for another node.
+    fn pass_move_down(&self, order: Move) {
+        self.tell(
+            self.link.mesh.tree().next_hop(self.link.id, order.from),
+            PlacementMessage::Move(order),
+        );
+    }
+
+    fn tell(&self, to: NodeId, message: PlacementMessage) {
+        self.link.tell(to, Peer::Placement(message));
     }
 }
 
 /// The thread that takes this node's samples.
-pub fn watch(node: &'static Node) {
-    let Some(meter) = &node.placer.meter else { return };
+pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'static Sampler) {
+    let link = placer.link;
+    let Some(meter) = &placer.meter else { return };
     tessellate_sys::thread::mark_latency_critical();
-    let mut director = (node.id == DIRECTOR).then(|| Director::new(node));
-    let (mut pages, mut last_sent) = (Pages::new(node), Sample::default());
+    let mut director = (link.id == DIRECTOR).then(|| Director::new(placer, directory, sampler));
+    let (mut pages, mut last_sent) = (Pages::new(placer), Sample::default());
     let mut last_tick = Instant::now();
     loop {
         thread::sleep(TICK);
         let elapsed = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
-        let census = node.threads.census();
+        let census = placer.census.take();
         let sample = meter.read(elapsed, census.clone().unwrap_or_default());
         // Threads that a checkpoint or a fork has stopped say nothing about the program.
         if census.is_none() {
             continue;
         }
-        let cores = node.plan.capacities[node.id.index()].cores;
-        node.placer.crowded.store(sample.awake > cores.into(), SeqCst);
+        let cores = link.plan.capacities[link.id.index()].cores;
+        placer.crowded.store(sample.awake > cores.into(), SeqCst);
         // Some were on their way here when the order came.
-        node.send_strays_home();
+        placer.send_strays_home();
         if sample.movable == 0 {
             pages.offer_leftovers();
         }
         let sample = Sample { owned_bytes: pages.owned_bytes(), ..sample };
-        node.send_samples((sample != last_sent).then(|| sample.clone()));
+        placer.send_samples((sample != last_sent).then(|| sample.clone()));
         last_sent = sample;
         if let Some(director) = &mut director {
             director.on_tick(elapsed);
@@ -174,7 +217,7 @@ pub fn watch(node: &'static Node) {
 
 /// What the watcher does about this node's pages, less often than every tick.
 struct Pages {
-    node: &'static Node,
+    placer: &'static Placer,
     owned: u64,
     count_at: Instant,
     /// The gathering for which offers have been made, and how many.
@@ -183,30 +226,33 @@ struct Pages {
 }
 
 impl Pages {
-    fn new(node: &'static Node) -> Pages {
+    fn new(placer: &'static Placer) -> Pages {
         let now = Instant::now();
-        Pages { node, owned: 0, count_at: now, offered: (0, 0), offer_at: now }
+        Pages { placer, owned: 0, count_at: now, offered: (0, 0), offer_at: now }
     }
 
     fn owned_bytes(&mut self) -> u64 {
         let began = Instant::now();
         if began >= self.count_at {
-            self.owned = self.node.memory.owned_frames();
+            self.owned = self.placer.memory.dirty_frames();
             self.count_at = began + (began.elapsed() * COUNTING_SHARE).min(Duration::from_secs(2));
         }
         self.owned * PAGE_SIZE
     }
 
     fn offer_leftovers(&mut self) {
-        let (node, gathering) = (self.node, self.node.placer.gathered_in.load(SeqCst));
+        let (placer, gathering) = (self.placer, self.placer.gathered_in.load(SeqCst));
         if self.offered.0 != gathering {
             (self.offered, self.offer_at) = ((gathering, 0), Instant::now());
         }
-        if node.is_deserted() && self.offered.1 < OFFERS && Instant::now() >= self.offer_at {
+        if placer.is_deserted() && self.offered.1 < OFFERS && Instant::now() >= self.offer_at {
             self.offered.1 += 1;
             self.offer_at = Instant::now() + BETWEEN_OFFERS * self.offered.1.pow(2);
-            let target = node.place(node.id.0.into());
-            node.tell_placer(target, Message::Leftovers(node.memory.held_hottest_first()));
+            let target = placer.place(placer.link.id.0.into());
+            placer.tell(
+                target,
+                PlacementMessage::Leftovers(reclaim::held_hottest_first(placer.memory)),
+            );
         }
     }
 }

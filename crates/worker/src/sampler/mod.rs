@@ -1,10 +1,9 @@
 //! Looks at this node's threads now and then, for reports: see [`tessellate_figures`].
 //!
-//! Faults and futexes only light a [`WaitState`]. Everything else happens here, at a cost that does
+//! Faults and futexes only set a [`crate::mailbox::WaitState`]. Everything else happens here, at a cost that does
 //! not depend on how many of them there are.
 
 pub mod places;
-mod wait_state;
 
 use std::time::Duration;
 use std::{mem, thread};
@@ -14,10 +13,13 @@ use places::{caller, place};
 use tessellate_figures::{
     Area, Doing, Figures, Hot, LongWait, Spot, Subject, Totals, group, keep_worst, slice_at,
 };
-use tessellate_types::{Addr, JobTime, Tid};
-pub use wait_state::{WaitSample, WaitState, Waiting};
+use tessellate_types::{Addr, JobTime, NodeId, Tid};
 
-use crate::node::Node;
+use crate::link::Link;
+use crate::mailbox::WaitSample;
+use crate::memory::Memory;
+use crate::stats::Stats;
+use crate::threads::ThreadTable;
 
 /// Not a multiple of any timer's period, which it could keep in step with.
 const PERIOD: Duration = Duration::from_micros(19_300);
@@ -34,8 +36,9 @@ const LONG_WAIT: Duration = Duration::from_secs(5);
 /// Of each subject, between two heartbeats.
 const SPOTS: usize = 256;
 
-#[derive(Default)]
 pub struct Sampler {
+    link: &'static Link,
+    stats: &'static Stats,
     news: Mutex<Figures>,
     told: Mutex<Told>,
 }
@@ -50,13 +53,17 @@ struct Told {
 }
 
 impl Sampler {
+    pub fn new(link: &'static Link, stats: &'static Stats) -> Sampler {
+        Sampler { link, stats, news: Mutex::default(), told: Mutex::default() }
+    }
+
     /// Never waits, since a heartbeat must not.
     pub fn take(&self) -> Figures {
         self.news.try_lock().map(|mut news| mem::take(&mut *news)).unwrap_or_default()
     }
 
-    pub fn take_last(&self, node: &Node) -> Figures {
-        self.count(node, Totals::default(), Duration::ZERO);
+    pub fn take_last(&self) -> Figures {
+        self.count(Totals::default(), Duration::ZERO);
         mem::take(&mut self.news.lock())
     }
 
@@ -65,42 +72,45 @@ impl Sampler {
     }
 
     /// Traffic is counted too, if that was last done `traffic_period` ago.
-    fn count(&self, node: &Node, mut totals: Totals, traffic_period: Duration) {
-        let (told, now, nodes) = (&mut *self.told.lock(), node.now(), node.plan.nodes);
+    fn count(&self, mut totals: Totals, traffic_period: Duration) {
+        let Sampler { link, stats, .. } = self;
+        let (told, now, nodes) = (&mut *self.told.lock(), link.now(), link.plan.nodes);
         // A dead peer's count goes back to zero.
         let gain = |told: &mut u64, now: u64| now.saturating_sub(mem::replace(told, now));
-        totals.remote_faults = gain(&mut told.remote_faults, node.stats.remote_faults());
-        totals.pages_sent = gain(&mut told.pages_sent, node.stats.page_transfers.get());
+        totals.remote_faults = gain(&mut told.remote_faults, stats.remote_faults());
+        totals.pages_sent = gain(&mut told.pages_sent, stats.page_transfers.get());
         let mut traffic = Vec::new();
         if now.since(told.traffic_at) >= traffic_period {
             told.traffic_at = now;
             told.bytes.resize(nodes.into(), 0);
-            for (peer, told) in node.all().zip(&mut told.bytes) {
-                let way = (group(node.id, nodes), group(peer, nodes));
-                traffic.push((way, gain(told, node.mesh.bytes_sent_to(peer))));
+            for (peer, told) in link.all().zip(&mut told.bytes) {
+                let way = (group(link.id, nodes), group(peer, nodes));
+                traffic.push((way, gain(told, link.mesh.bytes_sent_to(peer))));
             }
         }
         let mut news = self.news.lock();
         *news.slices.entry(slice_at(now)).or_default() += totals;
-        *news.nodes.entry(node.id).or_default() += totals;
+        *news.nodes.entry(link.id).or_default() += totals;
         for (way, bytes) in traffic.into_iter().filter(|(_, bytes)| *bytes > 0) {
             *news.traffic.entry(way).or_default() += bytes;
         }
     }
 }
 
-pub fn watch(node: &'static Node) {
+pub fn watch(sampler: &Sampler, memory: &Memory, table: &ThreadTable) {
+    let link = sampler.link;
     tessellate_sys::thread::mark_latency_critical();
-    let (mut last, mut period) = (node.now(), PERIOD);
+    let (mut last, mut period) = (link.now(), PERIOD);
     loop {
         thread::sleep(period);
-        let now = node.now();
+        let now = link.now();
         let micros = now.since(mem::replace(&mut last, now)).min(LONGEST_GAP).as_micros() as u64;
-        let threads = node.threads.samples(now, node.cores.len());
-        node.sampler.count(node, totals(&threads, node.cores.len(), micros), TRAFFIC_PERIOD);
+        let threads = samples(table, now, link.cores.len());
+        sampler.count(totals(&threads, link.cores.len(), micros), TRAFFIC_PERIOD);
 
-        let (hot, waits) = (examine(node, &threads, micros, now), long_waits(node, &threads));
-        let mut news = node.sampler.news.lock();
+        let (hot, waits) =
+            (examine(memory, &threads, micros, now), long_waits(link.id, memory, &threads));
+        let mut news = sampler.news.lock();
         news.hot.merge(hot, SPOTS);
         news.waits = waits;
         period = match threads.len() as u32 {
@@ -108,6 +118,25 @@ pub fn watch(node: &'static Node) {
             count => PERIOD.max(PERIOD_PER_THREAD * count),
         };
     }
+}
+
+fn samples(table: &ThreadTable, now: JobTime, cores: usize) -> Vec<(Tid, WaitSample)> {
+    let threads = Vec::from_iter(table.all().into_iter().map(|(tid, thread)| {
+        (tid, thread.status.wait_state.sample(now), thread.status.is_dozing())
+    }));
+    let (is_halted, is_forking) = (table.is_halted(), table.is_forking());
+    // Where cores are short nobody polls, so one that is awake has its answer and lacks a core.
+    let is_crowded = threads.iter().filter(|(.., dozing)| !dozing).count() > cores;
+    let judge = |(tid, sample, dozing): (Tid, WaitSample, bool)| {
+        let doing = match sample.doing {
+            _ if is_halted => Doing::Checkpoint,
+            Doing::Computing if dozing || is_forking => Doing::Runtime,
+            _ if is_crowded && !dozing => Doing::Computing,
+            doing => doing,
+        };
+        (tid, WaitSample { doing, ..sample })
+    };
+    threads.into_iter().map(judge).collect()
 }
 
 fn totals(threads: &[(Tid, WaitSample)], cores: usize, micros: u64) -> Totals {
@@ -121,15 +150,16 @@ fn totals(threads: &[(Tid, WaitSample)], cores: usize, micros: u64) -> Totals {
     totals
 }
 
-fn examine(node: &Node, threads: &[(Tid, WaitSample)], micros: u64, now: JobTime) -> Hot {
+fn examine(memory: &Memory, threads: &[(Tid, WaitSample)], micros: u64, now: JobTime) -> Hot {
     let mut hot = Hot::default();
     for kind in [Doing::Page, Doing::FoughtPage, Doing::Lock, Doing::Threads] {
         let waits = Vec::from_iter(threads.iter().map(|it| it.1).filter(|it| it.doing == kind));
         let stride = waits.len().div_ceil(EXAMINED).max(1);
         // The clock's last digits are as good as a die.
         for wait in waits.iter().skip((now.0 >> 6) as usize % stride).step_by(stride) {
-            let [data, code] = [wait.addr, wait.instruction].map(|it| place(node, it, wait.stack));
-            let (micros, caller) = (micros * stride as u64, caller(node, code, wait.stack));
+            let [data, code] =
+                [wait.addr, wait.instruction].map(|it| place(memory, it, wait.stack));
+            let (micros, caller) = (micros * stride as u64, caller(memory, code, wait.stack));
             let fought_micros = if kind == Doing::FoughtPage { micros } else { 0 };
             tally(
                 &mut hot,
@@ -161,12 +191,12 @@ fn tally(hot: &mut Hot, doing: Doing, spot: Spot) {
     }
 }
 
-fn long_waits(node: &Node, threads: &[(Tid, WaitSample)]) -> Vec<LongWait> {
+fn long_waits(node: NodeId, memory: &Memory, threads: &[(Tid, WaitSample)]) -> Vec<LongWait> {
     let longest = |is_of_kind: fn(Doing) -> bool| {
         let long = threads.iter().filter(|(_, it)| is_of_kind(it.doing) && it.waited >= LONG_WAIT);
         let &(thread, WaitSample { doing, addr, stack, waited, .. }) =
             long.max_by_key(|(_, it)| it.waited)?;
-        Some(LongWait { node: node.id, thread, doing, waited, data: place(node, addr, stack) })
+        Some(LongWait { node, thread, doing, waited, data: place(memory, addr, stack) })
     };
     let kinds = [Doing::is_for_page, |doing| doing == Doing::Lock];
     let mut waits = kinds.into_iter().filter_map(longest).collect();

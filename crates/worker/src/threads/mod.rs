@@ -1,31 +1,30 @@
-//! The guest threads that are on this node, and how others get their attention.
+//! The guest threads that are on this node, and stopping them: for a checkpoint, for good, or all
+//! but one for a [`fork`].
 
-mod census;
-mod stop;
+mod fork;
+mod handle;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread;
 use std::time::Duration;
 
-pub use census::Activity;
+pub use fork::Forks;
+pub use handle::ThreadHandle;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
-use stop::Fork;
-use tessellate_net::Knock;
-use tessellate_sys::Kicker;
+use tessellate_protocol::mapping::Asker;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::ThreadImage;
 
-use crate::node::Node;
+use crate::link::Link;
+use crate::mailbox::{Interrupt, Mailbox};
+use crate::messages::PeerReply;
 
 pub struct ThreadTable {
+    link: &'static Link,
     state: Mutex<State>,
     may_run: Condvar,
     fewer_running: Condvar,
-    /// Only on the node that takes turns for forks.
-    fork_turn_taken: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -48,75 +47,16 @@ struct State {
     parked: FxHashMap<Tid, ThreadImage>,
 }
 
-/// What others want of one thread. It looks whenever it is about to run guest code or to sleep.
-pub struct ThreadHandle {
-    pub activity: Activity,
-    kicker: Kicker,
-    sleeper: thread::Thread,
-    /// Wakes it instead, while it sleeps on a line.
-    knock: Mutex<Option<Knock>>,
-    poked: AtomicBool,
-    must_stop: AtomicBool,
-    must_move: AtomicBool,
-    destination: Mutex<Option<NodeId>>,
-}
-
-impl ThreadHandle {
-    pub fn is_wanted(&self) -> bool {
-        self.is_poked() || self.must_stop() || self.must_move.load(SeqCst)
-    }
-
-    pub fn is_poked(&self) -> bool {
-        self.poked.load(SeqCst)
-    }
-
-    pub fn take_poke(&self) -> bool {
-        self.poked.swap(false, SeqCst)
-    }
-
-    pub fn must_stop(&self) -> bool {
-        self.must_stop.load(SeqCst)
-    }
-
-    pub fn take_destination(&self) -> Option<NodeId> {
-        let must_move = self.must_move.load(SeqCst) && self.must_move.swap(false, SeqCst);
-        must_move.then(|| self.destination.lock().take()).flatten()
-    }
-
-    pub fn cpu_time(&self) -> Duration {
-        self.kicker.cpu_time()
-    }
-
-    fn send(&self, to: NodeId) {
-        *self.destination.lock() = Some(to);
-        self.raise(&self.must_move);
-    }
-
-    /// Raises a flag, and makes sure that the thread sees it, whether it is running or asleep.
-    fn raise(&self, flag: &AtomicBool) {
-        flag.store(true, SeqCst);
-        self.kicker.kick();
-        self.sleeper.unpark();
-        self.knock.lock().iter().for_each(Knock::knock);
-    }
-
-    /// A flag that is raised during `sleep` knocks. It must look at them first.
-    pub fn with_knock<T>(&self, knock: Knock, sleep: impl FnOnce() -> T) -> T {
-        *self.knock.lock() = Some(knock);
-        let result = sleep();
-        *self.knock.lock() = None;
-        result
-    }
+struct Fork {
+    forker: Tid,
+    /// Hears when the other threads here have stopped.
+    confirm_to: Option<Asker>,
 }
 
 impl ThreadTable {
-    pub fn new(nodes: u16) -> ThreadTable {
-        ThreadTable {
-            state: Mutex::new(State { sent: vec![0; nodes.into()], ..State::default() }),
-            may_run: Condvar::new(),
-            fewer_running: Condvar::new(),
-            fork_turn_taken: Mutex::new(false),
-        }
+    pub fn new(link: &'static Link) -> ThreadTable {
+        let state = Mutex::new(State { sent: vec![0; link.plan.nodes.into()], ..State::default() });
+        ThreadTable { link, state, may_run: Condvar::new(), fewer_running: Condvar::new() }
     }
 
     /// Called before the sender can park or leave, so that a stop accounts for every thread.
@@ -131,35 +71,40 @@ impl ThreadTable {
         state.arrivals += u64::from(was_sent);
     }
 
-    /// Enrols the calling thread.
-    pub fn join(&self, tid: Tid, kicker: Kicker, activity: Activity) -> Arc<ThreadHandle> {
+    pub fn join(&self, tid: Tid, handle: Arc<ThreadHandle>) {
         let mut state = self.state.lock();
-        let attention = Arc::new(ThreadHandle {
-            activity,
-            kicker,
-            sleeper: thread::current(),
-            knock: Mutex::new(None),
-            poked: AtomicBool::new(false),
-            must_stop: AtomicBool::new(state.stops(tid)),
-            must_move: AtomicBool::new(false),
-            destination: Mutex::new(None),
-        });
+        if state.stops(tid) {
+            handle.status.raise(Interrupt::Stop);
+        }
         state.starting -= 1;
-        assert!(state.threads.insert(tid, attention.clone()).is_none(), "{tid} is here twice");
-        attention
+        assert!(state.threads.insert(tid, handle).is_none(), "{tid} is here twice");
     }
 
-    pub fn leave(&self, node: &'static Node, tid: Tid) {
+    pub fn leave(&self, tid: Tid) {
         let mut state = self.state.lock();
         let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
         state.departed_cpu_time += cpu_time;
-        self.note_fewer_running(node, &mut state);
+        self.note_fewer_running(&mut state);
+    }
+
+    /// A copy, because threads that are told to go need the table to leave it.
+    pub fn all(&self) -> Vec<(Tid, Arc<ThreadHandle>)> {
+        self.state.lock().threads.iter().map(|(tid, thread)| (*tid, thread.clone())).collect()
+    }
+
+    /// For a checkpoint, or because the job has ended.
+    pub fn is_halted(&self) -> bool {
+        self.state.lock().halted
+    }
+
+    pub fn is_forking(&self) -> bool {
+        self.state.lock().fork.is_some()
     }
 
     pub fn poke(&self, tid: Tid) {
         let mut state = self.state.lock();
         match state.threads.get(&tid) {
-            Some(thread) => thread.raise(&thread.poked),
+            Some(thread) => thread.raise(Interrupt::Poke),
             None => state.missed_pokes += 1,
         }
     }
@@ -183,14 +128,102 @@ impl ThreadTable {
     /// At the user's word.
     pub fn send_away(&self, tid: Tid, to: NodeId) {
         if let Some(thread) = self.state.lock().threads.get(&tid) {
-            thread.activity.placed_by_hand.store(true, SeqCst);
+            thread.placed_by_hand.store(true, SeqCst);
             thread.send(to);
         }
+    }
+
+    pub fn has_had_its_turn(&self, tid: Tid) -> bool {
+        self.state.lock().threads.get(&tid).is_some_and(|thread| thread.has_had_its_turn())
     }
 
     /// All that guest threads have used on this node, with the runtime's work on their behalf.
     pub fn cpu_time(&self) -> Duration {
         let state = self.state.lock();
         state.departed_cpu_time + state.threads.values().map(|thread| thread.cpu_time()).sum()
+    }
+
+    pub fn freeze(&self, asker: Asker, forker: Tid) {
+        let mut state = self.state.lock();
+        state.fork = Some(Fork { forker, confirm_to: Some(asker) });
+        state.summon();
+        self.note_fewer_running(&mut state);
+    }
+
+    pub fn thaw(&self) {
+        self.state.lock().fork = None;
+        self.may_run.notify_all();
+    }
+
+    /// Tells every thread to stop, without waiting for them.
+    pub fn halt(&self) {
+        let mut state = self.state.lock();
+        state.halted = true;
+        state.summon();
+    }
+
+    /// Waits until no thread runs here, and returns how many this node has sent to each node.
+    pub fn stop_all(&self) -> Vec<u64> {
+        self.halt();
+        let mut state = self.state.lock();
+        self.fewer_running.wait_while(&mut state, |state| !state.all_parked());
+        state.sent.clone()
+    }
+
+    /// Threads that arrive during a stop park before they run.
+    pub fn await_arrivals(&self, arrivals: u64) {
+        let done = |state: &State| state.arrivals == arrivals && state.all_parked();
+        self.fewer_running.wait_while(&mut self.state.lock(), |state| !done(state));
+    }
+
+    pub fn parked_threads(&self) -> Vec<ThreadImage> {
+        let state = self.state.lock();
+        assert!(state.all_parked());
+        state.parked.values().cloned().collect()
+    }
+
+    pub fn resume_all(&self) {
+        self.state.lock().halted = false;
+        self.may_run.notify_all();
+    }
+
+    /// Called by a thread that was told to stop. Returns when it may go on.
+    pub fn park(&self, mailbox: &Mailbox, image: ThreadImage) {
+        mailbox.block_on(|| {
+            let (mut state, tid) = (self.state.lock(), image.thread.tid);
+            state.parked.insert(tid, image);
+            self.note_fewer_running(&mut state);
+            self.may_run.wait_while(&mut state, |state| state.stops(tid));
+            state.parked.remove(&tid);
+            mailbox.status.take(Interrupt::Stop);
+        });
+    }
+
+    fn note_fewer_running(&self, state: &mut State) {
+        if state.all_parked() {
+            self.fewer_running.notify_all();
+        }
+        let State { fork: Some(fork), threads, parked, .. } = state else { return };
+        let forker_runs = threads.contains_key(&fork.forker) && !parked.contains_key(&fork.forker);
+        if parked.len() + usize::from(forker_runs) == threads.len()
+            && let Some(asker) = fork.confirm_to.take()
+        {
+            self.link.reply(asker, PeerReply::Ack);
+        }
+    }
+}
+
+impl State {
+    fn stops(&self, tid: Tid) -> bool {
+        self.halted || self.fork.as_ref().is_some_and(|fork| fork.forker != tid)
+    }
+
+    fn all_parked(&self) -> bool {
+        self.starting == 0 && self.parked.len() == self.threads.len()
+    }
+
+    fn summon(&self) {
+        let stopping = self.threads.iter().filter(|(tid, _)| self.stops(**tid));
+        stopping.for_each(|(_, thread)| thread.raise(Interrupt::Stop));
     }
 }

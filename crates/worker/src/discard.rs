@@ -1,0 +1,82 @@
+//! Destroying the pages of a span, wherever they are.
+
+use tessellate_protocol::coherence::{Goal, Need, Outcome};
+use tessellate_types::{Extent, NodeId, PageSet, Span};
+
+use crate::directory::Directory;
+use crate::link::{Link, Queries};
+use crate::mailbox::{Mail, Mailbox};
+use crate::memory::Memory;
+use crate::messages::{PeerReply, Question, Search, unpack};
+
+/// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
+const FEW_EXTENTS: u64 = 4;
+const DISCARDS_IN_FLIGHT: usize = 256;
+
+pub struct Discarder {
+    pub link: &'static Link,
+    pub queries: &'static Queries,
+    pub memory: &'static Memory,
+    pub directory: &'static Directory,
+}
+
+impl Discarder {
+    pub fn discard(&self, mailbox: &Mailbox, spans: &[Span]) {
+        let pages_of = |extent: Extent| spans.iter().map(|span| extent.pages_in(*span)).collect();
+        for batch in self.maybe_touched(mailbox, spans).chunks(DISCARDS_IN_FLIGHT) {
+            let ticket = mailbox.ticket();
+            for &extent in batch {
+                let pages = pages_of(extent);
+                let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
+                let mut shard = self.memory.shard(extent);
+                shard.holds().cut_holds_short(extent, pages);
+                shard.step(extent, |shard, host| shard.acquire(host, ticket, need));
+            }
+            for _ in batch {
+                unpack!(mailbox.wait(), Mail::Pages(Outcome::Discarded) => ());
+            }
+        }
+    }
+
+    /// The extents of `spans`, less some or all of those that nobody has touched. Ascending.
+    pub fn maybe_touched(&self, mailbox: &Mailbox, spans: &[Span]) -> Vec<Extent> {
+        let (asker, mut left, mut touched) = (mailbox.asker(), 0, Vec::new());
+        for &span in spans {
+            if span.len() <= FEW_EXTENTS * Extent::SIZE {
+                touched.extend(Extent::covering(span));
+            } else {
+                let homes = self.homes(span);
+                let searches: Vec<Search> =
+                    homes.iter().copied().map(|home| Search::of(home, span)).collect();
+                left += Search::size(&searches);
+                match homes.len() > self.link.mesh.limits().fan_out.into()
+                    && !self.directory.is_here()
+                {
+                    true => self.queries.ask(asker, Question::Touched(span), homes),
+                    false => self.directory.list_touched(asker, span, searches),
+                }
+            }
+        }
+        while left > 0 {
+            unpack!(mailbox.peer_reply(), PeerReply::Touched { extents, searched } => {
+                touched.extend(extents);
+                left -= searched;
+            });
+        }
+        touched.sort_unstable();
+        touched.dedup();
+        touched
+    }
+
+    /// At least those of `span`, once each.
+    fn homes(&self, span: Span) -> Vec<NodeId> {
+        let nodes = self.link.plan.nodes;
+        let mut homes: Vec<NodeId> = match span.len() / Extent::SIZE < u64::from(nodes) * 4 {
+            true => Extent::covering(span).map(|extent| extent.home(nodes)).collect(),
+            false => self.link.all().collect(),
+        };
+        homes.sort_unstable();
+        homes.dedup();
+        homes
+    }
+}

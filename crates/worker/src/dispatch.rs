@@ -1,0 +1,170 @@
+//! Where every message is handled. Nothing here waits.
+
+use std::process;
+use std::sync::OnceLock;
+
+use serde::de::DeserializeOwned;
+use tessellate_net::{Handler, Lane, Loss};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::mapping::Asker;
+use tessellate_types::NodeId;
+use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
+
+use crate::eviction::adopt;
+use crate::link::Queries;
+use crate::mailbox::Mail;
+use crate::memory::errands;
+use crate::messages::{Peer, PeerReply, Question, Search};
+use crate::node::{Node, Surroundings};
+
+pub struct Inbox {
+    pub surroundings: Surroundings,
+    /// Set by the plan. No peer sends anything until every node has said that it is ready.
+    pub node: OnceLock<&'static Node>,
+}
+
+impl Handler for Inbox {
+    fn on_message(&self, from: NodeId, bytes: &[u8]) {
+        if from != NodeId::LAUNCHER {
+            return match decode(from, bytes) {
+                Peer::Down(orders) => self.on_orders(orders),
+                Peer::Up(news) => self.surroundings.relay.on_child(news),
+                message => on_peer(self.node(), from, message),
+            };
+        }
+        match decode(from, bytes) {
+            ToWorker::Tree(orders) => self.on_orders(orders),
+            ToWorker::Launch(program) => self.node().hosts.launch(program),
+            ToWorker::Reply(call, reply) => {
+                self.node().mailboxes.deliver(Ticket(call.0), Mail::Origin(reply));
+            }
+            ToWorker::Loan(file, message) => self.node().origin.loans.on_lender(file, message),
+            ToWorker::Packed { packing, bytes, len } => {
+                self.node().stats.input_bytes_saved.add((len - bytes.len()) as u32);
+                let bytes = tessellate_net::unpack(packing, bytes, len);
+                self.on_message(from, &bytes.expect("the same build packed it"));
+            }
+            ToWorker::Poke(tid) => self.node().threads.poke(tid),
+            ToWorker::Migrate(_, to) if to == self.node().link.id => {}
+            ToWorker::Migrate(tid, to) => self.node().threads.send_away(tid, to),
+            ToWorker::RandomMigrate(tid, to) if self.node().threads.has_had_its_turn(tid) => {
+                self.node().threads.send_away(tid, to);
+            }
+            ToWorker::RandomMigrate(..) => {}
+        }
+    }
+
+    fn on_lull(&self) {
+        self.node.get().inspect(|node| errands::on_lull(node.memory));
+    }
+
+    fn on_lost(&self, peer: NodeId, loss: Loss) {
+        if peer == NodeId::LAUNCHER && loss.is_known_dead() {
+            // The job is over. If the launcher is only out of reach, our daemon decides.
+            process::exit(0);
+        }
+        if peer != NodeId::LAUNCHER {
+            self.surroundings.mesh.send(
+                NodeId::LAUNCHER,
+                Lane::Urgent,
+                &ToLauncher::Lost(peer, loss),
+            );
+        }
+    }
+}
+
+impl Inbox {
+    fn on_orders(&self, orders: Down) {
+        self.surroundings.relay.pass_down(orders).into_iter().for_each(|order| self.obey(order));
+    }
+
+    fn obey(&self, order: Order) {
+        let Surroundings { mesh, lease, relay, .. } = &self.surroundings;
+        match order {
+            Order::Plan(plan) => {
+                let node =
+                    Node::start(self.surroundings.clone(), plan.for_node(mesh.id()), on_peer);
+                assert!(self.node.set(node).is_ok(), "a second plan");
+                relay.answer(Answer::Ready);
+            }
+            Order::Lease { asked_at, term } => lease.renew(asked_at, term),
+            Order::Checkpoint(step) => {
+                self.node().checkpoint_steps.send(step).expect("that thread never ends");
+            }
+            Order::Finish => {
+                let node = self.node();
+                node.threads.halt();
+                node.accounting.note_overhead();
+                crate::tracing::flush(mesh);
+                relay.add_figures(node.sampler.take_last());
+                let decisions = node.placer.decisions.lock().clone();
+                relay.answer(Answer::Finished(Box::new(
+                    node.stats.report(node.accounting.usage(), decisions),
+                )));
+            }
+        }
+    }
+
+    fn node(&self) -> &'static Node {
+        self.node.get().expect("a message arrived before the plan")
+    }
+}
+
+/// Senders are authenticated and run this same build, so garbage is a bug of ours.
+fn decode<T: DeserializeOwned>(from: NodeId, bytes: &[u8]) -> T {
+    tessellate_net::decode(bytes).unwrap_or_else(|error| panic!("from {from}: {error}"))
+}
+
+fn on_peer(node: &Node, from: NodeId, message: Peer) {
+    let Node { link, mappings, threads, .. } = node;
+    match message {
+        Peer::Coherence(message) => node.coherence.on_coherence(from, message),
+        Peer::Down(_) | Peer::Up(_) => unreachable!("the inbox keeps these"),
+
+        Peer::Mapping(asker, request) => {
+            mappings.with_authority(|zones, effects| zones.on_request(asker, request, effects));
+        }
+        Peer::FinishMapping(asker) => {
+            mappings.with_authority(|zones, effects| zones.on_finish(asker, effects));
+        }
+        Peer::LeaseReturn(lease) => {
+            mappings.with_authority(|zones, effects| zones.on_lease_return(lease, effects));
+        }
+        Peer::RecallLease(asker) => mappings.return_leases(Some(asker)),
+        Peer::Revoke(asker, span) => mappings.on_revoke(asker, span),
+
+        Peer::Directory(message) => node.directory.on_message(message),
+        Peer::Offer { asker, pages, stuck } => {
+            link.reply(asker, PeerReply::Adopting(adopt(node.memory, pages, stuck)));
+        }
+        Peer::Query(asker, question, nodes) if nodes == [link.id] => answer(node, asker, question),
+        Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),
+
+        Peer::Thread(image) => node.hosts.receive(*image),
+        Peer::Placement(message) => node.placer.on_message(message),
+        Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
+        Peer::EndFork => node.forks.on_end(),
+        Peer::Freeze(asker, tid) => threads.freeze(asker, tid),
+        Peer::Thaw => threads.thaw(),
+
+        Peer::Reply(ticket, reply) if Queries::issued(ticket) => {
+            node.queries.on_reply(ticket, reply)
+        }
+        Peer::Reply(ticket, PeerReply::Mapping(reply)) => mappings.on_reply(from, ticket, reply),
+        Peer::Reply(ticket, reply) => node.mailboxes.deliver(ticket, Mail::Peer(reply)),
+    }
+}
+
+/// This node's own share of a query.
+fn answer(node: &Node, asker: Asker, question: Question) {
+    let me = node.link.id;
+    match question {
+        Question::Usage => {
+            node.link.reply(asker, PeerReply::Usage(node.accounting.lifetime_usage()))
+        }
+        Question::Mapping(request) => on_peer(node, me, Peer::Mapping(asker, request)),
+        Question::Touched(span) => {
+            node.directory.list_touched(asker, span, vec![Search::of(me, span)])
+        }
+    }
+}

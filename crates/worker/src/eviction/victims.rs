@@ -1,0 +1,83 @@
+//! The evictor's way round the node's extents. [`tessellate_policy::Worth`] explains the laps.
+
+use tessellate_policy::Lap;
+use tessellate_types::{Extent, PageSet};
+
+use crate::memory::Memory;
+
+#[derive(Clone, Copy)]
+pub enum Choice {
+    ByWorth,
+    /// Whole extents, beginning with those that have gone longest without a fault.
+    Oldest,
+}
+
+/// How far a lap has got.
+#[derive(Default)]
+pub struct Hand {
+    lap: Lap,
+    /// The last is next.
+    left: Vec<Extent>,
+}
+
+/// What came of visiting one extent.
+pub struct Victim {
+    pub extent: Extent,
+    pub dropped: PageSet,
+    /// These should go too, but another node must take them.
+    pub dirty: PageSet,
+}
+
+/// Drops pages as it goes, and ends once every kind of page has had a turn.
+pub struct Victims<'a> {
+    memory: &'static Memory,
+    hand: &'a mut Hand,
+    laps_left: u64,
+    /// Set if they are not chosen by worth.
+    oldest: Option<Vec<Extent>>,
+}
+
+impl Victims<'_> {
+    pub fn new<'a>(memory: &'static Memory, choice: Choice, hand: &'a mut Hand) -> Victims<'a> {
+        let oldest = matches!(choice, Choice::Oldest).then(|| newest_first(memory));
+        Victims { memory, hand, laps_left: Lap::CYCLE, oldest }
+    }
+
+    fn next_extent(&mut self) -> Option<Extent> {
+        if let Some(oldest) = &mut self.oldest {
+            return oldest.pop();
+        }
+        if self.hand.left.is_empty() {
+            self.laps_left = self.laps_left.checked_sub(1)?;
+            let lap = self.hand.lap.next();
+            self.memory.forget_stale_worth(lap);
+            *self.hand = Hand { lap, left: newest_first(self.memory) };
+        }
+        self.hand.left.pop()
+    }
+}
+
+impl Iterator for Victims<'_> {
+    type Item = Victim;
+
+    fn next(&mut self) -> Option<Victim> {
+        let extent = self.next_extent()?;
+        let mut shard = self.memory.shard(extent);
+        let has = shard.holdings(extent);
+        let victims = match self.oldest {
+            Some(_) => has.resident,
+            None => shard.worth(extent).visit(extent, self.hand.lap, has.resident, has.dirty()),
+        };
+        let dropped = shard.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
+        shard.on_evicted(extent, dropped);
+        Some(Victim { extent, dropped, dirty: victims & has.dirty() })
+    }
+}
+
+/// The extents with resident pages, by their last fault.
+fn newest_first(memory: &Memory) -> Vec<Extent> {
+    let mut extents =
+        memory.survey(|extent, has, at| (!has.resident.is_empty()).then_some((at, extent)));
+    extents.sort_unstable();
+    extents.into_iter().rev().map(|(_, extent)| extent).collect()
+}

@@ -1,0 +1,60 @@
+//! The runtime's own accesses to guest memory.
+//!
+//! They go through the same page tables as the guest's, so they are coherent for the same reason.
+
+use tessellate_linux::Errno;
+use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_sys::{PageFault, PartialCopy};
+use tessellate_types::{Addr, PageSet, Span};
+
+use super::{Faults, Parts};
+use crate::memory::MOST_NEEDED_PAGES;
+
+pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
+    let (span, mut done) = (Span::at(from, into.len() as u64), 0);
+    faults.access(span, |window| {
+        advance(window.try_read(from + done as u64, &mut into[done..]), &mut done)
+    })
+}
+
+pub fn copy_to(faults: &mut Faults, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
+    let (span, mut done) = (Span::at(to, bytes.len() as u64), 0);
+    faults.access(span, |window| {
+        advance(window.try_write(to + done as u64, &bytes[done..]), &mut done)
+    })
+}
+
+pub fn move_touched_pages(faults: &mut Faults, from: Span, to: Addr) -> Result<(), Errno> {
+    let Parts { memory, discarder, .. } = faults.parts;
+    for extent in discarder.maybe_touched(&faults.mailbox, &[from]) {
+        let mut left = extent.pages_in(from);
+        while !left.is_empty() {
+            let pages = left.take(MOST_NEEDED_PAGES);
+            let need = Need { extent, goal: Goal::Read, pages, want: left };
+            left -= pages;
+
+            let pins = faults.pinner.pin_as_is(need).or(Err(Errno::EFAULT))?;
+            let touched: PageSet = pages & memory.holdings(extent).resident;
+            let read = |span: Span| {
+                let mut bytes = vec![0; span.len() as usize];
+                memory.window.copy_out(span.start, &mut bytes);
+                (span.start, bytes)
+            };
+            let runs: Vec<_> = touched.runs().map(|run| read(extent.span_of(run))).collect();
+            drop(pins);
+
+            for (start, bytes) in runs {
+                copy_to(faults, to + (start - from.start), &bytes)?;
+            }
+        }
+        discarder.discard(&faults.mailbox, &[extent.span().intersect(from)]);
+    }
+    Ok(())
+}
+
+fn advance(result: Result<(), PartialCopy>, done: &mut usize) -> Result<(), PageFault> {
+    result.map_err(|partial| {
+        *done += partial.done;
+        partial.fault
+    })
+}

@@ -1,0 +1,212 @@
+//! From a page fault to a page that the thread can use, or to the signal that Linux would send.
+//!
+//! Pages are fetched, filled and kept by [`pins`], and hot ones are kept longer by a [`grip`]. An
+//! instruction that needs several may [`stall`]. The runtime's own accesses [`copy`] by the same path.
+
+mod copy;
+mod grip;
+mod miss;
+mod pins;
+mod stall;
+mod undo;
+
+use std::rc::Rc;
+
+pub use copy::{copy_in, copy_to, move_touched_pages};
+use grip::Grips;
+pub use miss::Miss;
+use pins::Pinner;
+pub use pins::Pins;
+use stall::{Stall, needs};
+use tessellate_linux::Errno;
+use tessellate_linux::calls::Caller;
+use tessellate_policy::SHORTEST_HOLD;
+use tessellate_policy::placement::has_pause;
+use tessellate_sys::{PageFault, Trap, Vcpu, Window};
+use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
+use undo::UndoLog;
+
+use crate::directory::Directory;
+use crate::discard::Discarder;
+use crate::huge::HugeFrames;
+use crate::link::Link;
+use crate::mailbox::{Mailbox, Patience};
+use crate::mappings::{MappingClient, Mappings};
+use crate::memory::Memory;
+use crate::origin::Origin;
+use crate::placement::Meter;
+use crate::prefetch::{FaultPlan, Predictors, Prefetcher};
+use crate::stats::Stats;
+
+/// The parts of the node that serving a fault calls on.
+#[derive(Clone, Copy)]
+pub struct Parts {
+    pub link: &'static Link,
+    pub stats: &'static Stats,
+    pub memory: &'static Memory,
+    pub directory: &'static Directory,
+    pub discarder: &'static Discarder,
+    pub huge: &'static HugeFrames,
+    pub mappings: &'static Mappings,
+    pub origin: &'static Origin,
+    pub predictors: &'static Predictors,
+    pub meter: Option<&'static Meter>,
+}
+
+/// Serves one thread's faults.
+pub struct Faults {
+    parts: &'static Parts,
+    mailbox: Rc<Mailbox>,
+    pinner: Pinner,
+    prefetcher: Prefetcher,
+    pub grips: Grips,
+    stall: Stall,
+    undo: UndoLog,
+}
+
+impl Faults {
+    pub fn new(parts: &'static Parts, mailbox: Rc<Mailbox>, caller: Caller) -> Faults {
+        let Parts { link, memory, directory, predictors, .. } = *parts;
+        let mappings = MappingClient::new(parts.mappings, mailbox.clone());
+        Faults {
+            parts,
+            pinner: Pinner::new(parts, mailbox.clone(), caller),
+            mailbox,
+            prefetcher: Prefetcher::new(link, memory, directory, predictors, mappings),
+            grips: Grips::new(link, memory),
+            stall: Stall::default(),
+            undo: UndoLog::default(),
+        }
+    }
+
+    /// Serves a fault of the guest's own code.
+    pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+        self.grips.tighten_grip(self.pinner.latency.patience());
+        self.pinner.last_fault = fault.addr;
+        self.pinner.is_spinning = self.looks_like_spinning(registers);
+        let served = self.serve(registers, fault);
+        self.pinner.is_spinning = false;
+        self.grips.loosen_grip(self.pinner.latency.patience());
+        served.inspect(|()| self.stall.on_fault(registers, fault))
+    }
+
+    fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+        let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
+        self.speculate_on_block(fault, region);
+        let plan = self.prefetcher.plan_fault(registers, fault, region);
+        let began = self.parts.link.now();
+        let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
+        if let Some(meter) = self.parts.meter.filter(|_| plan.copies_table) {
+            meter.on_table_copy(self.parts.link.now().since(began));
+        }
+        self.grips.hold(pins, plan.need);
+        Ok(())
+    }
+
+    /// Makes the access possible, for as long as the result is kept.
+    fn fault_in(
+        &mut self,
+        fault: PageFault,
+        region: Region,
+        plan: &FaultPlan,
+        patience: Patience,
+    ) -> Result<Pins, Miss> {
+        let pins = self.pinner.pin_filled(&[plan.need], patience)?;
+        if fault.access == Access::Write {
+            self.undo.before_store(self.parts.memory, fault.addr.page(), region);
+        }
+        self.prefetcher.fetch_further(plan, pins.were_unpopulated);
+        Ok(pins)
+    }
+
+    /// Repeats `attempt` until it stops faulting. Each try has the last fault's page pinned.
+    pub fn access<T>(
+        &mut self,
+        span: Span,
+        mut attempt: impl FnMut(&Window) -> Result<T, PageFault>,
+    ) -> Result<T, Errno> {
+        let mut outcome = attempt(self.parts.memory.window);
+        while let Err(fault) = outcome {
+            let region = self.pinner.region_allowing(fault.addr, fault.access, false);
+            let region = region.or(Err(Errno::EFAULT))?;
+            self.speculate_on_block(fault, region);
+            let plan = self.prefetcher.plan_access(fault, region, span);
+            let pins = self.fault_in(fault, region, &plan, Patience::UntilDone);
+            let _pins = pins.or(Err(Errno::EFAULT))?;
+            outcome = attempt(self.parts.memory.window);
+        }
+        outcome.or(Err(Errno::EFAULT))
+    }
+
+    fn speculate_on_block(&self, fault: PageFault, region: Region) {
+        // A forked child's stores must each be seen.
+        if !self.is_forked_child() {
+            self.parts.huge.speculate_on_block(region, fault.addr);
+        }
+    }
+
+    /// Nothing has changed since the thread's last fault, or it is next to a `pause`.
+    fn looks_like_spinning(&self, registers: &Registers) -> bool {
+        let mut code = [0; 48];
+        let _ = self.parts.memory.window.try_read(Addr(registers.rip) - 24, &mut code);
+        self.stall.is_repeat(registers) || has_pause(&code)
+    }
+
+    /// Whether the next instruction must be run by [`Faults::force_one_instruction`].
+    pub fn is_stuck(&self) -> bool {
+        self.stall.is_stuck()
+    }
+
+    pub fn force_one_instruction(&mut self, vcpu: &mut Vcpu, registers: &mut Registers) -> Trap {
+        // If a page has been unmapped, the instruction finds that out for itself.
+        let Ok(pins) = self.pinner.pin_filled(&self.stall.needs(), Patience::UntilWanted) else {
+            self.stall.reset();
+            return Trap::Kicked;
+        };
+        let trap = vcpu.step(self.parts.memory.window, registers);
+        if !matches!(trap, Trap::Fault(_)) {
+            self.stall.reset();
+            pins.hold(SHORTEST_HOLD);
+        }
+        trap
+    }
+
+    /// The thread has changed the protection of `span`, and may be about to touch it.
+    pub fn on_protect(&mut self, span: Span, prot: Prot) {
+        if let Some(need) = self.prefetcher.foresee_growth(span, prot) {
+            let _ = self.pinner.pin_filled(&[need], Patience::UntilWanted);
+        }
+    }
+
+    pub fn check_readable(&self, addr: Addr) -> Result<(), Errno> {
+        self.pinner.region_allowing(addr, Access::Read, false).map(drop).or(Err(Errno::EFAULT))
+    }
+
+    /// Makes this node the owner of the words' pages, for as long as the result is kept.
+    pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
+        words.iter().try_for_each(|&word| self.check_readable(word))?;
+        let pages: Vec<_> = words.iter().map(|word| (word.page(), Access::Write)).collect();
+        self.pinner.pin_filled(&needs(&pages), Patience::UntilDone).or(Err(Errno::EFAULT))
+    }
+
+    /// The thread is going to sleep, perhaps until another node has had its page.
+    pub fn let_go(&mut self) {
+        self.grips.let_go(self.pinner.latency.patience());
+    }
+
+    /// Whether the thread's stores are being recorded in its [`undo`] log.
+    pub fn is_forked_child(&self) -> bool {
+        self.undo.is_recording()
+    }
+
+    pub fn become_child(&mut self) {
+        self.undo.begin(self.parts.memory);
+    }
+
+    pub fn become_parent(&mut self) {
+        for (page, bytes) in self.undo.end(self.parts.memory) {
+            // It fails only if the child mapped this page and has unmapped it again.
+            let _ = copy_to(self, page.addr(), &bytes);
+        }
+    }
+}

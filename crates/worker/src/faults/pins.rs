@@ -1,0 +1,285 @@
+//! Getting pages to this node and keeping them here.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessellate_figures::Doing;
+use tessellate_linux::Interrupted;
+use tessellate_linux::calls::Caller;
+use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_policy::{Latency, is_large_input};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_trace::{self as trace, Event};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
+
+use super::Parts;
+use super::miss::{Miss, Refusal};
+use crate::link::Link;
+use crate::mailbox::{Mail, Mailbox, Patience};
+use crate::mappings::MappingClient;
+use crate::memory::{Memory, ROOM_RETRY};
+use crate::messages::{Content, unpack};
+use crate::origin::OriginClient;
+use crate::placement::Meter;
+use crate::prefetch::may_fill_ahead;
+use crate::stats::Stats;
+
+/// Pages that stay on this node until this is dropped.
+///
+/// Other nodes may be waiting for them, so whoever has this must not wait for a change of mapping,
+/// for room, or for a page in the same or a lower extent.
+pub struct Pins {
+    memory: &'static Memory,
+    tickets: SmallVec<[(Need, Ticket); 2]>,
+    /// Whether any of them had to be filled.
+    pub were_unpopulated: bool,
+}
+
+impl Pins {
+    /// Lets go a little later, and without the caller's help.
+    pub fn hold(mut self, time: Duration) {
+        for (Need { extent, pages, .. }, ticket) in self.tickets.drain(..) {
+            self.memory.shard(extent).holds().hold(extent, pages, ticket, time);
+        }
+    }
+
+    pub fn first_ticket(&self) -> Ticket {
+        self.tickets[0].1
+    }
+}
+
+impl Drop for Pins {
+    fn drop(&mut self) {
+        for &(Need { extent, .. }, ticket) in &self.tickets {
+            self.memory
+                .shard(extent)
+                .step(extent, |shard, host| shard.release(host, extent, ticket));
+        }
+    }
+}
+
+/// Why one attempt to pin pages failed.
+enum Setback {
+    NoRoom,
+    /// A page's mapping was revoked meanwhile.
+    Remapped,
+    Final(Miss),
+}
+
+/// Gets pages for one thread.
+pub struct Pinner {
+    link: &'static Link,
+    memory: &'static Memory,
+    stats: &'static Stats,
+    meter: Option<&'static Meter>,
+    mailbox: Rc<Mailbox>,
+    mappings: MappingClient,
+    origin: OriginClient,
+    /// Names the thread to the origin.
+    caller: Caller,
+    /// How long this thread's faults have lately taken.
+    pub(super) latency: Latency,
+    pub(super) last_fault: Addr,
+    /// Whether the fault being served is part of a loop that only waits for another node's store.
+    pub(super) is_spinning: bool,
+}
+
+impl Pinner {
+    pub(super) fn new(parts: &Parts, mailbox: Rc<Mailbox>, caller: Caller) -> Pinner {
+        let Parts { link, memory, stats, meter, .. } = *parts;
+        Pinner {
+            link,
+            memory,
+            stats,
+            meter,
+            mappings: MappingClient::new(parts.mappings, mailbox.clone()),
+            origin: OriginClient::new(parts.origin, mailbox.clone()),
+            mailbox,
+            caller,
+            latency: Latency::default(),
+            last_fault: Addr::NULL,
+            is_spinning: false,
+        }
+    }
+
+    pub fn region_allowing(
+        &self,
+        addr: Addr,
+        access: Access,
+        fetch: bool,
+    ) -> Result<Region, Refusal> {
+        let allows = |region: &Region| {
+            region.mapping.prot.allows(access) && (!fetch || region.mapping.prot.covers(Prot::EXEC))
+        };
+        // Cached rights may be out of date only by being too few.
+        if let Some(region) = self.memory.cached_mappings.region(addr).filter(allows) {
+            return Ok(region);
+        }
+        Some(self.mappings.ask_rights(addr).ok_or(Refusal::Unmapped)?)
+            .filter(allows)
+            .ok_or(Refusal::Forbidden)
+    }
+
+    /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
+    pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
+        self.pin(needs, patience, Pinner::fill_all)
+    }
+
+    /// The same, but pages that were never touched stay unpopulated.
+    pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
+        self.pin(&[need], Patience::UntilDone, |_, _| Ok(false))
+    }
+
+    fn pin(
+        &mut self,
+        needs: &[Need],
+        patience: Patience,
+        prepare: fn(&mut Pinner, Need) -> Result<bool, Setback>,
+    ) -> Result<Pins, Miss> {
+        assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
+        loop {
+            let mut pins =
+                Pins { memory: self.memory, tickets: SmallVec::new(), were_unpopulated: false };
+            let attempt = needs.iter().try_for_each(|&need| {
+                self.acquire(need, &mut pins, patience)?;
+                pins.were_unpopulated |= prepare(self, need)?;
+                Ok(())
+            });
+            let Err(setback) = attempt else { return Ok(pins) };
+            drop(pins);
+            match setback {
+                Setback::NoRoom => {
+                    self.mailbox.sleep(patience, Some(self.link.now() + ROOM_RETRY))?
+                }
+                Setback::Remapped => {
+                    for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {
+                        self.region_allowing(page.addr(), Access::Read, false)?;
+                    }
+                }
+                Setback::Final(miss) => return Err(miss),
+            }
+        }
+    }
+
+    fn acquire(&mut self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
+        let Pinner { link, memory, stats, .. } = *self;
+        let (ticket, began) = (self.mailbox.ticket(), self.link.now());
+        pins.tickets.push((need, ticket));
+
+        let mut shard = memory.shard(need.extent);
+        let access = if need.goal == Goal::Read { Access::Read } else { Access::Write };
+        shard.heat_mut(need.extent).on_fault(need.pages, access, self.is_spinning, began);
+        shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
+        let at_once = self.mailbox.take();
+        let is_fought =
+            at_once.is_none() && shard.heat(need.extent).bouncing().hot_page().overlaps(need.pages);
+        drop(shard);
+
+        let mail = match at_once {
+            Some(mail) => mail,
+            None => {
+                let _stalled = self.mailbox.status.stall();
+                let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
+                let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
+                let _shown = self.mailbox.status.show(doing, self.exactly(page));
+                let mail = self
+                    .mailbox
+                    .wait_with(patience)
+                    .map_err(|Interrupted| Setback::Final(Miss::Interrupted))?;
+                let (thread, addr) = (self.caller.thread, self.exactly(page));
+                trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
+                let ended = link.now();
+                stats.remote_fault(ended.since(began));
+                self.latency.record(ended.since(began));
+                self.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
+                mail
+            }
+        };
+        match unpack!(mail, Mail::Pages(outcome) => outcome) {
+            Outcome::NoRoom => Err(Setback::NoRoom),
+            outcome => unpack!(outcome, Outcome::Pinned => Ok(())),
+        }
+    }
+
+    /// Which byte of `page` is wanted, if that is known, so that a report can name a variable.
+    fn exactly(&self, page: Page) -> Addr {
+        if self.last_fault.page() == page { self.last_fault } else { page.addr() }
+    }
+
+    /// Returns whether any page was unpopulated.
+    fn fill_all(&mut self, need: Need) -> Result<bool, Setback> {
+        let mut any = false;
+        for page in pages(need.extent, need.pages) {
+            let unpopulated = self.memory.holdings(need.extent).unpopulated();
+            if unpopulated.contains(page.slot()) {
+                self.fill(page, need.want, unpopulated)?;
+                any = true;
+            }
+        }
+        Ok(any)
+    }
+
+    /// Gives a pinned, unpopulated page what its mapping says, and some of its neighbours too.
+    fn fill(&mut self, page: Page, want: PageSet, unpopulated: PageSet) -> Result<(), Setback> {
+        let (link, memory, extent) = (self.link, self.memory, page.extent());
+        let region = memory.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
+
+        let is_worth_refilling = is_large_input(region, link.plan.memory_budget_bytes);
+
+        let (region, want, content) = match region.mapping.backing {
+            Backing::Zeroes => {
+                let region = region.clip(extent.span());
+                let want = if may_fill_ahead(memory, page) { want } else { PageSet::EMPTY };
+                (region, want & extent.pages_in(region.span), Content::default())
+            }
+            // The origin is far away, so take the whole unpopulated run, if there is room for it.
+            Backing::File { .. } => {
+                let unpopulated = if memory.is_squeezed(extent, region) {
+                    unpopulated & (want | page.as_set())
+                } else {
+                    unpopulated
+                };
+                let run = unpopulated
+                    .runs()
+                    .find(|run| run.contains(&page.slot()))
+                    .expect("it is unpopulated");
+                let region = region.clip(extent.span_of(run));
+                let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
+                let reply =
+                    self.origin.call(self.caller, read_mapped(file, offset, region.span.len()));
+                // `SIGBUS` would end the program, and its checkpoints with it. A halt keeps them.
+                let bytes = mapped_bytes(reply).unwrap_or_else(|errno| {
+                    let error = std::io::Error::from_raw_os_error(errno.0);
+                    link.fail(format!(
+                        "cannot read the file mapped at {:#x}: {error}",
+                        page.addr().0
+                    ))
+                });
+                let content = Content::starting_at(region.span.start.page().slot(), bytes);
+                if !content.stored().contains(page.slot()) {
+                    return Err(Setback::Final(Refusal::BeyondFile.into()));
+                }
+                (region, content.stored(), content)
+            }
+        };
+
+        // Or one mapping's content could turn up in the next one at these addresses.
+        let mut shard = memory.shard(extent);
+        let filled = memory.cached_mappings.while_mapped(region, || {
+            let need = page.as_set();
+            shard.step(extent, |shard, host| {
+                if is_worth_refilling {
+                    shard.expect_only_reads(host, extent, want);
+                }
+                shard.fill(host, extent, need, want, &content)
+            })
+        });
+        filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
+    }
+}
+
+fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {
+    set.slots().map(move |slot| extent.page(slot))
+}

@@ -1,0 +1,73 @@
+//! Progress for an instruction that needs several pages at once.
+//!
+//! Served one fault at a time, such an instruction can lose each page while it waits for the next,
+//! for ever. So a thread that keeps faulting with the same registers pins every page that it has
+//! faulted on, runs that one instruction, and lets go.
+
+use std::collections::BTreeMap;
+
+use tessellate_protocol::coherence::{Goal, Need};
+use tessellate_sys::PageFault;
+use tessellate_types::{Access, Page, PageSet, Registers};
+
+/// An unlucky instruction faults this often even when nobody is fighting it for its pages.
+const TOLERATED_FAULTS: u32 = 4;
+/// Code, source and destination can each straddle two pages. A gather may touch more, but keeps
+/// what it has done so far.
+const MOST_PAGES: usize = 8;
+
+#[derive(Default)]
+pub struct Stall {
+    registers: Registers,
+    faults: u32,
+    /// Oldest first.
+    pages: Vec<(Page, Access)>,
+}
+
+impl Stall {
+    pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) {
+        if self.registers != *registers {
+            self.registers = *registers;
+            self.reset();
+        }
+        self.faults += 1;
+        let entry = (fault.addr.page(), fault.access);
+        if !self.pages.contains(&entry) {
+            if self.pages.len() == MOST_PAGES {
+                self.pages.remove(0);
+            }
+            self.pages.push(entry);
+        }
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.faults > TOLERATED_FAULTS
+    }
+
+    /// Whether nothing has changed since the thread's last fault.
+    pub fn is_repeat(&self, registers: &Registers) -> bool {
+        self.registers == *registers
+    }
+
+    pub fn needs(&self) -> Vec<Need> {
+        needs(&self.pages)
+    }
+
+    pub fn reset(&mut self) {
+        self.faults = 0;
+        self.pages.clear();
+    }
+}
+
+/// One need for each extent, in the order in which they must be pinned.
+pub fn needs(pages: &[(Page, Access)]) -> Vec<Need> {
+    let mut needs = BTreeMap::new();
+    for &(page, access) in pages {
+        let (extent, none) = (page.extent(), PageSet::EMPTY);
+        let need = Need { extent, goal: Goal::Read, pages: none, want: none };
+        let need = needs.entry(extent).or_insert(need);
+        need.pages |= page.as_set();
+        need.goal = need.goal.max(access.into());
+    }
+    needs.into_values().collect()
+}

@@ -1,0 +1,50 @@
+//! Standing in for a forked child.
+//!
+//! A worker cannot fork: the copy would lose userfaultfd and read remote pages as zeroes. Instead
+//! every other thread stops, the child runs in the parent's memory until it calls `execve`, and
+//! what it stored is put back.
+
+use std::collections::BTreeMap;
+
+use tessellate_types::{PAGE_SIZE, Page, Region, Sharing};
+
+use crate::memory::Memory;
+
+/// Private pages as they were before the child's first store to each. A child may fork in its turn,
+/// so there is a level for each generation, the youngest last.
+#[derive(Default)]
+pub struct UndoLog(Vec<BTreeMap<Page, Vec<u8>>>);
+
+impl UndoLog {
+    pub fn is_recording(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn begin(&mut self, memory: &Memory) {
+        memory.cached_mappings.watch_stores(true);
+        self.0.push(BTreeMap::new());
+    }
+
+    /// Returns what must be put back.
+    pub fn end(&mut self, memory: &Memory) -> BTreeMap<Page, Vec<u8>> {
+        let pages = self.0.pop().expect("no fork was begun");
+        if !self.is_recording() {
+            memory.cached_mappings.watch_stores(false);
+        }
+        pages
+    }
+
+    /// The page is pinned.
+    pub fn before_store(&mut self, memory: &Memory, page: Page, region: Region) {
+        if self.is_recording() && region.mapping.sharing == Sharing::Private {
+            for level in &mut self.0 {
+                level.entry(page).or_insert_with(|| {
+                    let mut bytes = vec![0; PAGE_SIZE as usize];
+                    memory.window.copy_out(page.addr(), &mut bytes);
+                    bytes
+                });
+            }
+            memory.cached_mappings.allow_stores(page);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The calling thread's part in a futex operation: see [`tessellate_protocol::futex`].
+
+use tessellate_figures::Doing;
+use tessellate_linux::{Errno, Interrupted, WaitEnd};
+use tessellate_policy::locks::CONTENDED;
+use tessellate_protocol::Ticket;
+use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
+use tessellate_trace::{self as trace, Event};
+use tessellate_types::{Addr, JobTime, Tid};
+
+use crate::faults::Faults;
+use crate::link::Link;
+use crate::mailbox::{Mail, Mailbox, Patience};
+use crate::memory::Memory;
+use crate::messages::unpack;
+
+/// What came of one wake.
+struct Wake {
+    woken: u32,
+    /// Those of them that are on this node.
+    woken_here: u64,
+    is_of_hot_lock: bool,
+}
+
+/// One thread's futex calls.
+pub struct Futexes<'a> {
+    pub tid: Tid,
+    pub link: &'static Link,
+    pub memory: &'static Memory,
+    pub mailbox: &'a Mailbox,
+    pub faults: &'a mut Faults,
+}
+
+impl Futexes<'_> {
+    pub fn wait_on(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno> {
+        self.faults.check_readable(word)?;
+        self.faults.grips.watch_lock(word, expected);
+        let mut pins = None;
+        loop {
+            let ticket = self.mailbox.ticket();
+            self.send_futex(ticket, word, Op::Wait { expected, bitset });
+            drop(pins);
+            self.faults.let_go();
+            let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
+            let shown = self.mailbox.status.show(doing, word);
+            let span =
+                trace::span(|| Event::FutexWait { thread: self.tid, word, ticket: ticket.0 });
+            let outcome = self.sleep_in_queue(ticket, deadline);
+            drop((shown, span));
+            match outcome {
+                (End::Woken, _) => {
+                    self.faults.grips.take_over(word);
+                    return Ok(WaitEnd::Woken);
+                }
+                (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
+                (End::Mismatch, _) => return Err(Errno::EAGAIN),
+                (End::Unpopulated, _) => pins = Some(self.faults.own(&[word])?),
+            }
+        }
+    }
+
+    /// Returns how the wait ended, and why the thread tried to leave, if it did.
+    fn sleep_in_queue(&self, ticket: Ticket, deadline: Option<JobTime>) -> (End, Option<WaitEnd>) {
+        let (mut sleeper, mut why_leaving) = (Sleeper::default(), None);
+        loop {
+            let news = match why_leaving {
+                None => self.mailbox.receive(Patience::UntilWanted, deadline),
+                Some(_) => Ok(Some(self.mailbox.wait())),
+            };
+            let step = match news {
+                // The call would be made again on its first word, and miss wakes of the word that it
+                // was moved to. An early wake is allowed, and has its caller look for itself.
+                Ok(Some(Mail::Futex(Answer::Cancelled { hops: 1.. })))
+                    if why_leaving == Some(WaitEnd::Interrupted) =>
+                {
+                    Step::End(End::Woken)
+                }
+                Ok(Some(mail)) => sleeper.on_answer(unpack!(mail, Mail::Futex(answer) => answer)),
+                Ok(None) => {
+                    why_leaving = Some(WaitEnd::TimedOut);
+                    sleeper.leave()
+                }
+                Err(Interrupted) => {
+                    why_leaving = Some(WaitEnd::Interrupted);
+                    sleeper.leave()
+                }
+            };
+            match step {
+                Step::Sleep => {}
+                Step::Cancel(word) => self.send_futex(ticket, word, Op::Cancel),
+                Step::End(end) => return (end, why_leaving),
+            }
+        }
+    }
+
+    pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
+        let _span = trace::span(|| Event::FutexWake { thread: self.tid, word });
+        let was_held_up = std::mem::take(&mut self.faults.grips.stalled_with_lock);
+        let wake = self.wake_some(word, count, bitset);
+        // A mutex wakes one waiter at a time. If they queued only because of a page, the page would
+        // leave long before the last had run, and they would then go one node for each trip of it.
+        let is_convoy = wake.is_of_hot_lock && (was_held_up || wake.woken_here == 0);
+        if is_convoy && wake.woken > 0 && self.link.plan.shortcuts.wake_all {
+            self.wake_some(word, u32::MAX, bitset);
+        }
+        wake.woken
+    }
+
+    fn wake_some(&self, word: Addr, count: u32, bitset: u32) -> Wake {
+        let _stalled = self.mailbox.status.stall();
+        let _shown = self.mailbox.status.show(Doing::Page, word);
+        let (ticket, extent) = (self.mailbox.ticket(), word.page().extent());
+        let mut shard = self.memory.shard(extent);
+        let neighbours_first = self.faults.grips.may_favour_neighbours(&mut shard, extent);
+        let wake = Op::Wake { count, bitset, neighbours_first };
+        let is_of_hot_lock = count == 1 && self.faults.grips.releases_hot_lock(&mut shard, word);
+        let before = shard.wakes();
+        shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
+        let woken_here = shard.wakes() - before;
+        self.faults.grips.hand_over(&mut shard, word, woken_here);
+        drop(shard);
+        let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
+        Wake { woken, woken_here, is_of_hot_lock }
+    }
+
+    /// Two queues can change in one step only on one node, so this does bring both pages here.
+    pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
+        let _pins = self.faults.own(&[requeue.from, to])?;
+        let (source, target) = (requeue.from.page().extent(), to.page().extent());
+        let (mut first, mut second) = self.memory.two_shards(source, target);
+
+        let begun = first.step(source, |shard, host| shard.begin_requeue(host, requeue));
+        let (woken, waiters) = begun.ok_or(Errno::EAGAIN)?;
+        let moved = waiters.len() as u32;
+        let second = second.as_mut().unwrap_or(&mut first);
+        second.step(target, |shard, host| shard.finish_requeue(host, to, waiters));
+        Ok(woken + moved)
+    }
+
+    fn send_futex(&self, ticket: Ticket, word: Addr, op: Op) {
+        let extent = word.page().extent();
+        self.memory.shard(extent).step(extent, |shard, host| shard.futex(host, ticket, word, op));
+    }
+}

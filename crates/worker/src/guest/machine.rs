@@ -1,0 +1,193 @@
+//! The job, as the Linux personality sees it from this thread.
+
+use std::time::Duration;
+
+use tessellate_figures::Doing;
+use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
+use tessellate_protocol::futex::Requeue;
+use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+use tessellate_wire::{Consistency, ThreadImage};
+
+use super::Guest;
+use crate::faults::{copy_in, copy_to, move_touched_pages};
+use crate::mailbox::{Interrupt, Patience};
+use crate::messages::{Peer, PeerReply, Question, unpack};
+
+impl Machine for Guest {
+    fn cluster(&self) -> &Cluster {
+        &self.link.plan.cluster
+    }
+
+    fn current_cpu(&self) -> u32 {
+        let core = match self.link.plan.consistency {
+            Consistency::Native => self.tid.0 as u32 % self.link.cores.len() as u32,
+            Consistency::Sequential => 0,
+        };
+        (self.link.plan.first_cpu + core).min(self.cluster().cpus - 1)
+    }
+
+    fn warn(&mut self, text: &str) {
+        self.link.warn(text);
+    }
+
+    fn halt(&mut self, reason: &str) -> ! {
+        self.link.fail(reason.into())
+    }
+
+    fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
+        copy_in(&mut self.faults, from, into)
+    }
+
+    fn write(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
+        copy_to(&mut self.faults, to, bytes)
+    }
+
+    fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno> {
+        self.faults.access(Span::at(word, 4), |window| {
+            window.try_compare_exchange_u32(word, expected, new)
+        })
+    }
+
+    fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+        self.mappings.map_region(place, len, mapping)
+    }
+
+    fn unmap(&mut self, span: Span) {
+        self.mappings.replace(span, None);
+    }
+
+    fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno> {
+        self.mappings.protect_regions(span, prot)?;
+        self.faults.on_protect(span, prot);
+        Ok(())
+    }
+
+    fn discard(&mut self, span: Span) {
+        self.mappings.discard_exposed(span);
+    }
+
+    fn regions(&mut self, span: Span) -> Vec<Region> {
+        self.mappings.list_regions(span)
+    }
+
+    fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
+        move_touched_pages(&mut self.faults, from, to)
+    }
+
+    fn heap(&mut self) -> Span {
+        self.mappings.heap()
+    }
+
+    fn set_heap(&mut self, heap: Span) {
+        self.mappings.set_heap(heap);
+    }
+
+    fn futex_wait(
+        &mut self,
+        word: Addr,
+        expected: u32,
+        bitset: u32,
+        deadline: Option<JobTime>,
+    ) -> Result<WaitEnd, Errno> {
+        self.futexes().wait_on(word, expected, bitset, deadline)
+    }
+
+    fn futex_wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
+        self.futexes().wake(word, count, bitset)
+    }
+
+    fn futex_requeue(
+        &mut self,
+        from: Addr,
+        expected: Option<u32>,
+        to: Addr,
+        wake: u32,
+        requeue: u32,
+    ) -> Result<u32, Errno> {
+        self.futexes().requeue(Requeue { from, expected, wake, limit: requeue }, to)
+    }
+
+    fn now(&self) -> JobTime {
+        self.link.now()
+    }
+
+    fn padding_code(&self) -> &'static [u8] {
+        tessellate_sys::padding::code()
+    }
+
+    fn call_entrance(&self) -> Option<Addr> {
+        self.link.plan.shortcuts.direct_calls.then_some(tessellate_sys::vdso::CALL_ENTRANCE)
+    }
+
+    fn vdso(&self) -> Option<&'static [u8]> {
+        self.link.plan.shortcuts.vdso.then(tessellate_sys::vdso::image)
+    }
+
+    fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {
+        let _shown = self.mailbox.status.show(Doing::Sleep, Addr::NULL);
+        self.mailbox.sleep(Patience::UntilWanted, deadline)
+    }
+
+    fn yield_now(&mut self) {
+        self.mailbox.yield_now();
+    }
+
+    fn thread_cpu_time(&self) -> Duration {
+        self.cpu_time_elsewhere + self.handle.cpu_time()
+    }
+
+    fn usage(&mut self) -> Usage {
+        self.services.queries.ask(self.mailbox.asker(), Question::Usage, self.link.all().collect());
+        unpack!(self.mailbox.peer_reply(), PeerReply::Usage(sum) => sum)
+    }
+
+    fn vector_state(&self) -> VectorState {
+        self.host.vcpu.vector_state()
+    }
+
+    fn set_vector_state(&mut self, state: &VectorState) -> Result<(), Errno> {
+        self.host.vcpu.set_vector_state(state).or(Err(Errno::EINVAL))
+    }
+
+    fn spawn(&mut self, thread: Thread, vector_state: VectorState, ordinal: u64) {
+        let image = ThreadImage {
+            thread,
+            vector_state,
+            cpu_time: Duration::ZERO,
+            moves: 0,
+            placed_by_hand: false,
+        };
+        let to = self.services.placer.place(ordinal);
+        self.origin.on_spawn(image.thread.tid, to);
+        self.services.threads.note_sent(to);
+        self.link.tell(to, Peer::Thread(Box::new(image)));
+    }
+
+    fn take_poke(&mut self) -> bool {
+        self.mailbox.status.take(Interrupt::Poke)
+    }
+
+    fn begin_fork(&mut self) -> Result<(), Interrupted> {
+        if !self.faults.is_forked_child() {
+            self.services.forks.stop_other_threads(&self.mailbox, self.tid)?;
+        }
+        self.faults.become_child();
+        Ok(())
+    }
+
+    fn end_fork(&mut self) {
+        self.faults.become_parent();
+        if !self.faults.is_forked_child() {
+            self.services.forks.resume_other_threads();
+        }
+    }
+
+    fn call(&mut self, caller: Caller, call: Call) -> Reply {
+        self.origin.call(caller, call)
+    }
+
+    fn call_blocking(&mut self, caller: Caller, call: Call) -> Result<Reply, Interrupted> {
+        self.origin.call_with(caller, call, Patience::UntilWanted)
+    }
+}

@@ -1,0 +1,112 @@
+//! Filling a whole untouched block with one huge frame, at its first touch.
+//!
+//! To the protocol this is an ordinary `fill` of each of the block's extents. Only the order is
+//! unusual: the pages appear first, and the shards stay locked until all of them have been told.
+
+use antidote::Mutex;
+use tessellate_policy::HugeSpeculation;
+use tessellate_protocol::coherence::{Goal, Holdings};
+use tessellate_sys::{HUGE_PAGE_SIZE, HugeFrame};
+use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Region};
+
+use crate::directory::Directory;
+use crate::link::Link;
+use crate::memory::{Locked, Memory, block_of};
+use crate::messages::shard_index;
+use crate::stats::Stats;
+
+const FRAMES: u32 = (HUGE_PAGE_SIZE / PAGE_SIZE) as u32;
+/// A block counts as full if none of this many pages, an odd number apart, is all zeroes.
+const SAMPLES: u64 = 4;
+const SAMPLE_STEP: u64 = 151;
+const REVIEWED_AT_ONCE: usize = 128;
+
+pub struct HugeFrames {
+    link: &'static Link,
+    memory: &'static Memory,
+    directory: &'static Directory,
+    stats: &'static Stats,
+    policy: Mutex<HugeSpeculation>,
+}
+
+fn is_fillable(has: Holdings) -> bool {
+    has.writable == PageSet::ALL && has.resident.is_empty()
+}
+
+impl HugeFrames {
+    pub fn new(
+        link: &'static Link,
+        memory: &'static Memory,
+        directory: &'static Directory,
+        stats: &'static Stats,
+    ) -> HugeFrames {
+        let policy = HugeSpeculation::new(link.plan.memory_budget_bytes / HUGE_PAGE_SIZE);
+        HugeFrames { link, memory, directory, stats, policy: Mutex::new(policy) }
+    }
+
+    /// May serve a first touch, and the 511 that would follow it. Never waits for another node.
+    pub fn speculate_on_block(&self, region: Region, touched: Addr) {
+        let (block, memory) = (block_of(touched), self.memory);
+        let extents = || Extent::covering(block);
+        let is_untouched = |extent| self.memory.holdings(extent).resident.is_empty();
+        let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages && self.link.plan.shortcuts.huge_first
+            && region.span.covers(block)
+            && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
+            // Otherwise the block may well be meant for threads on several nodes.
+            && self.directory.is_here()
+            && memory.frames.reserved() < memory.frames.marks.roomy()
+            && self.policy.lock().may_speculate(self.link.now());
+        if !is_wise || !extents().all(|extent| self.claim(extent)) {
+            return;
+        }
+        let began = self.link.now();
+        if self
+            .memory
+            .window
+            .fresh_huge_frame()
+            .is_some_and(|frame| self.fill(region.clip(block), frame))
+        {
+            let now = self.link.now();
+            self.policy.lock().on_speculation(block.start, now.since(began), now);
+            self.stats.huge_first_touches.add(1);
+        }
+    }
+
+    /// Closes the speculations on blocks that the program has filled, or that have gone.
+    pub fn review_speculations(&self) {
+        let mut page = [0; PAGE_SIZE as usize];
+        self.policy.lock().review(REVIEWED_AT_ONCE, |block| {
+            let mut samples = (0..SAMPLES).map(|n| block + (n * SAMPLE_STEP + 3) * PAGE_SIZE);
+            samples.all(|at| self.memory.window.try_read(at, &mut page).is_err() || page != [0; _])
+        });
+    }
+
+    fn claim(&self, extent: Extent) -> bool {
+        let mut shard = self.memory.shard(extent);
+        shard.prefetch(extent, Goal::Write, PageSet::ALL);
+        is_fillable(shard.holdings(extent))
+    }
+
+    fn fill(&self, block: Region, frame: HugeFrame) -> bool {
+        let mut order: Vec<Extent> = Extent::covering(block.span).collect();
+        order.sort_unstable_by_key(|&extent| shard_index(extent));
+        let groups = order.chunk_by(|&a, &b| shard_index(a) == shard_index(b));
+        let mut shards: Vec<_> = groups.map(|group| (self.memory.shard(group[0]), group)).collect();
+        let is_ready = |(shard, group): &(Locked, &[Extent])| {
+            group.iter().all(|&extent| is_fillable(shard.holdings(extent)))
+        };
+        let install = || {
+            let reserved = self.memory.frames.reserve(FRAMES, FRAMES);
+            reserved.map(|_| self.memory.window.install_huge(block.span.start, frame)).is_ok()
+        };
+        if !shards.iter().all(is_ready)
+            || self.memory.cached_mappings.while_mapped(block, install) != Some(true)
+        {
+            return false;
+        }
+        for (shard, group) in &mut shards {
+            group.iter().for_each(|&extent| shard.note_filled(extent));
+        }
+        true
+    }
+}

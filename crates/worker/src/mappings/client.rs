@@ -1,0 +1,227 @@
+//! A thread's part in changing mappings, and in learning of them.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::mpsc::TrySendError;
+
+use tessellate_linux::{Errno, Place};
+use tessellate_protocol::mapping::{Area, Asker, COMMONS, Reply, Request, authorities};
+use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
+
+use super::{Mappings, Sweep};
+use crate::link::Link;
+use crate::mailbox::Mailbox;
+use crate::memory::Memory;
+use crate::messages::{Peer, PeerReply, Question, unpack};
+
+#[derive(Clone)]
+pub struct MappingClient {
+    link: &'static Link,
+    memory: &'static Memory,
+    mappings: &'static Mappings,
+    mailbox: Rc<Mailbox>,
+}
+
+impl MappingClient {
+    pub fn new(mappings: &'static Mappings, mailbox: Rc<Mailbox>) -> MappingClient {
+        MappingClient { link: mappings.link, memory: mappings.memory, mappings, mailbox }
+    }
+
+    /// The region at `addr`. By the time this returns, the node has cached its rights.
+    pub fn ask_rights(&self, addr: Addr) -> Option<Region> {
+        let authority = *self.authorities(Span::at(addr, 1)).first()?;
+        unpack!(self.ask(authority, Request::Rights(addr)), Reply::Rights(region) => region)
+    }
+
+    /// Nobody waits for the answer, but the node caches it all the same.
+    pub fn send_for_rights(&self, addr: Addr) {
+        let asker = self.mailbox.asker();
+        self.mailbox.ticket();
+        for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
+            self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
+        }
+    }
+
+    pub fn map_region(&self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+        let span_at = |start| Some(Span::at(start, len)).filter(|span| WINDOW.covers(*span));
+        match place {
+            Place::Roomy if self.link.plan.shortcuts.room_to_grow => {
+                self.map_anywhere(Area::Roomy, len, mapping)
+            }
+            Place::Anywhere | Place::Roomy => self.map_anywhere(Area::Own, len, mapping),
+            Place::Vacant(start) => {
+                self.map_vacant(Region { span: span_at(start).ok_or(Errno::ENOMEM)?, mapping })?;
+                Ok(start)
+            }
+            Place::Over(start) => {
+                self.replace(span_at(start).ok_or(Errno::ENOMEM)?, Some(mapping));
+                Ok(start)
+            }
+        }
+    }
+
+    fn map_anywhere(&self, area: Area, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+        let try_in =
+            |(node, area)| match self.ask(node, Request::MapAnywhere { len, mapping, area }) {
+                Reply::Mapped(start) => Some(start),
+                _ => None,
+            };
+        [(self.link.id, area), (COMMONS, Area::Commons)]
+            .into_iter()
+            .find_map(try_in)
+            .ok_or(Errno::ENOMEM)
+    }
+
+    fn map_vacant(&self, region: Region) -> Result<(), Errno> {
+        let authorities = self.authorities(region.span);
+        for (index, &authority) in authorities.iter().enumerate() {
+            if self.ask(authority, Request::MapVacant(region)) == Reply::Refused {
+                for &earlier in &authorities[..index] {
+                    self.ask(earlier, Request::Replace(region.span, None));
+                }
+                return Err(Errno::EEXIST);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn replace(&self, span: Span, mapping: Option<Mapping>) {
+        let mut authorities = self.authorities(span);
+        if mapping.is_none() && authorities.len() > self.link.mesh.limits().fan_out.into() {
+            // Each is asked in turn, and most have nothing to unmap.
+            let regions = self.list_regions(span);
+            let used: BTreeSet<_> =
+                regions.iter().flat_map(|it| self.authorities(it.span)).collect();
+            authorities = used.into_iter().collect();
+        }
+        authorities.into_iter().for_each(|it| _ = self.ask(it, Request::Replace(span, mapping)));
+    }
+
+    pub fn protect_regions(&self, span: Span, prot: Prot) -> Result<(), Errno> {
+        let refused = self.ask_all(span, Request::Protect(span, prot)).contains(&Reply::Refused);
+        if refused || !WINDOW.covers(span) { Err(Errno::ENOMEM) } else { Ok(()) }
+    }
+
+    pub fn list_regions(&self, span: Span) -> Vec<Region> {
+        let reply = self.query_authorities(span, Request::Regions(span));
+        let mut regions = reply.map_or(Vec::new(), |it| unpack!(it, Reply::Regions(all) => all));
+        regions.sort_unstable_by_key(|region| region.span);
+        regions
+    }
+
+    pub fn discard_exposed(&self, span: Span) {
+        // Whatever this node has rights to is exposed.
+        if self
+            .memory
+            .cached_mappings
+            .region(span.start)
+            .is_some_and(|region| region.span.covers(span))
+        {
+            return self.mappings.discarder.discard(&self.mailbox, &[span]);
+        }
+        if let Some(reply) = self.query_authorities(span, Request::Exposed(span)) {
+            unpack!(reply, Reply::Spans(spans) => self.mappings.discarder.discard(&self.mailbox, &spans));
+        }
+    }
+
+    pub fn heap(&self) -> Span {
+        unpack!(self.ask(COMMONS, Request::Heap), Reply::Spans(spans) => spans[0])
+    }
+
+    pub fn set_heap(&self, heap: Span) {
+        self.ask(COMMONS, Request::SetHeap(heap));
+    }
+
+    /// `request` changes nothing.
+    fn query_authorities(&self, span: Span, request: Request) -> Option<Reply> {
+        let authorities = self.authorities(span);
+        if authorities.len() <= 1 {
+            return authorities.first().map(|&only| self.ask(only, request));
+        }
+        let _stalled = self.mailbox.status.stall();
+        self.mappings.queries.ask(self.mailbox.asker(), Question::Mapping(request), authorities);
+        Some(unpack!(self.mailbox.peer_reply(), PeerReply::Mapping(reply) => reply))
+    }
+
+    fn authorities(&self, span: Span) -> Vec<NodeId> {
+        authorities(span, self.link.plan.nodes)
+    }
+
+    fn ask_all(&self, span: Span, request: Request) -> Vec<Reply> {
+        self.authorities(span).into_iter().map(|authority| self.ask(authority, request)).collect()
+    }
+
+    /// If the request begins a change, this also sees it through.
+    fn ask(&self, authority: NodeId, request: Request) -> Reply {
+        if let Some(reply) = self.answer_as_leaseholder(authority, request) {
+            return reply;
+        }
+        let _stalled = self.mailbox.status.stall();
+        let asker = self.mailbox.asker();
+        self.send_request(authority, asker, request);
+
+        // Revocations can be confirmed before the authority has said how many there are.
+        let mut revoked = 0;
+        let reply = loop {
+            match self.mailbox.peer_reply() {
+                PeerReply::Ack => revoked += 1,
+                reply => break unpack!(reply, PeerReply::Mapping(reply) => reply),
+            }
+        };
+        let Reply::Begun { revocations, discard } = reply else { return reply };
+        for _ in revoked..revocations {
+            unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ());
+        }
+        let sweep = Sweep { authority, asker, spans: discard };
+        if let Some(Sweep { spans, .. }) = self.leave_to_sweeper(request, sweep) {
+            self.mappings.discarder.discard(&self.mailbox, &spans);
+            self.link.tell(authority, Peer::FinishMapping(asker));
+        }
+        Reply::Done
+    }
+
+    /// Nobody can reach unmapped pages, so their end need not be waited for. Returns the sweep if the
+    /// caller must do it after all.
+    fn leave_to_sweeper(&self, request: Request, sweep: Sweep) -> Option<Sweep> {
+        let Mappings { link, directory, sweeps, .. } = self.mappings;
+        let is_unmap = matches!(request, Request::Replace(_, None)) && !sweep.spans.is_empty();
+        if !is_unmap || !link.plan.shortcuts.pipelined_mappings || directory.is_here() {
+            return Some(sweep);
+        }
+        let (TrySendError::Full(sweep) | TrySendError::Disconnected(sweep)) =
+            sweeps.try_send(sweep).err()?;
+        Some(sweep)
+    }
+
+    fn answer_as_leaseholder(&self, authority: NodeId, request: Request) -> Option<Reply> {
+        let mut leaseholder =
+            (authority != self.link.id).then(|| self.mappings.leaseholder.lock())?;
+        let reply = leaseholder.answer(request)?;
+        if let Reply::Rights(Some(region)) = reply {
+            self.memory.cached_mappings.grant(region);
+        }
+        Some(reply)
+    }
+
+    /// Memory that is opened up is about to be used, so the same round trip brings its rights. If it
+    /// is a heap that is growing, it also brings the room to grow further.
+    fn send_request(&self, authority: NodeId, asker: Asker, request: Request) {
+        let Mappings { link, memory, mailboxes, .. } = self.mappings;
+        let send = |asker, request| link.tell(authority, Peer::Mapping(asker, request));
+        // The node acts on the answer, and no thread is told.
+        let nobody = || mailboxes.open().asker();
+        match request {
+            Request::Protect(span, Prot::READ_WRITE)
+                if authority != link.id && link.plan.shortcuts.pipelined_mappings =>
+            {
+                // First, so that it is answered before this thread can stop for a checkpoint.
+                if memory.cached_mappings.region(span.start - 1).is_some() {
+                    send(nobody(), Request::RangeLease(span.end));
+                }
+                send(asker, request);
+                send(nobody(), Request::Rights(span.start));
+            }
+            _ => send(asker, request),
+        }
+    }
+}

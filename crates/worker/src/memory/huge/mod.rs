@@ -1,6 +1,0 @@
-//! The two ways in which memory gets huge frames: when it is [`fresh`], and once it has [`settled`].
-
-mod fresh;
-mod settled;
-
-pub use settled::{Unsettled, make_huge_pages};

@@ -1,0 +1,110 @@
+//! The messages between workers.
+
+mod content;
+mod directory;
+
+pub use content::Content;
+pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
+use serde::{Deserialize, Serialize};
+use tessellate_net::Lane;
+use tessellate_policy::placement::{Move, Sample};
+use tessellate_protocol::mapping::{self, Asker, Request};
+use tessellate_protocol::{Ticket, coherence};
+use tessellate_types::{Extent, NodeId, PageSet, Span, Tid, Usage};
+use tessellate_wire::{Down, ThreadImage, Up};
+
+/// A message with more pages than this would hold up the faults behind it.
+pub const MOST_URGENT_PAGES: u32 = 4;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Peer {
+    Coherence(coherence::Message<Content>),
+
+    /// To a zone's authority.
+    Mapping(Asker, mapping::Request),
+    FinishMapping(Asker),
+    /// From a zone's authority. Answered by `Ack`.
+    Revoke(Asker, Span),
+    /// From a zone's authority to its leaseholder, and back.
+    RecallLease(Asker),
+    LeaseReturn(mapping::LeaseReturn),
+
+    Directory(DirectoryMessage),
+    /// Please adopt these pages, as far as there is room.
+    Offer {
+        asker: Asker,
+        pages: Vec<(Extent, PageSet)>,
+        stuck: bool,
+    },
+    /// For these nodes: this one, or some beyond it.
+    Query(Asker, Question, Vec<NodeId>),
+
+    Thread(Box<ThreadImage>),
+    Placement(PlacementMessage),
+    /// To the node that takes turns for forks: stop every thread but this one.
+    BeginFork(Asker, Tid),
+    EndFork,
+    /// Answered by `Ack` once they have stopped.
+    Freeze(Asker, Tid),
+    Thaw,
+
+    Reply(Ticket, PeerReply),
+
+    /// To a child in the tree, and to a parent.
+    Down(Down),
+    Up(Up),
+}
+
+impl Peer {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Peer::Coherence(message) if message.content_pages() > MOST_URGENT_PAGES => Lane::Bulk,
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerReply {
+    Mapping(mapping::Reply),
+    /// And how many shards of how many homes that covers, all told.
+    Touched {
+        extents: Vec<Extent>,
+        searched: u32,
+    },
+    Adopting(Vec<(Extent, PageSet)>),
+    Usage(Usage),
+    Ack,
+    /// Another thread is forking.
+    Busy,
+}
+
+/// None of them changes anything.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Usage,
+    /// For `Regions`, or what is `Exposed`.
+    Mapping(Request),
+    Touched(Span),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PlacementMessage {
+    Samples(Vec<(NodeId, Sample)>),
+    /// Threads belong on this many nodes.
+    Width(u16),
+    Move(Move),
+    /// Please take these pages, which no thread here needs any more.
+    Leftovers(Vec<(Extent, PageSet)>),
+}
+
+/// Takes apart mail, or a reply, that can only be of one kind.
+macro_rules! unpack {
+    ($mail:expr, $pattern:pat => $value:expr) => {
+        match $mail {
+            $pattern => $value,
+            other => panic!("expected {}, but got {other:?}", stringify!($pattern)),
+        }
+    };
+}
+pub(crate) use unpack;

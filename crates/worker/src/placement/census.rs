@@ -1,0 +1,56 @@
+//! Which threads are busy, and moving them at the placement controller's word.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tessellate_policy::placement::Sample;
+use tessellate_types::{NodeId, Tid};
+
+use crate::threads::{ThreadHandle, ThreadTable};
+
+pub struct Census(pub &'static ThreadTable);
+
+impl Census {
+    /// Counts the threads as they are at this moment, unless they are being stopped.
+    pub fn take(&self) -> Option<Sample> {
+        let is_stopping = || self.0.is_halted() || self.0.is_forking();
+        let (was_stopping, mut sample) = (is_stopping(), Sample::default());
+        for (_, thread) in self.0.all() {
+            let awake = !thread.status.is_dozing();
+            let stalled = !awake && thread.status.is_stalled();
+            thread.on_tick(awake || stalled);
+            sample.awake += f64::from(awake);
+            sample.stalled += f64::from(stalled);
+            sample.busy += u32::from(thread.is_busy() && !thread.is_leaving());
+            sample.movable += u32::from(!thread.placed_by_hand.load(SeqCst));
+        }
+        (!was_stopping && !is_stopping()).then_some(sample)
+    }
+
+    /// The youngest go. The oldest tend to be those that read, write and hand out work.
+    pub fn send_busy(&self, count: u32, to: NodeId) {
+        let mut busy = self.movable();
+        busy.retain(|(_, thread)| thread.is_busy());
+        busy.sort_unstable_by_key(|(tid, _)| *tid);
+        busy.iter().rev().take(count as usize).for_each(|(_, thread)| thread.send(to));
+    }
+
+    pub fn send_all(&self, to: impl Fn(Tid) -> NodeId) {
+        self.movable().iter().for_each(|(tid, thread)| thread.send(to(*tid)));
+    }
+
+    pub fn send_idle(&self, here: NodeId, to: impl Fn(Tid) -> NodeId) {
+        let mut idle = self.movable();
+        idle.retain(|(tid, thread)| !thread.is_busy() && to(*tid) != here);
+        idle.iter().for_each(|(tid, thread)| thread.send(to(*tid)));
+    }
+
+    pub fn forget_hands(&self) {
+        let settled = self.0.all().into_iter().filter(|(_, thread)| !thread.is_leaving());
+        settled.for_each(|(_, thread)| thread.placed_by_hand.store(false, SeqCst));
+    }
+
+    fn movable(&self) -> Vec<(Tid, Arc<ThreadHandle>)> {
+        self.0.all().into_iter().filter(|(_, thread)| thread.is_movable()).collect()
+    }
+}

@@ -1,0 +1,27 @@
+//! Sending for what a thread will need first on a node that it has just reached.
+
+use tessellate_protocol::coherence::Goal;
+use tessellate_types::{Addr, Extent, Registers, Span, WINDOW};
+
+use crate::link::Link;
+use crate::memory::Memory;
+
+/// How far to either side of the stack pointer, and of the thread pointer, is likely to be used.
+const REACH: u64 = 1024;
+
+/// Asks for the top of the stack and the thread's own variables at once. Faults would fetch
+/// them one after another, each after asking for rights.
+pub fn fetch_stack_and_tls(link: &Link, memory: &'static Memory, registers: &Registers) {
+    if !link.plan.shortcuts.read_ahead || link.plan.nodes == 1 {
+        return;
+    }
+    let around = |at: u64| Span::at(Addr(at.saturating_sub(REACH)), 2 * REACH);
+    let spans = [registers.rsp, registers.fs_base].map(around);
+    let spans = spans.into_iter().filter(|&span| WINDOW.covers(span)).map(Span::page_aligned);
+    let mut extents: Vec<Extent> = spans.clone().flat_map(Extent::covering).collect();
+    extents.dedup();
+    for extent in extents {
+        let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
+        memory.shard(extent).prefetch(extent, Goal::Write, pages);
+    }
+}

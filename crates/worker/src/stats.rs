@@ -1,0 +1,79 @@
+//! Counts of what the node has done.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use antidote::Mutex;
+use hdrhistogram::Histogram;
+use tessellate_protocol::coherence::{Body, Message};
+use tessellate_types::Usage;
+use tessellate_wire::{Decision, NodeStats};
+
+/// See [`NodeStats`] for what each of these counts.
+#[derive(Default)]
+pub struct Stats {
+    pub directory_requests: Counter,
+    pub page_transfers: Counter,
+    pub evicted_pages: Counter,
+    pub origin_calls: Counter,
+    pub huge_first_touches: Counter,
+    pub calls_on_loan: Counter,
+    pub input_bytes_saved: Counter,
+    pub calls_on_lines: Counter,
+    pub migrations: Counter,
+    pub postponed: Counter,
+    fault_us: Mutex<Option<Histogram<u64>>>,
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: u32) {
+        self.0.fetch_add(count.into(), Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Stats {
+    pub fn note_arrival<C>(&self, message: &Message<C>) {
+        if matches!(message.body, Body::Request(_)) {
+            self.directory_requests.add(1);
+        }
+    }
+
+    pub fn remote_fault(&self, waited: Duration) {
+        let new = || Histogram::new(2).expect("two significant figures are allowed");
+        let recorded =
+            self.fault_us.lock().get_or_insert_with(new).record(waited.as_micros() as u64);
+        recorded.expect("the histogram grows to fit");
+    }
+
+    pub fn remote_faults(&self) -> u64 {
+        self.fault_us.lock().as_ref().map_or(0, Histogram::len)
+    }
+
+    pub fn report(&self, usage: Usage, decisions: Vec<Decision>) -> NodeStats {
+        let histogram = self.fault_us.lock();
+        let buckets = histogram.iter().flat_map(Histogram::iter_recorded);
+        NodeStats {
+            usage,
+            decisions,
+            remote_faults: histogram.as_ref().map_or(0, Histogram::len),
+            fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
+            directory_requests: self.directory_requests.get(),
+            page_transfers: self.page_transfers.get(),
+            evicted_pages: self.evicted_pages.get(),
+            origin_calls: self.origin_calls.get(),
+            input_bytes_saved: self.input_bytes_saved.get(),
+            huge_first_touches: self.huge_first_touches.get(),
+            calls_on_loan: self.calls_on_loan.get(),
+            calls_on_lines: self.calls_on_lines.get(),
+            migrations: self.migrations.get(),
+            postponed: self.postponed.get(),
+        }
+    }
+}

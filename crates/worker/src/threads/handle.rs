@@ -1,0 +1,94 @@
+//! One guest thread, as the node's other threads see it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessellate_sys::Kicker;
+use tessellate_types::NodeId;
+
+use crate::mailbox::{Interrupt, Status};
+
+/// A thread is busy if it was not asleep at two of the last three ticks.
+const RECENT_TICKS: u8 = 0b111;
+/// A thread has had its turn on a node after this many waits for others, or this much CPU time.
+const TURN_STALLS: u8 = 16;
+const TURN_CPU_TIME: Duration = Duration::from_millis(1);
+
+pub struct ThreadHandle {
+    pub status: Arc<Status>,
+    /// It stays where the user put it until the layout next changes.
+    pub placed_by_hand: AtomicBool,
+    kicker: Kicker,
+    moves: u64,
+    destination: Mutex<Option<NodeId>>,
+    /// A bit for each tick, with the latest lowest.
+    history: AtomicU8,
+}
+
+impl ThreadHandle {
+    pub fn new(
+        status: Arc<Status>,
+        kicker: Kicker,
+        placed_by_hand: bool,
+        moves: u64,
+    ) -> ThreadHandle {
+        let (destination, history) = (Mutex::new(None), AtomicU8::new(1));
+        ThreadHandle {
+            status,
+            placed_by_hand: placed_by_hand.into(),
+            kicker,
+            moves,
+            destination,
+            history,
+        }
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        self.kicker.cpu_time()
+    }
+
+    /// Makes sure that the thread sees it, whether it is running or asleep.
+    pub(super) fn raise(&self, interrupt: Interrupt) {
+        self.status.raise(interrupt);
+        self.kicker.kick();
+    }
+
+    pub fn send(&self, to: NodeId) {
+        *self.destination.lock() = Some(to);
+        self.raise(Interrupt::Move);
+    }
+
+    pub fn take_destination(&self) -> Option<NodeId> {
+        self.status.take(Interrupt::Move).then(|| self.destination.lock().take()).flatten()
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.status.is_raised(Interrupt::Move)
+    }
+
+    pub fn is_movable(&self) -> bool {
+        !self.placed_by_hand.load(SeqCst) && !self.is_leaving()
+    }
+
+    pub fn on_tick(&self, is_active: bool) {
+        self.history.store(self.history.load(Relaxed) << 1 | u8::from(is_active), Relaxed);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        (self.history.load(Relaxed) & RECENT_TICKS).count_ones() >= 2
+    }
+
+    /// A move gives up the fault in hand. So where a fault takes longer than the time between random
+    /// moves, a thread would never get anywhere unless they waited for this.
+    pub(super) fn has_had_its_turn(&self) -> bool {
+        let is_asleep = self.status.is_dozing() && !self.status.is_stalled();
+        // At every other stop it may be moved on at once, which needs testing too.
+        self.moves.is_multiple_of(2)
+            || is_asleep
+            || self.status.stalls() >= TURN_STALLS
+            || self.cpu_time() >= TURN_CPU_TIME
+    }
+}

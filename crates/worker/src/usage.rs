@@ -1,0 +1,62 @@
+//! The CPU time and memory that this node has used.
+
+use std::fs;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessellate_sys::memory::bytes_in;
+use tessellate_types::{Overhead, PAGE_SIZE, Usage};
+
+use crate::memory::Memory;
+use crate::threads::ThreadTable;
+
+pub struct Accounting {
+    memory: &'static Memory,
+    threads: &'static ThreadTable,
+    /// What the process used in the epochs before this one.
+    pub earlier_cpu_time: Mutex<Duration>,
+    peak_overhead: Mutex<Overhead>,
+}
+
+impl Accounting {
+    pub fn new(memory: &'static Memory, threads: &'static ThreadTable) -> Accounting {
+        let (earlier_cpu_time, peak_overhead) = Default::default();
+        Accounting { memory, threads, earlier_cpu_time, peak_overhead }
+    }
+
+    /// For the guest, whose CPU clock must not go back when it is restored.
+    pub fn lifetime_usage(&self) -> Usage {
+        let usage = self.usage();
+        Usage { cpu: usage.cpu + *self.earlier_cpu_time.lock(), ..usage }
+    }
+
+    /// In this epoch.
+    pub fn usage(&self) -> Usage {
+        let (resident, peak) = self.memory.frames.resident_and_peak();
+        Usage {
+            cpu: self.threads.cpu_time(),
+            resident_bytes: resident * PAGE_SIZE,
+            peak_resident_bytes: peak * PAGE_SIZE,
+            peak_overhead: *self.peak_overhead.lock(),
+        }
+    }
+
+    pub fn note_overhead(&self) {
+        let now = overhead(|| self.memory.frames.resident_and_peak().0 * PAGE_SIZE);
+        let mut peak = self.peak_overhead.lock();
+        *peak = peak.combine(now.unwrap_or_default(), u64::max);
+    }
+}
+
+/// The memory that a worker uses beyond the guest's own pages.
+///
+/// `guest_bytes` is asked before and after, and the larger counts: the two are not read at once.
+fn overhead(guest_bytes: impl Fn() -> u64) -> Option<Overhead> {
+    let before = guest_bytes();
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let guest_bytes = before.max(guest_bytes());
+    Some(Overhead {
+        runtime_bytes: bytes_in(&status, "VmRSS:")?.saturating_sub(guest_bytes),
+        page_table_bytes: bytes_in(&status, "VmPTE:")?,
+    })
+}
