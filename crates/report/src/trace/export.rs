@@ -11,8 +11,8 @@ use tessellate_types::Access;
 use super::names::Names;
 use super::{Selection, beginning};
 
-/// Perfetto has one space of thread ids. Linux's, which the program's follow, stay below this.
-const FIRST_HOST_THREAD: u32 = 1 << 22;
+/// Perfetto has one space of thread ids. The program's stay below this.
+const FIRST_HOST_THREAD: u32 = 1 << 30;
 
 /// Separated by tabs: the start and the length in microseconds, the node, the thread, and what.
 pub fn write_events(out: &mut dyn Write, trace: &Trace, selection: Selection) -> io::Result<()> {
