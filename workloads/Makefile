@@ -2,7 +2,9 @@
 OUT ?= ../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/lookups $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin
+all: $(OUT)/simreads $(OUT)/crowd $(OUT)/hot-page $(OUT)/tasks $(OUT)/lookups $(OUT)/rewrite $(OUT)/ring $(OUT)/filecalls $(OUT)/digest.py standin paths
+
+$(OUT)/hot-page $(OUT)/tasks: work.h
 
 $(OUT)/%: %.c
 	mkdir -p $(OUT)
@@ -14,4 +16,7 @@ $(OUT)/digest.py: digest.py
 standin:
 	$(MAKE) -C standin OUT=$(abspath $(OUT))
 
-.PHONY: all standin
+paths:
+	$(MAKE) -C paths OUT=$(abspath $(OUT)) $(addprefix $(abspath $(OUT))/,fault scan zipf)
+
+.PHONY: all standin paths

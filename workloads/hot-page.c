@@ -1,19 +1,19 @@
-/* Ways in which threads fight over one page: hot-page PATTERN THREADS SECONDS [STEPS]
+/* Ways in which threads fight over one page: hot-page PATTERN THREADS SECONDS [MICROSECONDS]
  *
  *   mutex      one mutex, with the data that it guards beside it
- *   counters   a counter for each thread, bumped after each STEPS of work
+ *   counters   a counter for each thread, bumped after each MICROSECONDS of work (20)
  *   tickets    one atomic counter for all, bumped likewise
  *   table      read likewise, and written by the first thread once in a thousand times
  *
- * A step is a multiply and an add, so the default of 12,000 takes 20 us at 2.4 GHz.
  * Prints the rate and the longest that any thread waited, and fails if an update was lost. */
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
 #include <unistd.h>
+
+#include "work.h"
 
 enum { MOST_THREADS = 256 };
 
@@ -34,12 +34,6 @@ static struct {
     void (*touch)(struct result *);
     pthread_barrier_t start;
 } control __attribute__((aligned(4096)));
-
-static double seconds(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec + now.tv_nsec / 1e9;
-}
 
 static void *take_lock(void *argument) {
     struct result result = *(struct result *)argument;
@@ -81,8 +75,7 @@ static void *count(void *argument) {
     struct result result = *(struct result *)argument;
     pthread_barrier_wait(&control.start);
     for (; !control.stop; result.operations++) {
-        for (int i = 0; i < control.steps; i++)
-            result.sink = result.sink * 6364136223846793005 + 1442695040888963407;
+        for (int i = 0; i < control.steps; i++) result.sink = step(result.sink);
         control.touch(&result);
     }
     *(struct result *)argument = result;
@@ -97,10 +90,10 @@ int main(int argc, char **argv) {
     if (strcmp(pattern, "tickets") == 0) control.touch = take_ticket;
     if (strcmp(pattern, "table") == 0) control.touch = look_up;
     if (threads < 1 || threads > MOST_THREADS || !(is_mutex || control.touch)) {
-        fputs("usage: hot-page mutex|counters|tickets|table THREADS SECONDS [STEPS]\n", stderr);
+        fputs("usage: hot-page mutex|counters|tickets|table THREADS SECONDS [MICROSECONDS]\n", stderr);
         return 2;
     }
-    control.steps = argc == 5 ? atoi(argv[4]) : 12000;
+    control.steps = steps_in(argc == 5 ? atoi(argv[4]) : 20);
     pthread_t ids[MOST_THREADS];
     struct result results[MOST_THREADS];
     pthread_barrier_init(&control.start, NULL, threads + 1);

@@ -1,6 +1,6 @@
 """Measures rows of docs/speed.md on a quiet host of 32 cores. scripts/publish-speed then rewrites that page.
 
-  one-node         the fifteen real programs on one node, four at a time on cores of their own
+  one-node         the real programs on one node, four at a time on cores of their own
   four-8, four-32  the same on four nodes and both links, with 8 or 32 threads, against 8 cores
   gain-32, gain-8  the programs that should gain on four nodes, against 32 or 8 cores
   sequential       the stand-in on 32 nodes of one core
@@ -126,7 +126,7 @@ def parse_options():
     add("--seed", type=int, default=random.randrange(10**6))
     add("--threads-per-core", type=lambda text: list(map(float, text.split(","))), default="0.5,1,2",
         help="tried natively, once each, to find the best thread count (0.5,1,2)")
-    add("--seconds", type=int, default=5, help="for each run of hot-page and paths (5)")
+    add("--seconds", type=int, default=5, help="for each run of paths (5)")
     add("--timeout", default="30m", help="for one run (30m)")
     add("--baseline", type=Path, metavar="FILE", help="the binary built at the tag `baseline`, to race in turn")
     add("--baseline-timeout", default="10m", help="for one of its runs (10m)")

@@ -11,7 +11,7 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 RESULTS = ROOT / "results/speed.jsonl"
 
 WORKLOADS = {it["name"]: it for it in tomllib.loads((ROOT / "workloads/table.toml").read_text())["workload"]}
-REAL = [name for name in WORKLOADS if not name.startswith("standin")]
+REAL = [name for name in WORKLOADS if "reads" in WORKLOADS[name] and not name.startswith("standin") and "requires" not in WORKLOADS[name]]
 LINKS = {"fast": "", "slow": "--link-delay 1ms --link-rate 200M"}
 FOUR_NODES = "--nodes 4 --cores-per-node 8"
 

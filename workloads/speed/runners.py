@@ -4,14 +4,13 @@
 """
 
 import json
-import os
 import re
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from rows import LINKS, RACES, ROOT, TARGET, WORKLOADS, genome
+from rows import FOUR_NODES, LINKS, RACES, ROOT, TARGET, WORKLOADS, genome
 
 PROGRAMS = TARGET / "workloads"
 
@@ -32,7 +31,8 @@ def run(command, cores, **settings):
 def bench(program, options, cores, *arguments):
     """One trial of scripts/bench, which checks every answer."""
     with tempfile.NamedTemporaryFile() as record:
-        command = [TARGET / "release/tessellate-bench", program, "--genome", genome(program, options.size)]
+        command = [TARGET / "release/tessellate-bench", program]
+        command += ["--genome", genome(program, options.size)] if "reads" in WORKLOADS[program] else []
         run([*command, "--seed", options.seed, "--json", record.name, *arguments], cores)
         return json.loads(Path(record.name).read_text())["trials"][0]
 
@@ -73,18 +73,18 @@ def numbers(pattern, text):
 
 
 def hot_page(program, options, cores):
+    workload, per_second = ("micro-mutex", 1e6) if program == "mutex" else ("micro-counters-20us", 1e3)
     figures = {}
     for link in LINKS if program == "mutex" else ["fast"]:
-        settings = {"REPEATS": "1", "TIME": str(options.seconds)}
-        settings["OPTIONS"] = f"--placement spread {LINKS[link]}"
-        pattern = "counters:20" if program == "counters" else program
-        text = run([ROOT / "scripts/bench-hot-pages", pattern], cores, env=os.environ | settings)
-        figures[f"{link}_native"] = numbers(r"native +(\d+) operations", text)
-        figures[link] = numbers(r"spread +(\d+) operations", text)
-        figures[f"{link}_transfers"] = numbers(r"(\d+) pages/s", text)
+        arguments = ["--repeats", 1, "--threads", 32, "--native-cores", 8, f"--variant={LINKS[link]}"]
+        trial = bench(workload, options, cores, *arguments, *FOUR_NODES.split())
+        native, spread = trial["native"][0], trial["tessellate"][0][0]
+        figures[f"{link}_native"] = [native["measured"][0] * per_second]
+        figures[link] = [spread["measured"][0] * per_second]
+        figures[f"{link}_transfers"] = [round(spread["stats"]["page_transfers"] / spread["stats"]["wall_s"])]
         if program == "mutex":
-            figures[f"{link}_wait"] = numbers(r"spread .*longest wait ([\d.]+)", text)
-    return {"seconds": options.seconds, "figures": figures}
+            figures[f"{link}_wait"] = spread["measured"][1:]
+    return {"seconds": 2, "figures": figures}
 
 
 def paths(_, options, cores):

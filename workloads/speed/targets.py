@@ -31,7 +31,7 @@ def figure(results, row, program, above, below=None):
     return series and (series.ratios(above, below) if below else series[above])
 
 
-def all_fifteen(results, row, link, mean_allowed=float("inf")):
+def all_real(results, row, link, mean_allowed=float("inf")):
     ratios = {program: series.ratio(link, "native") for program, series in results[row].items()}
     if not ratios:
         return NOT_RUN
@@ -46,11 +46,11 @@ def all_fifteen(results, row, link, mean_allowed=float("inf")):
 
 def costs(results):
     target = "geometric mean 1.05x the native time, none over 1.15x"
-    yield "Fifteen programs, one node", target, *all_fifteen(results, "one-node", "fast", 1.05)
+    yield "The real programs, one node", target, *all_real(results, "one-node", "fast", 1.05)
     for threads in 8, 32:
         for link, suffix in LINK.items():
-            case = f"Fifteen programs, four nodes, {threads} threads{suffix}"
-            yield case, "none over 1.15x the time on 8 cores", *all_fifteen(results, f"four-{threads}", link)
+            case = f"The real programs, four nodes, {threads} threads{suffix}"
+            yield case, "none over 1.15x the time on 8 cores", *all_real(results, f"four-{threads}", link)
 
 
 def gains(results):

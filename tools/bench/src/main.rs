@@ -4,7 +4,9 @@ mod answer;
 mod options;
 mod process;
 mod report;
+mod spread;
 mod trial;
+mod verdict;
 mod workload;
 
 use std::process::{Command, ExitCode};
@@ -36,6 +38,7 @@ fn benchmark() -> Result<ExitCode> {
     let trials = run_all(&workloads, &options);
     let summaries: Vec<_> = trials.iter().filter_map(Summary::of).collect();
     report::print(&summaries, &options.cluster.contenders());
+    verdict::print(&trials, &options.cluster.contenders());
     println!("\n{} of {} workloads right; seed {}.", summaries.len(), trials.len(), options.seed);
     for Trial { workload, failure, .. } in &trials {
         failure.iter().for_each(|failure| println!("FAILED {workload}: {failure}"));
@@ -62,10 +65,11 @@ fn set_up(workloads: &[Workload], options: &Options) -> Result<()> {
 fn announce(options: &Options) {
     let Options { seed, threads, repeats, jobs, native, cluster, .. } = options;
     let cores = native.native_cores.map_or("all".into(), |cores| cores.to_string());
-    println!("Seed {seed}; {repeats} runs of each side.");
+    let natives = if options.reuse.is_some() { ", and one kept native run" } else { "" };
+    println!("Seed {seed}; {repeats} runs of each side{natives}.");
     println!("Native: {} threads on {cores} cores.", options.native_threads());
     if !native.native_only {
-        println!("Tessellate: {threads} threads, {}.", cluster.run_options().join(" "));
+        println!("Tessellate: {threads} threads, {}.", cluster.run_options(None).join(" "));
     }
     if jobs.get() > 1 {
         println!("{jobs} workloads run side by side: do not quote these times.");

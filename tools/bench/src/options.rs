@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::{self, PathBuf};
-use std::{env, io};
+use std::{env, fs, io};
 
 use anyhow::Result;
 use clap::{Args, Parser, ValueEnum};
@@ -15,6 +15,8 @@ use crate::workload::{Input, Workload};
 pub enum Size {
     /// The least input that keeps eight threads busy and gives a meaningful answer
     Small,
+    /// About ten seconds natively on eight cores; the listed size where the table has none
+    Quick,
     /// The sizes in workloads/README.md
     Listed,
     /// Enough for a native run on eight cores to take a minute or more
@@ -24,9 +26,9 @@ pub enum Size {
 /// Runs programs on newly simulated reads, natively and under Tessellate in turn, checks every
 /// answer, and compares the times. Exits with 1 unless every run gave the native answer.
 #[derive(Debug, Parser, Serialize)]
-#[command(name = "tessellate-bench")]
+#[command(name = "tessellate-bench", args_override_self = true)]
 pub struct Options {
-    /// Names from workloads/table.toml; `standin`, `megahit`, `real` and `all` stand for several
+    /// Names from workloads/table.toml; `standin`, `micro`, `real`, `quick` and `all` stand for several
     #[arg(default_value = "all", value_delimiter = ',')]
     pub workloads: Vec<String>,
     #[arg(long, default_value = "small")]
@@ -57,6 +59,9 @@ pub struct Options {
     /// Where data and output go. What a failed workload left is kept
     #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
     pub scratch: PathBuf,
+    /// Keep each input here with one native run of it, and use those again in place of new ones
+    #[arg(long, value_name = "DIR", conflicts_with = "scratch")]
+    pub reuse: Option<PathBuf>,
     /// Where workloads/Makefile put its programs
     #[arg(long, value_name = "DIR", default_value_os_t = beside_this_program("../workloads"))]
     pub programs: PathBuf,
@@ -126,6 +131,11 @@ impl Options {
         if options.native.native_only {
             options.cluster.tessellate.clear();
         }
+        // Inputs are linked into each run's directory, so they must be on the same file system.
+        if let Some(directory) = &options.reuse {
+            fs::create_dir_all(directory)?;
+            options.scratch.clone_from(directory);
+        }
         let Self { scratch, programs, cluster, .. } = &mut options;
         let paths = [scratch, programs].into_iter().chain(&mut cluster.tessellate);
         paths.chain(&mut cluster.key).try_for_each(make_absolute)?;
@@ -135,6 +145,7 @@ impl Options {
     pub fn input(&self, workload: &Workload) -> Input {
         match (&self.genome, self.size) {
             (Some(genome), _) => Input { genome: genome.clone(), ..workload.listed.clone() },
+            (None, Size::Quick) => workload.quick.as_ref().unwrap_or(&workload.listed).clone(),
             (None, Size::Listed) => workload.listed.clone(),
             (None, Size::Minute) => workload.minute.clone(),
             (None, Size::Small) => workload.small.clone(),
@@ -164,15 +175,15 @@ impl Cluster {
         self.tessellate.iter().flat_map(with_variants).collect()
     }
 
-    /// The options of `tessellate run`.
-    pub fn run_options(&self) -> Vec<String> {
+    /// The options of `tessellate run`. `placement` counts if the command line has none.
+    pub fn run_options(&self, placement: Option<&str>) -> Vec<String> {
         let key = self.key.as_ref().map(|key| key.to_string_lossy());
         let flags = [
             ("--nodes", self.hosts.is_none().then_some(self.nodes.as_str())),
             ("--cores-per-node", self.cores_per_node.as_deref()),
             ("--hosts", self.hosts.as_deref()),
             ("--key", key.as_deref()),
-            ("--placement", self.placement.as_deref()),
+            ("--placement", self.placement.as_deref().or(placement)),
             ("--migrate-every", self.migrate_every.as_deref()),
             ("--memory-per-node", self.memory_per_node.as_deref()),
             ("--link-delay", self.slow_link.then_some("1ms")),
@@ -190,7 +201,7 @@ mod tests {
     #[test]
     fn cluster_options_reach_the_runtime() {
         let passed =
-            |line: &str| Options::parse_from(line.split(' ')).cluster.run_options().join(" ");
+            |line: &str| Options::parse_from(line.split(' ')).cluster.run_options(None).join(" ");
         assert_eq!(
             passed("bench bwa --slow-link -- --consistency sequential"),
             "--nodes 4 --link-delay 1ms --link-rate 200M --consistency sequential"

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tessellate_harness::{Status, ensure_no_panic};
 
 /// What `timeout` exits with when it had to stop the command.
@@ -23,12 +23,14 @@ bytes() { filled "$1" && md5sum "$1"; }
 digest() { filled "$1" && digest.py "$1"; }
 "#;
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
     pub wall_s: f64,
     /// User and system time of the process and the children that it waited for.
     pub cpu_s: f64,
     pub peak_resident_bytes: u64,
+    /// What the workload's `measure` printed.
+    pub measured: Vec<f64>,
 }
 
 /// Runs a command, with its streams in the files `stdout` and `stderr`. It must exit with 0.
@@ -63,7 +65,8 @@ fn read_usage(path: &Path, wall_s: f64) -> Result<Usage> {
         bail!("GNU time wrote {text:?}");
     };
     let cpu_s = user.parse::<f64>()? + system.parse::<f64>()?;
-    Ok(Usage { wall_s, cpu_s, peak_resident_bytes: kibibytes.parse::<u64>()? * 1024 })
+    let peak_resident_bytes = kibibytes.parse::<u64>()? * 1024;
+    Ok(Usage { wall_s, cpu_s, peak_resident_bytes, measured: Vec::new() })
 }
 
 /// Runs a bash script, which must succeed, and returns what it printed.

@@ -5,30 +5,10 @@ use serde::Serialize;
 use tessellate_harness::Stats;
 
 use crate::process::Usage;
+use crate::spread::Spread;
 use crate::trial::{ClusterRun, Trial};
 
 const GB: f64 = 1e9;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-struct Spread {
-    median: f64,
-    min: f64,
-    max: f64,
-}
-
-impl Spread {
-    fn of(values: impl Iterator<Item = f64>) -> Self {
-        let mut sorted: Vec<_> = values.collect();
-        sorted.sort_by(f64::total_cmp);
-        let last = sorted.len().checked_sub(1).expect("a trial that passed has runs");
-        let median = sorted[last / 2].midpoint(sorted[last.div_ceil(2)]);
-        Self { median, min: sorted[0], max: sorted[last] }
-    }
-
-    fn cell(self) -> String {
-        format!("{:.2} ({:.2}-{:.2})", self.median, self.min, self.max)
-    }
-}
 
 #[derive(Debug, Serialize)]
 struct NativeFigures {
@@ -69,7 +49,10 @@ impl ClusterFigures {
         let median = |figure: fn(&Stats) -> f64| {
             Spread::of(runs.iter().map(|run| figure(&run.stats))).median
         };
-        let ratios = runs.iter().zip(native_runs).map(|(run, native)| run.wall_s / native.wall_s);
+        let ratios = runs
+            .iter()
+            .zip(native_runs.iter().cycle())
+            .map(|(run, native)| run.wall_s / native.wall_s);
         Self {
             wall_s: Spread::of(runs.iter().map(|run| run.wall_s)),
             ratio: Spread::of(ratios),
@@ -168,21 +151,6 @@ pub fn print(summaries: &[Summary], contenders: &[Vec<String>]) {
     println!("\nNatively; median (range):\n\n{native}");
     for (index, contender) in contenders.iter().enumerate() {
         let rows = summaries.iter().map(|row| (&row.workload, &row.tessellate[index]));
-        let logs: f64 = rows.clone().map(|(_, figures)| figures.ratio.median.ln()).sum();
-        let mean = (logs / summaries.len() as f64).exp();
         println!("\nUnder {}:\n\n{}", contender.join(" "), table(CLUSTER_COLUMNS, rows));
-        println!("\nGeometric mean of these {}: {mean:.2} times the native time.", summaries.len());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_median_of_an_even_count_lies_between_the_middle_two() {
-        let spread = |values: &[f64]| Spread::of(values.iter().copied());
-        assert_eq!(spread(&[9.0, 1.0, 2.0]), Spread { median: 2.0, min: 1.0, max: 9.0 });
-        assert_eq!(spread(&[9.0, 1.0, 2.0, 4.0]).median, 3.0);
     }
 }

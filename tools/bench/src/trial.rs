@@ -1,8 +1,9 @@
 //! One workload from start to end: simulate its data, then run each side in turn.
 
 use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::num::NonZeroUsize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -22,9 +23,10 @@ const SECOND_OPINIONS: usize = 20;
 pub struct Trial {
     pub workload: String,
     pub genome: String,
+    pub unit: String,
     pub native_answers: Vec<Answer>,
     pub native: Vec<Usage>,
-    /// A list for each contender; run `i` of it followed native run `i`.
+    /// A list for each contender; run `i` of it followed native run `i`, unless one is reused.
     pub tessellate: Vec<Vec<ClusterRun>>,
     pub failure: Option<String>,
 }
@@ -33,6 +35,7 @@ pub struct Trial {
 pub struct ClusterRun {
     /// The whole command, with the start and end of local nodes.
     pub wall_s: f64,
+    pub measured: Vec<f64>,
     #[serde(skip)]
     pub stats: Stats,
     /// All that `--stats` wrote, including fields that we do not know.
@@ -45,6 +48,7 @@ pub fn run(workload: &Workload, options: &Options) -> Trial {
     let mut trial = Trial {
         workload: workload.name.clone(),
         genome: input.genome.clone(),
+        unit: workload.unit().into(),
         tessellate: options.cluster.contenders().iter().map(|_| Vec::new()).collect(),
         ..Trial::default()
     };
@@ -63,10 +67,24 @@ fn run_in_scratch(
 ) -> Result<()> {
     let prefix = format!("tessellate-bench-{}-", workload.name);
     let mut scratch = tempfile::Builder::new().prefix(&prefix).tempdir_in(&options.scratch)?;
-    let bench = Bench { workload, input, options, root: scratch.path() };
+    let data = match options.reuse {
+        Some(_) => options.scratch.join(kept_name(workload, &input, options)),
+        None => scratch.path().join(DATA),
+    };
+    let bench = Bench { workload, input, options, root: scratch.path(), data };
     let result = bench.run(trial);
     scratch.disable_cleanup(result.is_err());
     result
+}
+
+/// It differs whenever the input or the native run would.
+fn kept_name(workload: &Workload, input: &Input, options: &Options) -> String {
+    let Options { seed, program_args, native, .. } = options;
+    let mut hasher = DefaultHasher::new();
+    let threads = options.native_threads();
+    format!("{:?}", (workload, input, seed, program_args, threads, native.native_cores))
+        .hash(&mut hasher);
+    format!("{}-{:016x}", workload.name, hasher.finish())
 }
 
 struct Bench<'a> {
@@ -74,18 +92,22 @@ struct Bench<'a> {
     input: Input,
     options: &'a Options,
     root: &'a Path,
+    data: PathBuf,
 }
 
 impl Bench<'_> {
     fn run(&self, trial: &mut Trial) -> Result<()> {
         let Options { repeats, cluster, .. } = self.options;
-        self.simulate().context("cannot make the input")?;
         let threads = self.options.native_threads();
         let apart = self.workload.answer_depends_on_threads && threads != self.options.threads;
         let mut answers_apart = Vec::new();
         for repeat in 1..=repeats.get() {
             let known = if apart { &mut answers_apart } else { &mut trial.native_answers };
-            trial.native.push(self.native(&format!("native-{repeat}"), threads, known)?);
+            if repeat == 1 {
+                trial.native.push(self.prepare(threads, known)?);
+            } else if self.options.reuse.is_none() {
+                trial.native.push(self.native(&format!("native-{repeat}"), threads, known)?);
+            }
             for (index, contender) in cluster.contenders().into_iter().enumerate() {
                 let name = format!("tessellate{}-{repeat}", index + 1);
                 let run = self.on_cluster(&name, contender, &mut trial.native_answers)?;
@@ -95,14 +117,30 @@ impl Bench<'_> {
         Ok(())
     }
 
+    /// Makes the input and the first native run, unless they have been kept.
+    fn prepare(&self, threads: NonZeroUsize, known: &mut Vec<Answer>) -> Result<Usage> {
+        let kept = self.data.with_extension("json");
+        if let Ok(json) = fs::read(&kept) {
+            let usage;
+            (usage, *known) = serde_json::from_slice(&json)?;
+            return Ok(usage);
+        }
+        self.simulate().context("cannot make the input")?;
+        let usage = self.native("native-1", threads, known)?;
+        fs::write(kept, serde_json::to_vec(&(&usage, known))?)?;
+        Ok(usage)
+    }
+
     fn simulate(&self) -> Result<()> {
         let (Input { genome, reads, .. }, seed) = (&self.input, self.options.seed);
-        let data = self.root.join(DATA);
-        fs::create_dir(&data)?;
-        let simulate =
-            format!("simreads -o g -s {seed} -g {genome} {} {reads}", self.workload.reads);
-        self.script(&simulate, &data)?;
-        self.script(&self.workload.prepare, &data).map(drop)
+        fs::create_dir_all(&self.data)?;
+        if let Some(usual) = &self.workload.reads {
+            self.script(
+                &format!("simreads -o g -s {seed} -g {genome} {usual} {reads}"),
+                &self.data,
+            )?;
+        }
+        self.script(&self.workload.prepare, &self.data).map(drop)
     }
 
     /// Runs natively, and adds the answer to `known`.
@@ -126,15 +164,15 @@ impl Bench<'_> {
         mut words: Vec<String>,
         known: &mut Vec<Answer>,
     ) -> Result<ClusterRun> {
-        words.extend(self.options.cluster.run_options());
+        words.extend(self.options.cluster.run_options(self.workload.placement.as_deref()));
         words.extend(["--stats", STATS_FILE, "--"].map(String::from));
         words.extend(self.command(self.options.threads));
         self.in_directory(name, |directory| {
-            let (Usage { wall_s, .. }, answer) = self.time(&words, directory)?;
+            let (Usage { wall_s, measured, .. }, answer) = self.time(&words, directory)?;
             self.verify(&answer, known)?;
             let json = fs::read(directory.join(STATS_FILE)).context("no statistics")?;
             let stats = serde_json::from_slice(&json).context("bad statistics")?;
-            Ok(ClusterRun { wall_s, stats, raw_stats: serde_json::from_slice(&json)? })
+            Ok(ClusterRun { wall_s, measured, stats, raw_stats: serde_json::from_slice(&json)? })
         })
     }
 
@@ -155,7 +193,7 @@ impl Bench<'_> {
     fn in_directory<T>(&self, name: &str, run: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         let directory = self.root.join(name);
         fs::create_dir(&directory)?;
-        for file in fs::read_dir(self.root.join(DATA))? {
+        for file in fs::read_dir(&self.data)? {
             let file = file?;
             fs::hard_link(file.path(), directory.join(file.file_name()))?;
         }
@@ -167,7 +205,12 @@ impl Bench<'_> {
     }
 
     fn time(&self, words: &[String], directory: &Path) -> Result<(Usage, Answer)> {
-        let usage = process::time(words, directory, &self.options.timeout)?;
+        let mut usage = process::time(words, directory, &self.options.timeout)?;
+        if let Some(measure) = &self.workload.measure {
+            let text = self.script(&measure.script, directory)?;
+            let numbers: Result<_, _> = text.split(' ').map(str::parse).collect();
+            usage.measured = numbers.with_context(|| format!("not a measurement: {text:?}"))?;
+        }
         let run = directory.file_name().unwrap_or_default().display();
         eprintln!("{}: {run} {:.2} s", self.workload.name, usage.wall_s);
         Ok((usage, Answer::read(self.workload, |text| self.script(text, directory))?))

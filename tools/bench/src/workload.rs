@@ -1,6 +1,9 @@
 //! The table of workloads. Commands and scripts may hold `{genome}` and `{programs}`, and
 //! commands `{threads}` too.
 
+use std::collections::BTreeSet;
+use std::env;
+
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
@@ -13,11 +16,22 @@ pub struct Workload {
     /// The Debian packages that it needs.
     #[serde(default)]
     pub packages: Vec<String>,
-    /// Options of `simreads`.
-    pub reads: String,
+    /// A program that Debian lacks. Groups leave the workload out unless it is on the `PATH`.
+    pub requires: Option<String>,
+    /// Options of `simreads`. A micro-benchmark has no reads, and no sizes.
+    pub reads: Option<String>,
+    #[serde(default)]
     pub listed: Input,
+    #[serde(default)]
     pub minute: Input,
+    #[serde(default)]
     pub small: Input,
+    /// Those that have this size, and the micro-benchmarks, are the group `quick`.
+    pub quick: Option<Input>,
+    /// Unless the command line names another.
+    pub placement: Option<String>,
+    /// What is compared in place of the time, for a program that times itself.
+    pub measure: Option<Measure>,
     /// A script that makes further input from the reads. It runs natively, untimed.
     #[serde(default)]
     pub prepare: String,
@@ -25,6 +39,8 @@ pub struct Workload {
     pub command: String,
     /// A script that must succeed, and print the same after every run. Besides ordinary tools it
     /// has `bytes FILE` and `digest FASTA`, which print a fingerprint and fail on empty output.
+    /// A micro-benchmark checks itself, and says so with its exit status.
+    #[serde(default)]
     pub answer: String,
     /// For output that hardly ever repeats exactly.
     pub figures: Option<Figures>,
@@ -58,13 +74,33 @@ pub struct Figures {
     pub tolerance: f64,
 }
 
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Measure {
+    /// Prints numbers. The first is compared, and the rest are only recorded.
+    pub script: String,
+    /// More is better if it ends in `/s`.
+    pub unit: String,
+}
+
 impl Workload {
-    fn is_called(&self, name: &str) -> bool {
+    fn is_installed(&self) -> bool {
+        let path = env::var_os("PATH").unwrap_or_default();
+        let is_found = |program| env::split_paths(&path).any(|it| it.join(program).is_file());
+        self.requires.as_ref().is_none_or(is_found)
+    }
+
+    pub fn unit(&self) -> &str {
+        self.measure.as_ref().map_or("s", |measure| &measure.unit)
+    }
+
+    fn is_in_group(&self, name: &str) -> bool {
         let family = self.name.split('-').next();
         match name {
-            "all" => true,
-            "real" => family != Some("standin"),
-            _ => self.name == name || family == Some(name),
+            "all" => family != Some("micro"),
+            "real" => !matches!(family, Some("standin" | "micro")),
+            "quick" => self.quick.is_some() || family == Some("micro"),
+            _ => family == Some(name),
         }
     }
 }
@@ -76,14 +112,20 @@ pub fn select(names: &[String]) -> Result<Vec<Workload>> {
         workload: Vec<Workload>,
     }
     let mut all = toml::from_str::<Table>(TABLE)?.workload;
+    let mut chosen = BTreeSet::new();
     for name in names {
+        let named = all.iter().find(|it| it.name == *name);
+        let group = all.iter().filter(|it| named.is_none() && it.is_in_group(name));
+        let (present, absent): (Vec<_>, Vec<_>) = group.partition(|it| it.is_installed());
+        absent.iter().for_each(|it| eprintln!("{} is left out: it is not installed", it.name));
+        chosen.extend(named.iter().chain(&present).map(|it| it.name.clone()));
         ensure!(
-            all.iter().any(|workload| workload.is_called(name)),
+            named.is_some() || !present.is_empty(),
             "no workload is called '{name}'; there are {}",
             all.iter().map(|workload| workload.name.as_str()).collect::<Vec<_>>().join(", ")
         );
     }
-    all.retain(|workload| names.iter().any(|name| workload.is_called(name)));
+    all.retain(|workload| chosen.contains(&workload.name));
     Ok(all)
 }
 
@@ -93,8 +135,10 @@ mod tests {
 
     #[test]
     fn names_select_groups_families_and_single_workloads() {
-        let count = |name: &str| select(&[name.into()]).map(|chosen| chosen.len()).ok();
-        let counts = ["all", "real", "megahit", "wtpoa-cns", "velvet"].map(count);
-        assert_eq!(counts, [Some(17), Some(15), Some(2), Some(1), None]);
+        let in_debian =
+            |chosen: Vec<Workload>| chosen.iter().filter(|it| it.requires.is_none()).count();
+        let count = |name: &str| select(&[name.into()]).map(in_debian).ok();
+        let counts = ["all", "real", "megahit", "minimap2", "velvet"].map(count);
+        assert_eq!(counts, [Some(22), Some(20), Some(2), Some(1), None]);
     }
 }

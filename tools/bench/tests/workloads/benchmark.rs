@@ -11,6 +11,11 @@ const STATS: &str = r#"{"wall_s": 1, "remote_faults": 1200, "fault_us": {"p50": 
 
 /// The impostor runs the program natively, and then `afterwards`.
 fn benchmark(afterwards: &str) -> Outcome {
+    benchmark_with(afterwards, "bench --scratch .")
+}
+
+/// In `script`, `bench` is the benchmark.
+fn benchmark_with(afterwards: &str, script: &str) -> Outcome {
     shell(&format!(
         r#"cat > impostor <<'END'
 #!/bin/bash
@@ -20,8 +25,11 @@ echo '{STATS}' > stats.json
 {afterwards}
 END
         chmod +x impostor
-        "$BENCH" standin-lean --seed 1 --repeats 2 --programs "$PROGRAMS" --tessellate impostor \
-            --scratch . --json result.json"#
+        bench() {{
+            "$BENCH" standin-lean --seed 1 --repeats 2 --programs "$PROGRAMS" \
+                --tessellate impostor --json result.json "$@"
+        }}
+        {script}"#
     ))
 }
 
@@ -52,4 +60,15 @@ fn any_bad_run_fails_the_benchmark_and_gives_no_figures() {
             "{outcome}"
         );
     }
+}
+
+#[test]
+fn a_kept_native_run_is_not_made_again_and_still_judges_answers() {
+    let script = "bench --reuse kept && SPOIL=1 bench --reuse kept";
+    let outcome = benchmark_with("[ -z $SPOIL ] || sed -i '2s/A/C/' o.fa", script);
+    assert_eq!(outcome.stderr.matches(": native-").count(), 1, "{outcome}");
+    assert!(
+        outcome.stdout.contains("1 of 1") && outcome.stdout.contains("wrong answer"),
+        "{outcome}"
+    );
 }
