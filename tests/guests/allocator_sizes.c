@@ -1,4 +1,4 @@
-// glibc's allocator keeps its promises at every size, and on each side of where padding begins.
+// glibc's allocator keeps its promises at every size, and on each side of where its methods change.
 #include "guest.h"
 #include <malloc.h>
 
@@ -65,7 +65,7 @@ static void glibc_takes_our_blocks_and_we_take_its(void) {
 int main(void) {
     RUN(contents_survive());
     RUN(everywhere(impossible_sizes_fail));
-    // A thread that has made others is given more than it asks for.
+    // A thread that has made others allocates differently.
     RUN(impossible_sizes_fail());
     RUN(everywhere(glibc_takes_our_blocks_and_we_take_its));
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, CpuModel, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+use tessellate_types::{
+    Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
+};
 
 use crate::calls::{Call, Caller, Reply};
 use crate::loader::Relink;
@@ -62,6 +64,11 @@ pub trait Machine {
     /// A number below `cluster().cpus`, for `getcpu`.
     fn current_cpu(&self) -> u32;
 
+    /// Where the thread is for now. Only a hint for our allocator: the guest sees one machine.
+    fn current_node(&self) -> NodeId {
+        NodeId(0)
+    }
+
     /// Tells the user something, on the launcher's standard error, once for each distinct text.
     fn warn(&mut self, text: &str);
 
@@ -94,12 +101,6 @@ pub trait Machine {
     /// From the start of the `brk` heap to the break. Only remembered: it maps nothing.
     fn heap(&mut self) -> Span;
     fn set_heap(&mut self, heap: Span);
-
-    /// Wrappers for glibc's allocator, after a table of what they wrap and where they are.
-    /// Only asked for if `cluster().relink` says to pad.
-    fn padding_code(&self) -> &'static [u8] {
-        panic!("this machine cannot pad allocations")
-    }
 
     /// A word outside the window, at the same address on every node. Code that jumps through it, with
     /// the address of a `syscall` instruction in `rcx`, makes that call. `r11` and the flags are lost.

@@ -22,6 +22,8 @@ pub struct Thread {
     pub(crate) signals: ThreadSignals,
     /// Zeroed and woken when the thread exits, which is how it is joined.
     pub(crate) clear_on_exit: Option<Addr>,
+    /// Zeroed whenever it makes a thread, which is how our allocator knows a parent.
+    pub(crate) clear_on_clone: Option<Addr>,
     pub(crate) robust_list: Option<Addr>,
     pub(crate) unfinished: Option<Unfinished>,
     /// Present while the thread plays a child that has not yet called `execve`.
@@ -73,6 +75,7 @@ impl Thread {
             is_main: id.thread == id.process,
             signals,
             clear_on_exit: None,
+            clear_on_clone: None,
             robust_list: None,
             unfinished: None,
             child: None,

@@ -1,4 +1,4 @@
-//! The thin layer between the runtime and the host's kernel and CPU. All of the project's `unsafe`
+//! The thin layer between the runtime and the host's kernel and CPU. All of the runtime's `unsafe`
 //! is here, and everything that it exports is safe to call. None of it needs root.
 //!
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
@@ -25,7 +25,6 @@ pub mod limits;
 mod mapped;
 pub mod memory;
 pub mod outsiders;
-pub mod padding;
 pub mod resolver;
 mod self_test;
 mod signals;

@@ -80,9 +80,9 @@ pub struct Shortcuts {
     /// Leave the program's table of library calls beside its global variables
     #[arg(long = "no-jump-slot-move", action = SetFalse)]
     pub jump_slot_move: bool,
-    /// Do not leave a page on each side of the program's large allocations
-    #[arg(long = "no-padding", action = SetFalse)]
-    pub padding: bool,
+    /// Leave the program with glibc's own malloc, which mixes different threads' data in a page
+    #[arg(long = "no-allocator", alias = "no-padding", action = SetFalse)]
+    pub allocator: bool,
     /// Never look at what threads are doing
     #[arg(long = "no-sampling", action = SetFalse)]
     pub sampling: bool,

@@ -35,7 +35,7 @@ pub struct Elf {
     /// Where the interpreter's path is in the file.
     pub interpreter: Option<Range<u64>>,
     pub executable_stack: bool,
-    pub dynamic: Option<Addr>,
+    pub dynamic: Option<Span>,
     /// The sorted table of functions that unwinders search.
     pub unwind_table: Option<Addr>,
 }
@@ -96,7 +96,9 @@ impl Elf {
             extent: extent(&segments, header.relocatable)?,
             segments,
             interpreter: interpreter.transpose()?,
-            dynamic: of_kind(abi::PT_DYNAMIC).next().map(|entry| Addr(entry.p_vaddr)),
+            dynamic: of_kind(abi::PT_DYNAMIC)
+                .next()
+                .map(|it| Span::at(Addr(it.p_vaddr), it.p_memsz)),
             unwind_table: of_kind(abi::PT_GNU_EH_FRAME).next().map(|entry| Addr(entry.p_vaddr)),
             executable_stack: of_kind(abi::PT_GNU_STACK)
                 .any(|entry| entry.p_flags & abi::PF_X != 0),

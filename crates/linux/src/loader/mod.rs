@@ -13,7 +13,7 @@ mod stack;
 
 pub use check::{HEAD_LEN, Unloadable, check};
 pub use relink::Relink;
-pub(crate) use relink::{leave_detour, shorten_calls, wrap_allocator};
+pub(crate) use relink::{add_allocator, leave_detour, shorten_calls};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
 use crate::calls::{self, Caller, Description, Limit, ProcessCall};
@@ -83,6 +83,7 @@ impl Executable {
         let elf = &self.program.elf;
         let bias = self.program.map(machine, Place::Vacant(PIE_BASE + elf.extent.start.0))?;
         let end = machine.cluster().relink.apply(machine, elf, bias)?;
+        relink::expect_glibc(machine, elf, bias, &self.env)?;
         machine.set_heap(Span::at(end, 0));
         let (entry, interpreter_bias) = match &self.interpreter {
             Some(image) => {

@@ -13,6 +13,9 @@ pub const LOW_AREA: Span = Span { start: Addr(1 << 30), end: Addr(1 << 31) };
 /// The first thread's stack is at the top of this. The rest stays unmapped, and is its guard.
 pub const STACK_AREA: Span = Span { start: Addr((1 << 44) - (1 << 40)), end: Addr(1 << 44) };
 
+/// A page that names our allocator to the dynamic linker. No stack reaches this far.
+pub const ALLOCATOR_NOTE: Addr = STACK_AREA.start;
+
 /// The first thread's stack under an `RLIMIT_STACK`. All of it is mapped at once, which is free.
 pub fn stack(limit: u64) -> Span {
     // The least holds any arguments that Linux would accept with so small a limit.

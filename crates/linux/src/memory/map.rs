@@ -42,8 +42,11 @@ pub fn mmap(
     if is_library && has(MAP_FIXED) && mapping.prot.covers(Prot::EXEC) {
         loader::shorten_calls(cx.machine, Span::at(Addr(start), len), offset)?;
     }
-    if is_library && offset == 0 && cx.machine.cluster().relink.pad_allocations {
-        loader::wrap_allocator(cx.machine, Span::at(Addr(start), len))?;
+    if let Backing::File { file, offset: 1.. } = mapping.backing
+        && is_library
+        && mapping.prot.covers(Prot::WRITE)
+    {
+        loader::add_allocator(cx.machine, Span::at(Addr(start), len), file)?;
     }
     Ok(start)
 }

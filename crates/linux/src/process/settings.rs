@@ -39,6 +39,10 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
             name.resize(MAX_NAME_BYTES + 1, 0);
             cx.machine.write(value, &name)?;
         }
+        tessellate_allocator::PR_WATCH_THREAD => {
+            cx.thread.clear_on_clone = (value != Addr::NULL).then_some(value);
+            return Ok(cx.machine.current_node().0.into());
+        }
         libc::PR_SET_DUMPABLE
         | libc::PR_SET_PTRACER
         | libc::PR_SET_THP_DISABLE

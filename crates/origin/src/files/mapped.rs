@@ -64,7 +64,7 @@ impl MappedFiles {
             return Err(Errno::EACCES.into());
         }
         let id = match file.kind {
-            Kind::Regular(inode) if file.made_up.is_none() => {
+            Kind::Regular(inode) if file.made_up.is_none() || (is_allocator(file) && !shared) => {
                 Some(self.register(inode, file, shared, writable)?)
             }
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
@@ -85,7 +85,8 @@ impl MappedFiles {
             Some(&id) => id,
             None => {
                 let is_cache = !shared && file.path().is_ok_and(|path| path == LOADER_CACHE);
-                let reader = if is_cache { copy(file)? } else { keep(file, OFlags::RDONLY)? };
+                let is_copied = is_cache || is_allocator(file);
+                let reader = if is_copied { copy(file)? } else { keep(file, OFlags::RDONLY)? };
                 files.push(Mapped { reader, writer: None, was_shared: false });
                 *ids.entry(inode).or_insert(FileId(files.len() as u32 - 1))
             }
@@ -176,9 +177,13 @@ fn keep(file: &Arc<Description>, access: OFlags) -> Outcome<Arc<Description>> {
     }
 }
 
+fn is_allocator(file: &Description) -> bool {
+    file.made_up.as_ref().is_some_and(|it| it.path == tessellate_allocator::PATH.as_bytes())
+}
+
 /// It has no name, so a checkpoint holds its content.
 fn copy(file: &Description) -> Outcome<Arc<Description>> {
-    let mut copy = File::from(memfd_create("ld.so.cache", MemfdFlags::CLOEXEC)?);
+    let mut copy = File::from(memfd_create("tessellate", MemfdFlags::CLOEXEC)?);
     io::copy(&mut File::from(reopen(file, OFlags::RDONLY)?), &mut copy)
         .map_err(|_| Errno(libc::EIO))?;
     Ok(Description::new(copy.into())?)

@@ -6,7 +6,7 @@ use tessellate_figures::Doing;
 use tessellate_linux::calls::{Call, Caller, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
-use tessellate_types::{Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState};
+use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::Guest;
@@ -25,6 +25,10 @@ impl Machine for Guest {
             Consistency::Sequential => 0,
         };
         (self.link.plan.first_cpu + core).min(self.cluster().cpus - 1)
+    }
+
+    fn current_node(&self) -> NodeId {
+        self.link.id
     }
 
     fn warn(&mut self, text: &str) {
@@ -110,10 +114,6 @@ impl Machine for Guest {
 
     fn now(&self) -> JobTime {
         self.link.now()
-    }
-
-    fn padding_code(&self) -> &'static [u8] {
-        tessellate_sys::padding::code()
     }
 
     fn call_entrance(&self) -> Option<Addr> {

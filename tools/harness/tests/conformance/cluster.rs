@@ -85,7 +85,7 @@ fn small_blocks_are_set_apart() -> Result<()> {
     let mut options = Mode::Spread.options(&guest.memory);
     let padded = succeed(&guest, &options, &[])?;
     ensure!(padded.stdout.matches("apart").count() == 3, "{padded}");
-    options.push("--no-padding");
+    options.push("--no-allocator");
     let plain = succeed(&guest, &options, &[])?;
     ensure!(plain.stdout.matches("share").count() == 3, "{plain}");
     Ok(())

@@ -111,7 +111,7 @@ fn distance(from: Addr, to: Addr) -> Option<[u8; 4]> {
 fn find_sites(machine: &mut dyn Machine, code: Span, offset: u64) -> Option<Vec<Site>> {
     // The dynamic linker begins by mapping the whole file, and has yet to replace what comes later.
     let library = Span::at(Addr(code.start.0.checked_sub(offset)?), glibc::LARGEST);
-    let (elf, _) = glibc::recognise(machine, library)?;
+    let (elf, _) = glibc::recognise(machine, library, glibc::NAME, glibc::Data::AsInFile)?;
     let functions = function_starts(machine, library, &elf)?;
     let bytes = read(machine, code, 0, code.len())?;
 

@@ -9,20 +9,36 @@ use crate::loader::elf::{Elf, Header};
 
 /// It is about 2 MiB.
 pub const LARGEST: u64 = 64 << 20;
-const NAME: &[u8; 10] = b"libc.so.6\0";
+pub const NAME: &[u8] = b"libc.so.6\0";
 
-/// `library` is mapped from the start of a file, and only its first segment is where it belongs.
-pub fn recognise(machine: &mut dyn Machine, library: Span) -> Option<(Elf, Dynamic)> {
+/// How far the dynamic linker has got. It maps the whole file, and then each segment over its place.
+#[derive(Clone, Copy)]
+pub enum Data {
+    AsInFile,
+    InPlace,
+}
+
+/// Whether `library`, which is mapped from the start of a file, has this name.
+pub fn recognise(
+    machine: &mut dyn Machine,
+    library: Span,
+    soname: &[u8],
+    data: Data,
+) -> Option<(Elf, Dynamic)> {
     let head = read(machine, library, 0, PAGE_SIZE)?;
     let header = Header::parse(&head, library.len()).ok()?;
     let table = head.get(header.table.start as usize..header.table.end as usize)?;
     let elf = Elf::parse(&header, table, u64::MAX).ok()?;
 
     elf.segments.first().filter(|it| it.file.start == 0 && it.memory.start.0 == 0)?;
-    let dynamic = elf.in_file(elf.dynamic?).filter(|&offset| offset < library.len())?;
+    let dynamic = match data {
+        Data::AsInFile => elf.in_file(elf.dynamic?.start),
+        Data::InPlace => Some(elf.dynamic?.start.0),
+    };
+    let dynamic = dynamic.filter(|&offset| offset < library.len())?;
     let dynamic = Dynamic::read(machine, library.start + dynamic).ok()?;
     let name = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_SONAME))?;
-    (read(machine, library, name, NAME.len() as u64)? == NAME).then_some((elf, dynamic))
+    (read(machine, library, name, soname.len() as u64)? == soname).then_some((elf, dynamic))
 }
 
 pub fn read(machine: &mut dyn Machine, library: Span, offset: u64, len: u64) -> Option<Vec<u8>> {

@@ -8,8 +8,8 @@ use crate::loader::elf::Elf;
 use crate::{Errno, Machine};
 
 pub const JUMP_LEN: u64 = 6;
-/// Of a relocation, and of a symbol.
-pub const ENTRY_LEN: u64 = 24;
+/// Of a relocation.
+const ENTRY_LEN: u64 = 24;
 /// Bounds on what a malformed file can make us read.
 const MOST_DYNAMIC_ENTRIES: u64 = 4096;
 const MOST_RELOCATIONS: u64 = 1 << 16;
@@ -37,6 +37,10 @@ impl Dynamic {
         Ok(Dynamic(entries))
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.len() as u64
+    }
+
     /// Zero if there is no such entry.
     pub fn value(&self, tag: i64) -> u64 {
         self.0.iter().find(|entry| entry.0 == tag).map_or(0, |entry| entry.1)
@@ -55,7 +59,7 @@ pub fn find(machine: &mut dyn Machine, elf: &Elf, bias: u64) -> Result<Vec<Impor
     let Some(dynamic) = elf.dynamic.filter(|_| elf.interpreter.is_some()) else {
         return Ok(Vec::new());
     };
-    let dynamic = Dynamic::read(machine, dynamic + bias)?;
+    let dynamic = Dynamic::read(machine, dynamic.start + bias)?;
     let value = |tag| dynamic.value(tag);
     let table = |tag| Addr(value(tag)) + bias;
     let is_read_only = value(abi::DT_FLAGS) & abi::DF_BIND_NOW as u64 != 0

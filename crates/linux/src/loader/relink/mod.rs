@@ -4,22 +4,22 @@
 //! - Every call into a library reads a *jump slot*, and linkers put those in the same page as the
 //!   first global variables. If one of those is a lock or a counter, each store to it stops every
 //!   library call on every other node. So the slots move to a page of their own.
-//! - `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
-//!   a table that everybody reads. So large blocks are padded: see [`padding`].
+//! - glibc's `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
+//!   a table that everybody reads. So ours takes its place: see [`allocator`].
 //!
 //! A third change only makes system calls cheaper: see [`calls`].
 //!
 //! A slot is reached through its stub and its relocation, so those are rewritten. A program that
 //! discards its own code gets the old stubs back from the file, so each old slot leads to the new.
 
+mod allocator;
 mod calls;
 mod glibc;
 mod imports;
-mod padding;
 
+pub(crate) use allocator::{add_allocator, expect_glibc};
 pub(crate) use calls::{leave_detour, shorten_calls};
 use imports::{Import, JUMP_LEN, jump_via};
-pub(crate) use padding::wrap_allocator;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};
 
@@ -31,11 +31,11 @@ const WORD: u64 = 8;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Relink {
     pub move_jump_slots: bool,
-    pub pad_allocations: bool,
+    pub add_allocator: bool,
 }
 
 impl Relink {
-    pub const ALL: Relink = Relink { move_jump_slots: true, pad_allocations: true };
+    pub const ALL: Relink = Relink { move_jump_slots: true, add_allocator: true };
 
     /// Changes a program that has just been mapped, and returns where it now ends.
     pub(super) fn apply(

@@ -3,6 +3,7 @@
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 
+use tessellate_allocator as allocator;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
 use tessellate_types::Tid;
@@ -44,6 +45,7 @@ impl Request<'_> {
         let names: Vec<&str> = path.split('/').skip(1).collect();
         let (process, thread) = (self.caller.process.0, self.caller.thread.0);
         Ok(Some(match names[..] {
+            _ if path == allocator::PATH => Node::text(|_| Ok(allocator::LIBRARY)),
             ["proc", "cpuinfo"] => Node::text(|request| Ok(cpu::cpuinfo(&request.job.cluster))),
             ["proc", "meminfo"] => Node::text(|request| Ok(machine::meminfo(request.job))),
             ["proc", "stat"] => Node::text(|request| Ok(machine::stat(request.job))),

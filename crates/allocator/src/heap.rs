@@ -1,0 +1,238 @@
+//! A heap: an arena that any thread may lock, and a cache and an outbox that only its own thread uses.
+//!
+//! An arena's lock is taken before its inbox's, and no thread holds the locks of two heaps.
+
+use core::cell::Cell;
+use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use core::sync::atomic::{AtomicU16, AtomicU64};
+
+use crate::arena::{Arena, invalid};
+use crate::classes::{CLASSES, Class, MOST_CACHED};
+use crate::layout::{self, HeapId, Label, OwnPage, Segment};
+use crate::lock::Lock;
+use crate::remote::{Inbox, Outbox};
+
+/// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
+const LEFT_IN_OUTBOX: usize = 1 << 20;
+
+/// In a forked child, the first heap that is its own. Any of the parent's may have been locked or
+/// half changed, so the child leaves them alone, and the blocks that it frees there are not reused.
+static FIRST_AFTER_FORK: OwnPage<AtomicU16> = OwnPage(AtomicU16::new(0));
+
+/// Freed blocks of one class, the latest last.
+#[repr(C)]
+struct Cache {
+    len: Cell<usize>,
+    blocks: [Cell<usize>; MOST_CACHED],
+}
+
+#[repr(C)]
+pub struct Heap {
+    caches: [Cache; CLASSES],
+    /// Counts the threads that have had it.
+    generation: Cell<u8>,
+    id: Cell<HeapId>,
+    /// Where its thread was when it took the heap.
+    node: Cell<usize>,
+    next_in_pool: AtomicU16,
+    arena: Lock<Arena>,
+    outbox: Outbox,
+}
+
+const _: () = assert!(size_of::<Heap>() <= layout::HEAP_ROOM);
+const _: () = assert!(size_of::<Inbox>() <= layout::INBOX_ROOM);
+
+impl HeapId {
+    pub fn heap(self) -> &'static Heap {
+        // SAFETY: a claimed heap is mapped for good, is used for nothing else, and is valid as zeroes.
+        unsafe { &*((self.start() + layout::HEAP_AT) as *const Heap) }
+    }
+
+    fn inbox(self) -> &'static Inbox {
+        // SAFETY: as above.
+        unsafe { &*((self.start() + layout::INBOX_AT) as *const Inbox) }
+    }
+
+    pub fn is_usable(self) -> bool {
+        self.0 >= FIRST_AFTER_FORK.0.load(Relaxed)
+    }
+
+    pub fn all_usable() -> impl Iterator<Item = HeapId> {
+        (HeapId::FIRST.0..HeapId::next().0).map(HeapId).filter(|id| id.is_usable())
+    }
+}
+
+pub fn on_fork_in_child() {
+    FIRST_AFTER_FORK.0.store(HeapId::next().0, Relaxed);
+}
+
+/// The runtime cannot undo a discard, so a forked child may make none.
+fn may_discard() -> bool {
+    FIRST_AFTER_FORK.0.load(Relaxed) == 0
+}
+
+/// What any thread may do.
+impl Heap {
+    pub fn with_arena<R>(&'static self, work: impl FnOnce(&'static Arena) -> R) -> R {
+        self.arena.with(|arena| {
+            let result = work(arena);
+            if let Some(kept_pages) = arena.runs.surplus().filter(|_| may_discard()) {
+                arena.runs.discard_down_to(kept_pages);
+            }
+            result
+        })
+    }
+
+    pub fn take_small(&'static self, class: Class, into: &[Cell<usize>]) -> usize {
+        self.with_arena(|arena| {
+            if !arena.has_room_for(class) {
+                collect(arena);
+            }
+            arena.take_small(class, into)
+        })
+    }
+
+    /// Gives back what memory it can.
+    pub fn trim(&'static self) {
+        self.with_arena(|arena| {
+            collect(arena);
+            arena.runs.discard_down_to(if may_discard() { 0 } else { usize::MAX });
+        });
+    }
+}
+
+pub fn collect(arena: &'static Arena) {
+    arena.id.get().inbox().drain(|block| arena.free(block));
+}
+
+/// Returns blocks to their owner. If its inbox is full, this thread does the owner's work.
+pub fn send(Label { owner, tier }: Label, blocks: &[usize]) {
+    if owner.is_usable() && !owner.inbox().post(tier, blocks) {
+        owner.heap().with_arena(|arena| {
+            collect(arena);
+            blocks.iter().for_each(|&block| arena.free(block));
+        });
+    }
+}
+
+/// What only the heap's own thread may do.
+impl Heap {
+    /// An idle heap whose pages are on this node, or else a new one.
+    pub fn adopt(node: usize) -> Option<&'static Heap> {
+        let pool = layout::pool(node)?;
+        let idle = core::iter::from_fn(|| pop(pool)).find(|id| id.is_usable());
+        let id = idle.or_else(HeapId::claim)?;
+        let heap = id.heap();
+        heap.node.set(node);
+        if idle.is_none() {
+            heap.id.set(id);
+            heap.with_arena(|arena| arena.begin(id));
+        }
+        Some(heap)
+    }
+
+    /// It goes back to the pool that it came from, so that no pool outgrows its node's threads.
+    pub fn retire(&'static self, node: usize) {
+        self.outbox.flush_over(LEFT_IN_OUTBOX, send);
+        self.empty_caches();
+        self.generation.set(self.with_arena(Arena::on_exit));
+        if node != self.node.get() {
+            // The next thread would fetch these pages only to overwrite them.
+            self.trim();
+        }
+        push(layout::pool(self.node.get()).expect("it came from there"), self.id.get());
+    }
+
+    pub fn id(&self) -> HeapId {
+        self.id.get()
+    }
+
+    #[inline]
+    pub fn take_cached(&self, class: Class) -> Option<usize> {
+        let cache = &self.caches[class.index()];
+        let top = cache.len.get().wrapping_sub(1);
+        let block = cache.blocks.get(top)?.get();
+        cache.len.set(top);
+        Some(block)
+    }
+
+    pub fn refill(&'static self, class: Class) {
+        let cache = &self.caches[class.index()];
+        let half = &cache.blocks[..usize::from(class.shape().cached).div_ceil(2)];
+        let count = self.take_small(class, half);
+        (0..count / 2).for_each(|index| half[index].swap(&half[count - 1 - index]));
+        cache.len.set(count);
+    }
+
+    /// `segment` is this heap's.
+    #[inline]
+    pub fn free_own(&'static self, segment: Segment, block: usize) {
+        let entry = segment.entry_at(block);
+        let class = entry.class;
+        if !(1..CLASSES).contains(&class.index()) || entry.generation != self.generation.get() {
+            return self.free_uncached(block);
+        }
+        let cache = &self.caches[class.index()];
+        let len = cache.len.get();
+        if cache.blocks.get(len.wrapping_sub(1)).is_some_and(|top| top.get() == block) {
+            invalid();
+        }
+        match cache.blocks.get(len).filter(|_| len < class.shape().cached.into()) {
+            Some(slot) => {
+                slot.set(block);
+                cache.len.set(len + 1);
+            }
+            None => self.spill(cache, block),
+        }
+    }
+
+    #[inline]
+    pub fn free_remote(&self, label: Label, block: usize) {
+        self.outbox.add(label, block, send);
+    }
+
+    pub fn empty_caches(&'static self) {
+        self.with_arena(|arena| {
+            for cache in Class::all().map(|class| &self.caches[class.index()]) {
+                if cache.len.get() > 0 {
+                    cache.blocks[..cache.len.take()].iter().for_each(|it| arena.free(it.get()));
+                }
+            }
+        });
+    }
+
+    #[inline(never)]
+    fn free_uncached(&'static self, block: usize) {
+        self.with_arena(|arena| arena.free(block));
+    }
+
+    /// Makes room for `block`, by giving the older half of a full cache to the arena.
+    #[inline(never)]
+    fn spill(&'static self, cache: &Cache, block: usize) {
+        let (old, kept) = cache.blocks[..cache.len.get()].split_at(cache.len.get().div_ceil(2));
+        self.with_arena(|arena| old.iter().for_each(|block| arena.free(block.get())));
+        old.iter().zip(kept).for_each(|(to, from)| to.set(from.get()));
+        cache.blocks[kept.len()].set(block);
+        cache.len.set(kept.len() + 1);
+    }
+}
+
+// A pool has no lock, which a forked child might find held. Its head is a heap's id, under a count of
+// the changes so far.
+
+fn with_top(head: u64, id: u16) -> u64 {
+    (head | 0xffff) + 1 + u64::from(id)
+}
+
+fn push(pool: &AtomicU64, id: HeapId) {
+    let _ = pool.fetch_update(Release, Relaxed, |head| {
+        id.heap().next_in_pool.store(head as u16, Relaxed);
+        Some(with_top(head, id.0))
+    });
+}
+
+fn pop(pool: &AtomicU64) -> Option<HeapId> {
+    let top = |head: u64| Some(HeapId(head as u16)).filter(|id| id.0 != 0);
+    let rest = |head| Some(with_top(head, top(head)?.heap().next_in_pool.load(Relaxed)));
+    top(pool.fetch_update(Acquire, Acquire, rest).ok()?)
+}

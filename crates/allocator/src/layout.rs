@@ -1,0 +1,275 @@
+//! Where everything is. One mapping, made at the start, holds all but the huge blocks. So growing a
+//! heap needs no call, and a node learns its rights to all the heaps at once.
+//!
+//! ```text
+//! the mapping  | pools | heap 1 | heap 2 | ... 4 TiB | further segments ... 4 TiB |
+//! a heap       | a segment for each tier |
+//! a segment    | label, inbox | heap | page table | descriptors | pages ... 64 MiB |
+//! ```
+//!
+//! The owner and tier of a heap's first segments follow from the address. Further ones have a label,
+//! which never changes. Every record is valid when it is all zeroes, so none needs setting up.
+
+use core::cell::Cell;
+use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use core::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+
+use crate::PAGE;
+use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB};
+use crate::system::{self, Commit};
+
+/// The runtime prefetches within these, so records that different threads write are in different ones.
+const EXTENT: usize = 256 << 10;
+const SEGMENT: usize = 64 << 20;
+pub const SEGMENT_PAGES: usize = SEGMENT / PAGE;
+pub const TIERS: usize = 4;
+const HEAP_SPAN: usize = TIERS * SEGMENT;
+const HALF: usize = 4 << 40;
+const HEAPS: usize = HALF / HEAP_SPAN;
+
+pub const INBOX_AT: usize = PAGE;
+pub const INBOX_ROOM: usize = EXTENT - INBOX_AT;
+pub const HEAP_AT: usize = EXTENT;
+pub const HEAP_ROOM: usize = 2 * EXTENT;
+const TABLE_AT: usize = HEAP_AT + HEAP_ROOM;
+const DESCRIPTORS_AT: usize = TABLE_AT + SEGMENT_PAGES * size_of::<AtomicU32>();
+pub const FIRST_PAGE: usize =
+    (DESCRIPTORS_AT + SEGMENT_PAGES * size_of::<Run>()).next_multiple_of(EXTENT) / PAGE;
+
+/// Blocks of very different sizes never share a segment. So a freed address tells roughly how much
+/// memory is at stake, and small blocks that live long do not break up the room for large ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Tier(u8);
+
+impl Tier {
+    const LARGEST: [usize; TIERS] = [1 << 10, LARGEST_SMALL, 1 << 20, LARGEST_RUN];
+    pub const LAST: Tier = Tier(TIERS as u8 - 1);
+
+    pub fn of(size: usize) -> Tier {
+        Tier(Tier::LARGEST[..TIERS - 1].iter().filter(|&&largest| size > largest).count() as u8)
+    }
+
+    pub fn all() -> impl Iterator<Item = Tier> {
+        (0..TIERS as u8).map(Tier)
+    }
+
+    pub fn index(self) -> usize {
+        usize::from(self.0) % TIERS
+    }
+
+    pub fn largest(self) -> usize {
+        Tier::LARGEST[self.index()]
+    }
+}
+
+/// Two fit in a segment.
+pub const LARGEST_RUN: usize = (SEGMENT_PAGES - FIRST_PAGE) / 2 * PAGE;
+
+#[repr(align(4096))]
+pub struct OwnPage<T>(pub T);
+
+static BASE: OwnPage<AtomicUsize> = OwnPage(AtomicUsize::new(0));
+/// How many heaps there are, and how many further segments.
+static CLAIMED: OwnPage<[AtomicUsize; 2]> = OwnPage([const { AtomicUsize::new(0) }; 2]);
+
+fn base() -> Option<usize> {
+    if BASE.0.load(Acquire) == 0 {
+        let len = 2 * HALF + HEAP_SPAN;
+        let start = system::map(len, Commit::Unchecked)?;
+        let base = (start + 1).next_multiple_of(HEAP_SPAN);
+        // A gap is left below. Without it, a stack there would seem to reach to the end of the heaps.
+        let is_first = BASE.0.compare_exchange(0, base, AcqRel, Acquire).is_ok();
+        // SAFETY: nothing knows of that part, nor of any of it if another thread was first.
+        unsafe { system::unmap(start, if is_first { base - start } else { len }) };
+    }
+    Some(BASE.0.load(Relaxed))
+}
+
+fn claim(counter: &AtomicUsize, most: usize) -> Option<usize> {
+    counter.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1)).ok()
+}
+
+/// The head of a node's list of idle heaps.
+pub fn pool(node: usize) -> Option<&'static AtomicU64> {
+    // SAFETY: the place of heap 0 is mapped, and holds nothing else.
+    Some(unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const AtomicU64) })
+}
+
+/// Counted from one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HeapId(pub u16);
+
+impl HeapId {
+    pub const FIRST: HeapId = HeapId(1);
+
+    pub fn claim() -> Option<HeapId> {
+        base().and(claim(&CLAIMED.0[0], HEAPS - 1)).map(|before| HeapId(before as u16 + 1))
+    }
+
+    /// The one that will be claimed next.
+    pub fn next() -> HeapId {
+        HeapId(CLAIMED.0[0].load(Relaxed) as u16 + 1)
+    }
+
+    pub fn segment(self, tier: Tier) -> Segment {
+        Segment(BASE.0.load(Relaxed) + usize::from(self.0) * HEAP_SPAN + tier.index() * SEGMENT)
+    }
+
+    pub fn start(self) -> usize {
+        self.segment(Tier(0)).0
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Label {
+    pub owner: HeapId,
+    pub tier: Tier,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Segment(usize);
+
+impl Segment {
+    pub fn claim(label: Label) -> Option<Segment> {
+        let start = base()? + HALF + claim(&CLAIMED.0[1], HALF / SEGMENT)? * SEGMENT;
+        // SAFETY: it is mapped, and no other thread knows of it yet.
+        unsafe { (start as *mut Label).write(label) };
+        Some(Segment(start))
+    }
+
+    #[inline]
+    pub fn of(addr: usize) -> Option<Segment> {
+        let base = BASE.0.load(Relaxed);
+        (addr.wrapping_sub(base) < 2 * HALF && base != 0).then_some(Segment(addr & !(SEGMENT - 1)))
+    }
+
+    /// As [`Segment::of`], but only among the first segments of the heap that `record` is in.
+    #[inline]
+    pub fn beside<T>(record: &'static T, addr: usize) -> Option<Segment> {
+        ((&raw const *record as usize ^ addr) < HEAP_SPAN).then_some(Segment(addr & !(SEGMENT - 1)))
+    }
+
+    #[inline]
+    pub fn label(self) -> Label {
+        match self.0 - BASE.0.load(Relaxed) {
+            at @ ..HALF => Label {
+                owner: HeapId((at / HEAP_SPAN) as u16),
+                tier: Tier((at / SEGMENT % TIERS) as u8),
+            },
+            // SAFETY: it is mapped, and was written before any of the segment's blocks were given out.
+            _ => unsafe { *(self.0 as *const Label) },
+        }
+    }
+
+    fn table(self) -> &'static [AtomicU32; SEGMENT_PAGES] {
+        // SAFETY: it is mapped for good, and is used for nothing else.
+        unsafe { &*((self.0 + TABLE_AT) as *const _) }
+    }
+
+    /// Only the holder of the owner's lock may use one, except to read the size of a block in use.
+    pub fn descriptor(self, index: u16) -> &'static Run {
+        // SAFETY: as for the table.
+        let all: &[Run; SEGMENT_PAGES] = unsafe { &*((self.0 + DESCRIPTORS_AT) as *const _) };
+        &all[usize::from(index)]
+    }
+
+    #[inline]
+    pub fn entry(self, page: usize) -> Entry {
+        let [low, high, class, generation] = self.table()[page].load(Relaxed).to_le_bytes();
+        Entry { descriptor: u16::from_le_bytes([low, high]), class: Class(class), generation }
+    }
+
+    #[inline]
+    pub fn entry_at(self, addr: usize) -> Entry {
+        self.entry(addr / PAGE % SEGMENT_PAGES)
+    }
+
+    pub fn run_at(self, addr: usize) -> &'static Run {
+        self.descriptor(self.entry_at(addr).descriptor)
+    }
+}
+
+/// What the page table says of each page of a slab, and of the first and last page of any other run.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub descriptor: u16,
+    /// Zero unless it is a slab.
+    pub class: Class,
+    /// Which of the heap's threads opened the slab.
+    pub generation: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Use {
+    /// The descriptor describes nothing.
+    Spare = 0,
+    /// Free, and all zeroes.
+    Clean,
+    /// Free, and may have content.
+    Dirty,
+    Block,
+    Slab,
+    /// A slab that gives out only one of its blocks.
+    Apart,
+}
+
+pub type Link = Cell<Option<&'static Run>>;
+
+/// The descriptor of some pages in a row.
+#[repr(C, align(64))]
+pub struct Run {
+    pub next: Link,
+    /// The link that leads here, while it is in a list.
+    pub from: Cell<Option<&'static Link>>,
+    pub first: Cell<u16>,
+    pub pages: Cell<u16>,
+    pub usage: Cell<Use>,
+    /// Of a slab: how many of its blocks are given out, and which are not.
+    pub given: Cell<u16>,
+    pub vacant: [Cell<u64>; MOST_IN_SLAB / 64],
+}
+
+impl Run {
+    pub fn segment(&self) -> Segment {
+        Segment(&raw const *self as usize & !(SEGMENT - 1))
+    }
+
+    pub fn index(&self) -> u16 {
+        ((&raw const *self as usize % SEGMENT - DESCRIPTORS_AT) / size_of::<Run>()) as u16
+    }
+
+    pub fn first(&self) -> usize {
+        self.first.get().into()
+    }
+
+    pub fn pages(&self) -> usize {
+        self.pages.get().into()
+    }
+
+    pub fn start(&self) -> usize {
+        self.segment().0 + self.first() * PAGE
+    }
+
+    /// Makes the page table lead here from these of its pages.
+    pub fn enter(&self, pages: impl IntoIterator<Item = usize>, class: Class, generation: u8) {
+        let [low, high] = self.index().to_le_bytes();
+        let entry = u32::from_le_bytes([low, high, class.0, generation]);
+        let table = &self.segment().table()[self.first()..];
+        pages.into_iter().for_each(|page| table[page].store(entry, Relaxed));
+    }
+
+    pub fn push_on(&'static self, list: &'static Link) {
+        self.next.set(list.replace(Some(self)));
+        self.from.set(Some(list));
+        self.next.get().inspect(|next| next.from.set(Some(&self.next)));
+    }
+
+    /// Does nothing if it is in no list.
+    pub fn unlink(&self) {
+        if let Some(from) = self.from.take() {
+            from.set(self.next.get());
+            self.next.get().inspect(|next| next.from.set(Some(from)));
+        }
+    }
+}

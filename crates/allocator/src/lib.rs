@@ -1,0 +1,45 @@
+//! The `malloc` that a guest gets in place of glibc's. Nodes share memory a page at a time, and a
+//! page that is elsewhere costs as much as ten thousand calls, so it is laid out to avoid those.
+//!
+//! - Each thread has a [heap](heap), at addresses of its own. No page holds the blocks or the records
+//!   of two heaps, and a block's address says whose it is ([`layout`]).
+//! - All records are out of line, so neither `malloc` nor `free` touches a block's page.
+//! - A thread that frees another's blocks notes them in its own pages, and hands them over in
+//!   batches ([`remote`]).
+//! - Small blocks are cut from slabs ([`arena`]). A thread that makes others gets a page for each of its
+//!   first blocks, which may be its workers' records. A new thread is not given the spare room in an old one's slabs.
+//! - Slabs and larger blocks are runs of pages ([`runs`]), and the largest are mappings ([`huge`]).
+//!
+//! All of its state is guest memory, so checkpoints and migration need nothing from it. It also
+//! runs natively, under `LD_PRELOAD`. The build script compiles it as a shared library, with
+//! `cfg(guest)`; the runtime uses only the constants below.
+
+#![cfg_attr(not(test), no_std)]
+#![allow(unsafe_code)]
+
+mod arena;
+mod blocks;
+mod classes;
+mod heap;
+mod huge;
+pub mod interface;
+mod layout;
+mod limits;
+mod lock;
+mod remote;
+mod runs;
+mod system;
+mod thread;
+
+/// The shared library.
+#[cfg(not(guest))]
+pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/allocator.so"));
+
+/// Where the guest finds it.
+pub const PATH: &str = "/proc/tessellate-allocator.so";
+
+/// An option of `prctl` that only the runtime has. It returns the caller's node. Its argument is
+/// null, or a word that is from then on set to zero whenever the caller makes a thread.
+pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
+
+const PAGE: usize = 4096;

@@ -1,0 +1,39 @@
+//! How much memory may be spent to avoid misses and calls, on a machine of this size.
+
+use core::sync::atomic::AtomicUsize;
+use core::sync::atomic::Ordering::Relaxed;
+
+use crate::layout::{HeapId, OwnPage};
+use crate::{PAGE, system};
+
+static CPUS_AND_PAGES: OwnPage<[AtomicUsize; 2]> = OwnPage([const { AtomicUsize::new(0) }; 2]);
+
+pub fn measure_machine() {
+    CPUS_AND_PAGES.0[0].store(system::count_cpus(), Relaxed);
+    CPUS_AND_PAGES.0[1].store(system::memory_bytes() / PAGE, Relaxed);
+}
+
+fn cpus() -> usize {
+    CPUS_AND_PAGES.0[0].load(Relaxed)
+}
+
+fn pages() -> usize {
+    CPUS_AND_PAGES.0[1].load(Relaxed)
+}
+
+/// How many blocks of one class a heap may have credit to set apart. Programs start about as many
+/// workers as they see CPUs, and make several records for each.
+pub fn apart_blocks() -> u16 {
+    (32 * cpus()).clamp(256, 4096) as u16
+}
+
+/// How many pages a heap may use for them.
+pub fn apart_pages() -> usize {
+    pages() / 256
+}
+
+/// The most free pages that a heap keeps. It is as much as glibc will leave at the top of an arena,
+/// unless there are too many heaps for that.
+pub fn kept_pages(heap: HeapId) -> usize {
+    ((64 << 20) / PAGE).min(pages() / 16 / cpus().max(heap.0.into()))
+}

@@ -1,0 +1,256 @@
+//! A heap's free pages, in runs that are split to fit and joined when they meet.
+//!
+//! Dirty pages are reused first. Discarding them costs round trips, so some are kept: more, each
+//! time that the heap finds it has given back pages which it needed again.
+
+use core::cell::Cell;
+use core::iter::successors;
+
+use crate::classes::Class;
+use crate::layout::{
+    FIRST_PAGE, HeapId, Label, Link, Run, SEGMENT_PAGES, Segment, TIERS, Tier, Use,
+};
+use crate::{PAGE, system};
+
+const LEAST_KEPT_PAGES: usize = (1 << 20) / PAGE;
+/// A shorter run is not worth a call.
+const LEAST_DISCARDED_PAGES: usize = 32;
+/// How many runs of about the right size are tried, before a larger one is split.
+const TRIES: usize = 4;
+
+/// Free runs, by size: four lists for each doubling.
+struct Bins {
+    lists: [Link; 64],
+    occupied: Cell<u64>,
+}
+
+fn bin(pages: usize) -> usize {
+    let shift = (pages | 4).ilog2() as usize - 2;
+    4 * shift + (pages >> shift)
+}
+
+impl Bins {
+    fn insert(&'static self, run: &'static Run) {
+        run.push_on(&self.lists[bin(run.pages())]);
+        self.occupied.update(|bins| bins | 1 << bin(run.pages()));
+    }
+
+    fn remove(&self, run: &Run) {
+        run.unlink();
+        if self.lists[bin(run.pages())].get().is_none() {
+            self.occupied.update(|bins| bins & !(1 << bin(run.pages())));
+        }
+    }
+
+    fn find(&self, pages: usize) -> Option<&'static Run> {
+        let similar = successors(self.lists[bin(pages)].get(), |run| run.next.get());
+        let larger = self.occupied.get() & !1 << bin(pages);
+        let smallest_larger = || self.lists.get(larger.trailing_zeros() as usize)?.get();
+        similar.take(TRIES).find(|run| run.pages() >= pages).or_else(smallest_larger)
+    }
+
+    fn largest(&self) -> Option<&'static Run> {
+        self.lists[self.occupied.get().checked_ilog2()? as usize].get()
+    }
+}
+
+struct TierRuns {
+    clean: Bins,
+    dirty: Bins,
+    has_segment: Cell<bool>,
+}
+
+pub struct Runs {
+    tiers: [TierRuns; TIERS],
+    pub used_pages: Cell<usize>,
+    pub dirty_pages: Cell<usize>,
+    /// Discarded pages that clean ones have not yet replaced, and those that they have.
+    discarded_pages: Cell<usize>,
+    regretted_pages: Cell<usize>,
+    pub most_kept_pages: Cell<usize>,
+}
+
+impl Runs {
+    /// A run in use, and how many pages at its start may have content.
+    pub fn take(&'static self, label: Label, pages: usize) -> Option<(&'static Run, usize)> {
+        let tier = &self.tiers[label.tier.index()];
+        let run = match tier.dirty.find(pages) {
+            Some(run) => run,
+            None => {
+                let clean = tier.clean.find(pages).or_else(|| self.add_segment(label))?;
+                before(clean).filter(|run| run.usage.get() == Use::Dirty).unwrap_or(clean)
+            }
+        };
+        let is_dirty = run.usage.get() == Use::Dirty;
+        self.seize(label.tier, run, pages.min(run.pages()));
+        let dirty_pages = if is_dirty { run.pages() } else { 0 };
+        assert!(self.grow(run, pages));
+        Some((run, dirty_pages))
+    }
+
+    /// Extends a run in use over the free pages that follow it, if there are enough.
+    pub fn grow(&'static self, run: &'static Run, pages: usize) -> bool {
+        let is_free = |run: &&Run| matches!(run.usage.get(), Use::Clean | Use::Dirty);
+        let mut room = 0;
+        let mut onward = successors(Some(run), |run| after(run).filter(is_free));
+        if !onward.any(|run| {
+            room += run.pages();
+            room >= pages
+        }) {
+            return false;
+        }
+        while let Some(next) = after(run).filter(|_| run.pages() < pages) {
+            self.seize(run.segment().label().tier, next, next.pages().min(pages - run.pages()));
+            join(run, next);
+        }
+        true
+    }
+
+    /// Frees all but `pages` pages of a run in use, from `skipped` pages on. Only the first
+    /// `dirty_pages` of it may have content.
+    pub fn trim(
+        &'static self,
+        mut run: &'static Run,
+        skipped: usize,
+        pages: usize,
+        dirty_pages: usize,
+    ) -> &'static Run {
+        let usage = |page| if page < dirty_pages { Use::Dirty } else { Use::Clean };
+        if skipped + pages < run.pages() {
+            self.give_back(split(run, skipped + pages), usage(skipped + pages));
+        }
+        if skipped > 0 {
+            let front = run;
+            run = split(front, skipped);
+            self.give_back(front, usage(0));
+        }
+        run
+    }
+
+    pub fn give_back(&'static self, run: &'static Run, usage: Use) {
+        self.used_pages.update(|pages| pages - run.pages());
+        self.insert(run.segment().label().tier, run, usage);
+    }
+
+    /// If more dirty pages are kept than the heap's size and history justify, how many to go down to.
+    pub fn surplus(&self) -> Option<usize> {
+        let learned =
+            (LEAST_KEPT_PAGES + 2 * self.regretted_pages.get()).min(self.most_kept_pages.get());
+        let allowed = learned + self.used_pages.get() / 32;
+        (self.dirty_pages.get() > allowed).then_some(allowed / 2)
+    }
+
+    /// Discards the longest dirty runs, until only `kept_pages` are left or the rest are short.
+    pub fn discard_down_to(&'static self, kept_pages: usize) {
+        while self.dirty_pages.get() > kept_pages
+            && let Some(run) =
+                self.tiers.iter().filter_map(|it| it.dirty.largest()).max_by_key(|run| run.pages())
+            && run.pages() >= LEAST_DISCARDED_PAGES
+            // SAFETY: the run is free.
+            && unsafe { system::discard(run.start(), run.pages() * PAGE) }
+        {
+            let tier = run.segment().label().tier;
+            self.discarded_pages.update(|pages| pages + run.pages());
+            self.remove(tier, run);
+            self.insert(tier, run, Use::Clean);
+        }
+    }
+
+    /// Puts the start of a free run to use.
+    fn seize(&'static self, tier: Tier, run: &'static Run, pages: usize) {
+        self.remove(tier, run);
+        let usage = run.usage.replace(Use::Block);
+        if pages < run.pages() {
+            self.insert(tier, split(run, pages), usage);
+        }
+        self.used_pages.update(|used| used + pages);
+        if usage == Use::Clean {
+            let again = pages.min(self.discarded_pages.get());
+            self.discarded_pages.update(|pages| pages - again);
+            self.regretted_pages.update(|pages| pages + again);
+        }
+    }
+
+    fn bins(&'static self, tier: Tier, run: &Run) -> &'static Bins {
+        let tier = &self.tiers[tier.index()];
+        if run.usage.get() == Use::Dirty { &tier.dirty } else { &tier.clean }
+    }
+
+    fn remove(&'static self, tier: Tier, run: &Run) {
+        self.bins(tier, run).remove(run);
+        if run.usage.get() == Use::Dirty {
+            self.dirty_pages.update(|pages| pages - run.pages());
+        }
+    }
+
+    fn insert(&'static self, tier: Tier, mut run: &'static Run, usage: Use) {
+        let is_alike = |other: &&Run| other.usage.get() == usage;
+        run.usage.set(usage);
+        if let Some(next) = after(run).filter(is_alike) {
+            self.remove(tier, next);
+            join(run, next);
+        }
+        if let Some(previous) = before(run).filter(is_alike) {
+            self.remove(tier, previous);
+            join(previous, run);
+            run = previous;
+        }
+        self.bins(tier, run).insert(run);
+        if usage == Use::Dirty {
+            self.dirty_pages.update(|pages| pages + run.pages());
+        }
+    }
+
+    fn add_segment(&'static self, label: Label) -> Option<&'static Run> {
+        let segment = match self.tiers[label.tier.index()].has_segment.replace(true) {
+            true => Segment::claim(label)?,
+            false => HeapId::segment(label.owner, label.tier),
+        };
+        let run = describe(segment, FIRST_PAGE, SEGMENT_PAGES - FIRST_PAGE);
+        self.insert(label.tier, run, Use::Clean);
+        Some(run)
+    }
+}
+
+fn before(run: &Run) -> Option<&'static Run> {
+    let segment = run.segment();
+    (run.first() > FIRST_PAGE)
+        .then(|| segment.descriptor(segment.entry(run.first() - 1).descriptor))
+}
+
+fn after(run: &Run) -> Option<&'static Run> {
+    let (segment, end) = (run.segment(), run.first() + run.pages());
+    (end < SEGMENT_PAGES).then(|| segment.descriptor(segment.entry(end).descriptor))
+}
+
+/// Descriptor 0 describes nothing. It leads the list of spare ones, and counts those ever used.
+fn describe(segment: Segment, first: usize, pages: usize) -> &'static Run {
+    let head = segment.descriptor(0);
+    let run =
+        head.next.get().inspect(|spare| head.next.set(spare.next.get())).unwrap_or_else(|| {
+            head.given.update(|count| count + 1);
+            segment.descriptor(head.given.get())
+        });
+    run.first.set(first as u16);
+    resize(run, pages);
+    run
+}
+
+fn resize(run: &Run, pages: usize) {
+    run.pages.set(pages as u16);
+    run.enter([0, pages - 1], Class(0), 0);
+}
+
+/// Returns what follows the first `pages`.
+fn split(run: &'static Run, pages: usize) -> &'static Run {
+    let rest = describe(run.segment(), run.first() + pages, run.pages() - pages);
+    rest.usage.set(run.usage.get());
+    resize(run, pages);
+    rest
+}
+
+fn join(run: &Run, next: &'static Run) {
+    resize(run, run.pages() + next.pages());
+    next.usage.set(Use::Spare);
+    next.next.set(run.segment().descriptor(0).next.replace(Some(next)));
+}

@@ -1,0 +1,171 @@
+//! Which heap a thread has, from its first call until it exits.
+
+use core::arch::{asm, global_asm};
+use core::cell::Cell;
+use core::ffi::c_int;
+use core::mem::transmute;
+use core::sync::atomic::AtomicUsize;
+use core::sync::atomic::Ordering::{AcqRel, Acquire};
+
+use crate::arena::Arena;
+use crate::heap::{self, Heap};
+use crate::layout::{HeapId, OwnPage};
+use crate::system;
+
+/// glibc frees a little in a thread after its destructors have run. A heap that was taken only for
+/// that would never be returned, so a thread's first few frees take none.
+const FREES_WITHOUT_HEAP: u8 = 4;
+
+#[repr(C)]
+struct Local {
+    /// The heap, unless there is something to do first. The runtime clears it: see [`crate::PR_WATCH_THREAD`].
+    ready: Cell<Option<&'static Heap>>,
+    heap: Cell<Option<&'static Heap>>,
+    only_borrows: Cell<bool>,
+    frees: Cell<u8>,
+}
+
+// Stable Rust has thread-local variables only with `std`, and the general model may call `malloc`.
+global_asm!(
+    ".pushsection .tbss.tessellate_allocator_local, \"awT\", @nobits",
+    ".globl tessellate_allocator_local",
+    ".hidden tessellate_allocator_local",
+    ".balign 8",
+    "tessellate_allocator_local: .zero {size}",
+    ".popsection",
+    size = const size_of::<Local>(),
+);
+
+#[inline]
+fn local() -> &'static Local {
+    let local: *const Local;
+    // SAFETY: it starts as zeroes, and it outlives every call by this thread, to which it is confined.
+    unsafe {
+        asm!("mov {0}, [rip + tessellate_allocator_local@gottpoff]", "add {0}, fs:0", out(reg) local,
+            options(nostack, pure, nomem));
+        &*local
+    }
+}
+
+/// How a thread may use a heap.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Own(&'static Heap),
+    /// Only its arena: the thread is exiting, or no heap was left.
+    Borrowed(&'static Heap),
+}
+
+impl Access {
+    pub fn heap(self) -> &'static Heap {
+        let (Access::Own(heap) | Access::Borrowed(heap)) = self;
+        heap
+    }
+}
+
+#[inline]
+pub fn ready_heap() -> Option<&'static Heap> {
+    local().ready.get()
+}
+
+pub fn access() -> Option<Access> {
+    let local = local();
+    match (local.ready.get(), local.heap.get()) {
+        (Some(heap), _) => Some(Access::Own(heap)),
+        (None, None) => begin(local),
+        (None, Some(heap)) if local.only_borrows.get() => Some(Access::Borrowed(heap)),
+        (None, Some(heap)) => {
+            // It has made a thread. What it allocates next may be for that one, or for the next.
+            heap.empty_caches();
+            heap.with_arena(Arena::on_child);
+            local.ready.set(Some(heap));
+            Some(Access::Own(heap))
+        }
+    }
+}
+
+pub fn heap_for_free() -> Option<&'static Heap> {
+    let local = local();
+    if local.heap.get().is_none() && local.frees.get() < FREES_WITHOUT_HEAP {
+        local.frees.update(|frees| frees + 1);
+        return None;
+    }
+    if let Access::Own(heap) = access()? { Some(heap) } else { None }
+}
+
+#[cold]
+fn begin(local: &'static Local) -> Option<Access> {
+    // SAFETY: zero is `None`, and the word lasts as long as the thread.
+    let node = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
+    let Some(heap) = Heap::adopt(node) else {
+        local.heap.set(Some(HeapId::all_usable().last()?.heap()));
+        local.only_borrows.set(true);
+        return access();
+    };
+    local.heap.set(Some(heap));
+    local.ready.set(Some(heap));
+    if heap.id() != HeapId::FIRST {
+        call_end_at_exit();
+    }
+    Some(Access::Own(heap))
+}
+
+extern "C" fn end(_: usize) {
+    let local = local();
+    local.ready.set(None);
+    if let Some(heap) = local.heap.get().filter(|_| !local.only_borrows.replace(true)) {
+        // SAFETY: null names no word.
+        heap.retire(unsafe { system::watch_thread(0) });
+    }
+}
+
+type KeyCreate = extern "C" fn(&mut u32, extern "C" fn(usize)) -> c_int;
+type SetSpecific = extern "C" fn(u32, usize) -> c_int;
+
+/// A program that makes no thread is left all of its keys.
+fn call_end_at_exit() {
+    static KEY_PLUS_ONE: OwnPage<AtomicUsize> = OwnPage(AtomicUsize::new(0));
+    // SAFETY: those are their types. Before glibc 2.34 they are null in a program without threads.
+    let (create, set) = unsafe {
+        let (create, set): (usize, usize);
+        asm!(".weak pthread_key_create, pthread_setspecific",
+            "mov {}, [rip + pthread_key_create@gotpcrel]", "mov {}, [rip + pthread_setspecific@gotpcrel]",
+            out(reg) create, out(reg) set, options(nostack, pure, nomem));
+        (
+            transmute::<usize, Option<KeyCreate>>(create),
+            transmute::<usize, Option<SetSpecific>>(set),
+        )
+    };
+    let (Some(create), Some(set)) = (create, set) else { return };
+    let mut key = 0;
+    if KEY_PLUS_ONE.0.load(Acquire) == 0 && create(&mut key, end) == 0 {
+        // If two threads race here, one key goes unused.
+        let _ = KEY_PLUS_ONE.0.compare_exchange(0, key as usize + 1, AcqRel, Acquire);
+    }
+    if let Some(key) = KEY_PLUS_ONE.0.load(Acquire).checked_sub(1) {
+        set(key as u32, 1);
+    }
+}
+
+type Handler = Option<extern "C" fn()>;
+
+unsafe extern "C" {
+    safe fn __register_atfork(_: Handler, _: Handler, in_child: Handler, library: usize) -> c_int;
+}
+
+/// It runs before any other library's constructor, so in a child its handler runs before theirs.
+#[cfg_attr(guest, unsafe(link_section = ".init_array"))]
+#[cfg_attr(guest, used)]
+#[cfg_attr(not(guest), expect(dead_code))]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn in_child() {
+        heap::on_fork_in_child();
+        let local = local();
+        local.ready.set(None);
+        local.heap.set(None);
+        local.only_borrows.set(false);
+    }
+    extern "C" fn construct() {
+        __register_atfork(None, None, Some(in_child), 0);
+    }
+    construct
+};

@@ -1,0 +1,70 @@
+//! Runs `patterns.c` natively, with the library preloaded, and with glibc's allocator to compare.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use tessellate_allocator::LIBRARY;
+
+fn run(pattern: &str, is_preloaded: bool) -> Output {
+    let dir = tempfile::tempdir().unwrap();
+    let (program, library) = (dir.path().join("patterns"), dir.path().join("allocator.so"));
+    fs::write(&library, LIBRARY).unwrap();
+    let flags = ["-O2", "-fno-builtin", "-pthread", "tests/patterns.c", "-o"];
+    assert!(Command::new("cc").args(flags).arg(&program).status().unwrap().success());
+    let preload = is_preloaded.then_some(("LD_PRELOAD", library));
+    Command::new(program).arg(pattern).envs(preload).output().unwrap()
+}
+
+fn peak_mib(pattern: &str, is_preloaded: bool) -> f64 {
+    let output = run(pattern, is_preloaded);
+    assert!(output.status.success(), "{pattern}: {output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().parse::<f64>().unwrap() / 1024.0
+}
+
+#[test]
+fn blocks_of_every_kind_keep_their_content_between_threads() {
+    peak_mib("trading", true);
+}
+
+#[test]
+fn a_child_can_allocate_whatever_its_parents_threads_were_doing() {
+    peak_mib("forking", true);
+}
+
+#[test]
+fn thousands_of_threads_and_240_gb_fit() {
+    peak_mib("many_threads", true);
+    peak_mib("sparse_heap", true);
+}
+
+#[test]
+fn a_remote_free_touches_nothing_of_the_owners() {
+    peak_mib("remote_frees", true);
+}
+
+#[test]
+fn a_thread_gets_no_page_with_an_earlier_threads_blocks() {
+    peak_mib("successive_threads", true);
+}
+
+#[test]
+fn passing_blocks_and_passing_threads_do_not_make_the_heap_grow() {
+    for pattern in ["producer_and_consumer", "short_lived_threads"] {
+        let peak = peak_mib(pattern, true);
+        assert!(peak < 32.0, "{pattern}: {peak} MiB");
+    }
+}
+
+#[test]
+fn large_heaps_are_within_15_percent_of_glibcs() {
+    for pattern in ["large_heap", "sleeping_owner", "growing_vectors"] {
+        let (ours, glibc) = (peak_mib(pattern, true), peak_mib(pattern, false));
+        assert!(ours < 1.15 * glibc, "{pattern}: {ours} MiB against {glibc}");
+    }
+}
+
+#[test]
+fn a_double_free_ends_the_program() {
+    let output = run("double_free", true);
+    assert!(!output.status.success() && output.stderr.starts_with(b"free(): double free"));
+}

@@ -1,0 +1,213 @@
+// Ways of using a heap that an allocator can get wrong. Each checks its blocks, and prints its peak memory in KiB.
+#define _GNU_SOURCE
+#include <malloc.h>
+#include <pthread.h>
+#include <sched.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define CHECK(it) ((it) ? (void)0 : (fprintf(stderr, "line %d: %s\n", __LINE__, #it), exit(1)))
+#define FOR(i, count) for (long i = 0; i < (long)(count); i++)
+#define MIB (1L << 20)
+
+static void together(long count, void *(*body)(void *)) {
+    static pthread_t threads[4096];
+    pthread_attr_t small;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, 256 << 10);
+    FOR(i, count) CHECK(!pthread_create(&threads[i], &small, body, (void *)i));
+    FOR(i, count) pthread_join(threads[i], NULL);
+}
+
+static size_t any_size(unsigned *seed, int most_bits) {
+    int bits = 4 + rand_r(seed) % (most_bits - 3);
+    return 8 + rand_r(seed) % (1 << (rand_r(seed) % 8 ? bits / 2 + 2 : bits));
+}
+
+static void *touched(size_t size) { return memset(malloc(size), 1, size); }
+
+// Marks are in the first word, and every 500 bytes after it.
+static size_t *mark(size_t *block, size_t size) {
+    for (size_t at = 8; at < size; at += 500) ((char *)block)[at] = size | 1;
+    return *block = size, block;
+}
+
+static void check_marks(size_t *block, size_t size, char mark) {
+    for (size_t at = 8; at < size; at += 500) CHECK(((char *)block)[at] == mark);
+}
+
+static size_t *_Atomic slots[1000];
+
+static void *trade(void *index) {
+    static atomic_uint seeds;
+    unsigned seed = seeds++;
+    FOR(step, 20000) {
+        size_t size = any_size(&seed, step % 64 ? 20 : 26), alignment = 1 << rand_r(&seed) % 22;
+        size_t *block = atomic_exchange(&slots[rand_r(&seed) % 1000], NULL);
+        int how = rand_r(&seed) % 8;
+        if (block) check_marks(block, *block, *block | 1);
+        if (how < 4) {
+            int had_any = block != NULL;
+            if (had_any && how == 0) size = *block + *block / 8 % MIB;
+            block = realloc(block, size);
+            if (had_any) check_marks(block, size < *block ? size : *block, *block | 1);
+        } else {
+            free(block);
+            block = how == 4 ? memalign(alignment, size) : how == 5 ? malloc(size) : calloc(size, 1);
+            CHECK((uintptr_t)block % (how == 4 ? alignment : 16) == 0);
+            if (how > 5) check_marks(block, size, 0);
+        }
+        CHECK(malloc_usable_size(block) >= size);
+        free(atomic_exchange(&slots[rand_r(&seed) % 1000], mark(block, size)));
+    }
+    return index;
+}
+
+static void trading(void) { FOR(round, 4) together(6, trade); }
+
+static void *pipe_end(void *is_consumer) {
+    unsigned seed = 1;
+    FOR(i, 1000000) {
+        size_t *_Atomic *slot = &slots[i % 1000];
+        while (!*slot == !!is_consumer) sched_yield();
+        if (is_consumer) free(atomic_exchange(slot, NULL));
+        else *slot = touched(any_size(&seed, 18));
+    }
+    return NULL;
+}
+
+static void producer_and_consumer(void) { together(2, pipe_end); }
+
+static pthread_key_t late;
+static void allocate_late(void *value) { free(touched(100)), pthread_setspecific(late, value); }
+
+static void *leave_a_block(void *index) {
+    FOR(i, 100) free(touched(16 + 100 * i));
+    pthread_setspecific(late, touched(40));
+    return index;
+}
+
+// More threads in all than there can be heaps.
+static void short_lived_threads(void) {
+    pthread_key_create(&late, allocate_late);
+    FOR(round, 5000) together(4, leave_a_block);
+}
+
+static pthread_barrier_t barrier;
+static void *blocks[1 << 22];
+
+static void *build_and_swap(void *index) {
+    unsigned seed = (long)index;
+    FOR(round, 2) {
+        FOR(i, 256) blocks[(long)index * 256 + i] = touched(any_size(&seed, 10));
+        pthread_barrier_wait(&barrier);
+        FOR(i, 256) free(blocks[i * 4096 + (long)index]);
+        pthread_barrier_wait(&barrier);
+    }
+    return NULL;
+}
+
+static void many_threads(void) { pthread_barrier_init(&barrier, NULL, 4096), together(4096, build_and_swap); }
+
+static void *churn(void *index) {
+    unsigned seed = (long)index;
+    FOR(i, 1000000) {
+        void **slot = &blocks[(long)index * 300000 + rand_r(&seed) % 300000];
+        free(*slot);
+        *slot = touched(any_size(&seed, 17));
+    }
+    return NULL;
+}
+
+static void large_heap(void) { FOR(round, 2) together(4, churn); }
+
+static void *move_to_own_heap(void *index) {
+    FOR(i, 250000) free(blocks[(long)index * 250000 + i]), blocks[(long)index * 250000 + i] = touched(500);
+    return NULL;
+}
+
+static void sleeping_owner(void) {
+    FOR(i, 1000000) blocks[i] = touched(500);
+    together(4, move_to_own_heap);
+}
+
+static void growing_vectors(void) {
+    char *vectors[3] = {0};
+    for (size_t size = 0; size < 200 * MIB; size += 1000 + size / 1000) FOR(i, 3) {
+        vectors[i] = realloc(vectors[i], size + 1000 + size / 1000);
+        CHECK(!size || vectors[i][size - 1] == i);
+        memset(vectors[i] + size, i, 1000 + size / 1000);
+    }
+}
+
+static void sparse_heap(void) {
+    FOR(i, 240L * 1024 / 10) CHECK(mark(blocks[i] = calloc(10, MIB), 8));
+    FOR(i, 240L * 1024 / 10) free(blocks[i]);
+}
+
+static void *trade_or_fork(void *index) {
+    if (index) return trade(index);
+    FOR(i, 40) {
+        int status;
+        if (!fork()) FOR(slot, 1001) slot < 1000 ? free(realloc(slots[slot], 3000)) : _exit(0);
+        CHECK(wait(&status) > 0 && status == 0);
+    }
+    return NULL;
+}
+
+static void forking(void) { together(4, trade_or_fork); }
+
+// The blocks' pages cannot be touched, and at first nor can their owner's records.
+static void *free_blind(void *unused) {
+    char *heap = (char *)((uintptr_t)blocks[0] & -(256 * MIB));
+    free(touched(1));
+    CHECK(!mprotect(heap, 256 * MIB, PROT_NONE));
+    FOR(i, 2000) free(blocks[i]);
+    CHECK(!mprotect(heap, 256 * MIB, PROT_READ | PROT_WRITE));
+    return unused;
+}
+
+static void remote_frees(void) {
+    FOR(i, 2000) blocks[i] = touched(i < 1900 ? 100 : i < 1995 ? 5000 : 100000);
+    together(1, free_blind);
+}
+
+static void *keep_a_block(void *unused) {
+    static long count;
+    blocks[count] = touched(40);
+    FOR(i, count) CHECK((uintptr_t)blocks[i] / 4096 != (uintptr_t)blocks[count] / 4096);
+    return count++, unused;
+}
+
+static void successive_threads(void) { FOR(i, 50) together(1, keep_a_block); }
+
+static void double_free(void) {
+    void *volatile block = malloc(100);
+    free(block), free(block);
+}
+
+int main(int argc, char **argv) {
+#define PATTERN(name) if (argc > 1 && !strcmp(argv[1], #name)) name(), argc = 0
+    PATTERN(trading);
+    PATTERN(producer_and_consumer);
+    PATTERN(short_lived_threads);
+    PATTERN(many_threads);
+    PATTERN(large_heap);
+    PATTERN(sleeping_owner);
+    PATTERN(growing_vectors);
+    PATTERN(sparse_heap);
+    PATTERN(forking);
+    PATTERN(remote_frees);
+    PATTERN(successive_threads);
+    PATTERN(double_free);
+    struct rusage usage;
+    CHECK(!argc && !getrusage(RUSAGE_SELF, &usage));
+    printf("%ld\n", usage.ru_maxrss);
+}
