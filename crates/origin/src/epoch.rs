@@ -123,7 +123,7 @@ impl Origin {
         let fence = Arc::new(host.raise_fence(epoch)?);
         let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
         let pipes = host.attach_streams(&fence, image, source.as_deref_mut())?;
-        let restored = plan.carry_out(source, events.clone())?;
+        let mut restored = plan.carry_out(source, events.clone())?;
         let tracker = restored.tracker.clone();
         let origin = match image {
             None => {
@@ -133,7 +133,8 @@ impl Origin {
                 Origin::start(cluster, program, events, table, files)
             }
             Some(OriginImage { process: saved, .. }) => {
-                let files = saved.descriptors.rebuild(saved.table.job, host, &pipes, &tracker)?;
+                let files =
+                    saved.descriptors.rebuild(saved.table.job, host, &pipes, &mut restored)?;
                 restored.finish()?;
                 let table = saved.table.clone();
                 let origin = Origin::start(cluster, &saved.program, events, table, files);

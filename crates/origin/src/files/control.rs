@@ -26,7 +26,7 @@ impl Request<'_> {
                 table.slot(fd)?.close_on_exec = argument & libc::FD_CLOEXEC as u32 != 0;
                 Ok(0)
             })?,
-            F_GETFL => fs::fcntl_getfl(file)?.bits().into(),
+            F_GETFL => file.shown_flags()?.into(),
             F_SETFL => {
                 let mut flags = OFlags::from_bits_retain(argument);
                 if file.kind != Kind::Stream {
@@ -63,10 +63,14 @@ impl Request<'_> {
 
     pub fn lock_range(&self, fd: Fd, command: i32, lock: RangeLock) -> Outcome {
         self.files.has_locks.store(true, Relaxed);
+        let is_posix = matches!(command, libc::F_SETLK | libc::F_SETLKW);
         let file = self.with_table(|table| {
-            table.has_posix_locks |= matches!(command, libc::F_SETLK | libc::F_SETLKW);
+            table.has_posix_locks |= is_posix;
             table.get(fd)
         })?;
+        if let Some(tracker) = self.files.tracker().filter(|_| is_posix) {
+            tracker.or_halt(|| file.will_lock(tracker))?;
+        }
         let mut real = libc::flock {
             l_type: lock.kind,
             l_whence: lock.whence,

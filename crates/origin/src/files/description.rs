@@ -8,19 +8,20 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::epoll::Disarmed;
 use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
-use crate::undo::Tracked;
+use crate::undo::Held;
 
 /// The major number of `/dev/null`, `/dev/zero` and their like.
 const MEMORY_DEVICES: u32 = 1;
 
 pub struct Description {
-    real: OwnedFd,
     pub kind: Kind,
     /// Bytes that were taken from a stream, but that the guest's buffer could not take.
     pub unread: Mutex<Vec<u8>>,
@@ -33,13 +34,24 @@ pub struct Description {
     /// The launcher's descriptor of which this is a duplicate.
     pub given: Option<i32>,
     /// Settled by the first write. `None` if writes are not rolled back.
-    pub tracked: OnceLock<Option<Arc<Tracked>>>,
-    /// Keeps a file that has no name known to the tracker.
-    pub orphan: OnceLock<Arc<Tracked>>,
+    pub tracked: OnceLock<Option<Held>>,
+    /// Keeps the file known to the tracker, if it is locked or may have no name.
+    pub held: OnceLock<Held>,
     pub habit: Mutex<Habit>,
     /// For a directory: whether it is clear of the trees in which names are made up.
     pub is_ordinary: OnceLock<bool>,
     pub named_pipe: OnceLock<OpenPipe>,
+    pub former: OnceLock<Former>,
+    /// Last, so that the tracker lets go of the inode before its number is free.
+    real: OwnedFd,
+}
+
+/// What the guest saw of a description before a restore, and the kernel cannot be told.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Former {
+    pub flags: u32,
+    /// What `/proc` called it, if that was not a name.
+    pub path: Option<ByteBuf>,
 }
 
 /// What a checkpoint must know of an object, and the kernel will not say.
@@ -65,7 +77,9 @@ pub enum Kind {
     Stream,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Inode {
     pub device: u64,
     pub number: u64,
@@ -121,7 +135,8 @@ impl Description {
             made: None,
             given: None,
             tracked: OnceLock::new(),
-            orphan: OnceLock::new(),
+            held: OnceLock::new(),
+            former: OnceLock::new(),
             habit: Mutex::default(),
             is_ordinary: OnceLock::new(),
             named_pipe: OnceLock::new(),
@@ -136,6 +151,19 @@ impl Description {
         }
     }
 
+    /// The same, as the guest is told.
+    pub fn shown_path(&self) -> io::Result<Vec<u8>> {
+        let former = self.former.get().and_then(|former| former.path.as_ref());
+        former.map_or_else(|| self.path(), |path| Ok(path.to_vec()))
+    }
+
+    pub fn shown_flags(&self) -> io::Result<u32> {
+        const SETTABLE: u32 =
+            (libc::O_APPEND | libc::O_NONBLOCK | libc::O_DIRECT | libc::O_NOATIME) as u32;
+        let now = rustix::fs::fcntl_getfl(self)?.bits();
+        Ok(self.former.get().map_or(now, |former| now & SETTABLE | former.flags & !SETTABLE))
+    }
+
     pub fn len(&self) -> io::Result<u64> {
         Ok(rustix::fs::fstat(self)?.st_size as u64)
     }
@@ -147,7 +175,9 @@ impl Description {
     }
 
     pub fn close(self: Arc<Description>) -> io::Result<()> {
-        Arc::into_inner(self).map_or(Ok(()), |last| tessellate_sys::descriptor::close(last.real))
+        Arc::into_inner(self)
+            .map(|last| last.real)
+            .map_or(Ok(()), tessellate_sys::descriptor::close)
     }
 }
 

@@ -15,7 +15,7 @@ use super::request::Outcome;
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::undo::{EVERYTHING, Ledger, Location, Tracked, Tracker};
+use crate::undo::{EVERYTHING, Held, Ledger, Location, Renaming, Tracker, Translation};
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,7 +39,29 @@ pub enum Extent {
     Appended,
 }
 
+impl Description {
+    /// Before an `fcntl` lock, which the tracker must not release by closing the file.
+    pub fn will_lock(&self, tracker: &Tracker) -> anyhow::Result<()> {
+        if self.file_type.is_file() {
+            self.hold(tracker)?.will_lock();
+        }
+        Ok(())
+    }
+
+    pub fn hold(&self, tracker: &Tracker) -> anyhow::Result<&Held> {
+        if let Some(held) = self.held.get() {
+            return Ok(held);
+        }
+        let held = tracker.hold(self)?;
+        Ok(self.held.get_or_init(|| held))
+    }
+}
+
 impl Files {
+    pub fn translation(&self) -> Arc<Translation> {
+        self.tracker().map(Tracker::translation).unwrap_or_default()
+    }
+
     pub fn tracker(&self) -> Option<&Tracker> {
         self.rollback.as_ref().map(|rollback| &*rollback.tracker)
     }
@@ -88,14 +110,14 @@ impl Files {
     }
 
     /// `None` if what is written through this descriptor is not rolled back.
-    pub fn ready_to_write(&self, file: &Description) -> Result<Option<Arc<Tracked>>, Errno> {
+    pub fn ready_to_write<'a>(&self, file: &'a Description) -> Result<Option<&'a Held>, Errno> {
         let (Some(Rollback { host, tracker }), Kind::Regular(inode)) = (&self.rollback, file.kind)
         else {
             return Ok(None);
         };
         match file.tracked.get() {
             Some(None) => return Ok(None),
-            Some(Some(known)) if known.state.lock().is_writable => return Ok(Some(known.clone())),
+            Some(Some(known)) if known.state.lock().is_writable => return Ok(Some(known)),
             _ => {}
         }
         let is_read_only = fs::fcntl_getfl(file).is_ok_and(|it| !it.intersects(OFlags::ACCMODE));
@@ -103,7 +125,7 @@ impl Files {
             true => None,
             false => tracker.or_halt(|| tracker.will_write(file))?,
         };
-        Ok(file.tracked.get_or_init(|| tracked).clone())
+        Ok(file.tracked.get_or_init(|| tracked).as_ref())
     }
 
     /// Lets `change` alter the file's content. It returns how far it moved the offset.
@@ -123,7 +145,7 @@ impl Files {
                 (start..start.saturating_add(len), Some(start))
             }
         };
-        tracked.will_change(&mut state, bytes);
+        state.will_change(file, bytes);
         let count = change()?;
         // Another thread's read or seek takes no lock of ours.
         if start.is_some_and(|start| fs::tell(file) != Ok(start + count)) {
@@ -146,21 +168,22 @@ impl Files {
         let Some(tracker) = self.tracker() else { return change(names.map(|(name, _)| name)) };
         let mut ledger = tracker.ledger.lock();
         let places = names.each_ref().map(|(name, intent)| (place(name, *intent), *intent));
-        let losers = tracker.or_halt(|| {
+        let renaming = tracker.or_halt(|| {
             for (name, _) in names.iter().filter(|(_, intent)| *intent == Intent::Alter) {
                 touch_nameless(&mut ledger, name)?;
             }
-            let losers = record(&mut ledger, &places)?;
-            ledger.log.flush().map(|()| losers)
+            let renaming = record(&mut ledger, &places)?;
+            ledger.log.flush().map(|()| renaming)
         })?;
         let mut each_place = places.iter();
         let result = change(names.map(|(name, intent)| match each_place.next() {
             Some((Some(location), _)) => fenced(tracker, name, location, intent),
             _ => name,
         }))?;
-        losers.iter().for_each(|file| ledger.lost_a_name(file));
+        ledger.has_renamed(renaming);
         tracker.or_halt(|| match &places[..] {
             [(Some(location), Intent::Create)] => ledger.was_born(location),
+            [_, (Some(location), Intent::Link)] => ledger.look(location).map(drop),
             all if all.iter().all(|(place, it)| place.is_some() || *it == Intent::Alter) => Ok(()),
             _ => {
                 ledger.irreversible("has changed a name whose whole path is unknown".into());
@@ -171,38 +194,35 @@ impl Files {
     }
 }
 
-/// Returns the files that may be left without a name.
-fn record(
-    ledger: &mut Ledger,
-    places: &[(Option<Location>, Intent)],
-) -> anyhow::Result<Vec<Arc<Tracked>>> {
+fn record(ledger: &mut Ledger, places: &[(Option<Location>, Intent)]) -> anyhow::Result<Renaming> {
+    let mut renaming = Renaming::default();
     if let [(Some(from), Intent::Move), (Some(to), Intent::Move)] = places {
-        // Each of these fails or does nothing, whatever its flags.
-        if from.starts_with(&**to) || to.starts_with(&**from) || from.find()?.is_none() {
-            return Ok(Vec::new());
+        // Each of the others fails or does nothing, whatever its flags.
+        if !from.starts_with(&**to) && !to.starts_with(&**from) && from.find()?.is_some() {
+            ledger.will_move(from, to, &mut renaming)?;
+            let replaced = ledger.will_move(to, from, &mut renaming)?;
+            renaming.will_unlink(replaced);
         }
-        ledger.will_move(from, to)?;
-        return Ok(ledger.will_move(to, from)?.into_iter().collect());
+        return Ok(renaming);
     }
-    let mut losers = Vec::new();
     for (location, intent) in places {
         let Some(location) = location else { continue };
         match (intent, location.find()?.is_some()) {
-            (Intent::Remove, true) => losers.extend(ledger.will_remove(location)?),
+            (Intent::Remove, true) => renaming.will_unlink(ledger.will_remove(location)?),
             (Intent::Create | Intent::Link, false) | (Intent::Alter, true) => {
                 ledger.touch(location)?;
             }
             _ => {} // The call will fail.
         }
     }
-    Ok(losers)
+    Ok(renaming)
 }
 
 fn touch_nameless(ledger: &mut Ledger, name: &Name) -> anyhow::Result<()> {
     let Ok(found) = locate(name, OFlags::empty()) else { return Ok(()) };
     if matches!(Kind::of(&fs::fstat(&found)?), Kind::Regular(_)) && Location::of(&found).is_none() {
-        let file = ledger.track(found)?;
-        ledger.touch_file(&file)?;
+        let file = ledger.track(found, None)?;
+        ledger.touch_file(&file);
     }
     Ok(())
 }

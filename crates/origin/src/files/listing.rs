@@ -12,7 +12,8 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, Fd, FileReply};
 
 use super::request::{Outcome, Request};
-use super::{Description, Kind, reopen_as_owner};
+use super::{Description, Inode, Kind, reopen_as_owner};
+use crate::undo::Translation;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -25,16 +26,17 @@ impl Request<'_> {
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }
+        let translation = self.files.translation();
         Ok(FileReply::Entries(match &mut *directory.restored_listing.lock() {
             Some(rest) => take(&directory, rest, room)?,
-            None => list_once(&directory, room)?,
+            None => directory.translate(list_once(&directory, room)?, &translation),
         }))
     }
 }
 
 impl Description {
     /// `None` if no listing is under way.
-    pub fn rest_of_listing(&self) -> anyhow::Result<Option<Rest>> {
+    pub fn rest_of_listing(&self, translation: &Translation) -> anyhow::Result<Option<Rest>> {
         let is_listable = self.kind == Kind::Directory && self.made_up.is_none();
         let offset = is_listable.then(|| tell(self).ok()).flatten().filter(|&it| it != 0);
         let restored = self.restored_listing.lock().clone();
@@ -44,9 +46,16 @@ impl Description {
         loop {
             match list_once(&own, BUFFER_BYTES)? {
                 entries if entries.is_empty() => return Ok(Some(rest)),
-                entries => rest.extend(entries),
+                entries => rest.extend(self.translate(entries, translation)),
             }
         }
+    }
+
+    fn translate(&self, mut entries: Vec<Entry>, translation: &Translation) -> Vec<Entry> {
+        for entry in &mut entries {
+            entry.inode = translation.inode(Inode { number: entry.inode, ..self.inode }).number;
+        }
+        entries
     }
 }
 

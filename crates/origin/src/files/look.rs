@@ -8,10 +8,11 @@ use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{FileReply, Status, Subject, Timestamp};
 
+use super::Description;
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
-use super::{Description, Inode};
+use crate::undo::FileIdentity;
 
 impl Request<'_> {
     pub fn status(&self, subject: &Subject) -> Outcome {
@@ -21,13 +22,11 @@ impl Request<'_> {
         let Name { from, path, flags } = self.lookalike(target)?;
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
         let real = fs::statx(from, path, flags | AtFlags::NO_AUTOMOUNT, wanted)?;
-        let time = |time: StatxTimestamp| Timestamp {
-            seconds: time.tv_sec,
-            nanoseconds: time.tv_nsec.into(),
-        };
-        let device = fs::makedev(real.stx_dev_major, real.stx_dev_minor);
-        let inode = Inode { device, number: real.stx_ino };
-        let is_kept = self.files.tracker().is_some_and(|tracker| tracker.has_link_to(inode));
+        let stamp = |(seconds, nanoseconds)| Timestamp { seconds, nanoseconds };
+        let time = |time: StatxTimestamp| stamp((time.tv_sec, time.tv_nsec.into()));
+        let identity = FileIdentity::of(&real);
+        let is_kept = self.files.tracker().is_some_and(|it| it.has_link_to(identity.inode));
+        let FileIdentity { inode, born, changed } = self.files.translation().identity(identity);
         Ok(FileReply::Status(Box::new(Status {
             known: real.stx_mask & wanted.bits(),
             block_size: real.stx_blksize,
@@ -35,15 +34,15 @@ impl Request<'_> {
             user: real.stx_uid,
             group: real.stx_gid,
             mode: real.stx_mode.into(),
-            inode: made_up.unwrap_or(real.stx_ino),
+            inode: made_up.unwrap_or(inode.number),
             size: real.stx_size,
             blocks: real.stx_blocks,
             accessed: time(real.stx_atime),
-            born: time(real.stx_btime),
-            changed: time(real.stx_ctime),
+            born: stamp(born),
+            changed: stamp(changed),
             modified: time(real.stx_mtime),
             special_device: (real.stx_rdev_major, real.stx_rdev_minor),
-            device: (real.stx_dev_major, real.stx_dev_minor),
+            device: (fs::major(inode.device), fs::minor(inode.device)),
         })))
     }
 
@@ -79,7 +78,7 @@ impl Request<'_> {
         let target = match self.target(subject)? {
             Target::Real(name) => fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes(),
             Target::MadeUp(_, Node::Link(target)) => target,
-            Target::MadeUp(_, Node::Descriptor(file)) => file.path()?,
+            Target::MadeUp(_, Node::Descriptor(file)) => file.shown_path()?,
             Target::MadeUp(..) => return Err(Errno::EINVAL.into()),
         };
         Ok(FileReply::Bytes(target.into()))

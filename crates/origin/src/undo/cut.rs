@@ -1,11 +1,13 @@
 //! Taking the files' part of a checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::sync::{Arc, Weak};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rangemap::RangeSet;
-use rustix::fs::{FileType, Stat, fstat};
+use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
@@ -13,13 +15,15 @@ use super::file::{EVERYTHING, Spool, Tracked};
 use super::inputs::Identity;
 use super::ledger::Ledger;
 use super::log::{self, Log};
-use super::saved::{Entry, Key, Location, Mark, SavedFiles};
+use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
+use crate::files::Description;
 use crate::image::Sink;
 
 /// The regular files that the guest has open or mapped.
 #[derive(Default)]
 pub struct OpenFiles {
-    pub saved: Vec<Arc<Tracked>>,
+    /// Each with the name that it was opened by, if that still leads to it.
+    pub saved: Vec<(Arc<Description>, Option<Location>)>,
     pub inputs: Vec<(Location, Stat)>,
     /// Then we must not open and close its inputs, which would release them.
     pub has_posix_locks: bool,
@@ -27,7 +31,7 @@ pub struct OpenFiles {
 
 pub struct FilesCut {
     tracker: Arc<Tracker>,
-    /// Without content or new hashes.
+    /// Without new content or hashes.
     image: SavedFiles,
     changed: Vec<(Arc<Tracked>, RangeSet<u64>)>,
     sparse: BTreeSet<Segment>,
@@ -38,31 +42,40 @@ pub struct FilesCut {
 impl Tracker {
     pub fn cut(self: &Arc<Self>, open: OpenFiles) -> Result<FilesCut> {
         self.check()?;
-        let spool = Arc::new(Spool { file: self.fence.scratch_file()?, len: 0.into() });
-        let cut_at = fstat(&spool.file).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
+        let spool = self.fence.scratch_file()?;
+        let cut_at = fstat(&spool).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
-        let named = ledger.refresh_names()?;
-        let mut files = ledger.named.clone();
-        files.extend(open.saved.into_iter().map(|file| (file.key, file)));
-        let mut described = BTreeMap::new();
-        for (&key, file) in &files {
-            let mut saved = file.describe(&file.state.lock())?;
-            saved.last_name = (!named.contains(&key)).then(|| file.name());
-            described.insert(key, saved);
+        ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name))?;
+        let (mut nameless, mut described) = (BTreeMap::new(), BTreeMap::new());
+        for (description, name) in &open.saved {
+            let file = ledger.track(description, name.as_ref())?;
+            if !ledger.named.contains_key(&file.key) {
+                let mut state = file.state.lock();
+                let seals = state.read(description, |it| Ok(fcntl_get_seals(it).ok()))?;
+                let last_name = Some(OsString::from_vec(description.shown_path()?).into());
+                let seals = seals.map(|seals| seals.bits());
+                described.insert(file.key, SavedFile { last_name, seals, ..state.describe() });
+                nameless.insert(file.key, (file.clone(), description));
+            }
         }
 
         // Nothing fails from here on, so that a generation either ends or goes on.
         let inputs = ledger.refresh_inputs(open.inputs);
-        let mut changed = Vec::new();
-        for (key, file) in files {
+        let (spool, mut changed) = (Spool::new(spool), Vec::new());
+        let nameless = nameless.values().map(|(file, description)| (file, Some(description)));
+        for (file, description) in nameless.chain(ledger.named.values().map(|file| (file, None))) {
             let mut state = file.state.lock();
+            let saved = described.entry(file.key).or_insert_with(|| state.describe());
             if state.is_written || state.is_orphan {
                 if ledger.child_ran {
                     state.mark_dirty(EVERYTHING);
                 }
-                let blocks = file.start_saving(&mut state, described[&key].len, &spool);
-                changed.push((file.clone(), blocks));
+                saved.content = Some(state.base.1.clone());
+                changed.extend(state.start_saving(&spool).map(|blocks| (file.clone(), blocks)));
+                if let Some(description) = description.filter(|_| state.needs_a_name()) {
+                    state.do_without_names(description);
+                }
             }
         }
         let mark = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
@@ -76,6 +89,8 @@ impl Tracker {
                 names: ledger.names.clone(),
                 files: described,
                 inputs,
+                translation: ledger.translation.clone(),
+                mounts: Default::default(),
             },
             changed,
             sparse: ledger.sparse.clone(),
@@ -122,14 +137,24 @@ impl Tracker {
 }
 
 impl Ledger {
-    /// Returns the files that the names lead to.
-    fn refresh_names(&mut self) -> Result<BTreeSet<Key>> {
+    /// Looks at whatever may have changed, and keeps only the files that the names lead to.
+    fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
+        let is_settled = |key| self.named.get(key).is_some_and(|it| it.state.lock().is_settled());
+        let unsettled = self.names.iter().filter(|(_, entry)| {
+            self.child_ran || matches!(entry, Entry::File(key) if !is_settled(key))
+        });
         let mut doubtful = self.touched.clone();
-        if self.child_ran {
-            doubtful.extend(self.names.keys().cloned());
-        }
+        doubtful.extend(unsettled.map(|(name, _)| name.clone()));
+        doubtful.extend(open.cloned());
+        // Their times have changed.
+        doubtful.extend(parents(&self.touched).filter(|it| self.names.contains_key(it)));
+        let mut to_be_replaced = BTreeSet::new();
         for location in doubtful {
-            match self.look(&location)? {
+            let (entry, found) = self.look(&location)?;
+            if found.is_some_and(|(file, _)| file.state.lock().would_be_replaced()) {
+                to_be_replaced.extend(parents([&location]));
+            }
+            match entry {
                 Entry::Absent => self.names.remove(&location),
                 entry => self.names.insert(location, entry),
             };
@@ -137,7 +162,16 @@ impl Ledger {
         let key = |entry: &Entry| if let Entry::File(key) = entry { Some(*key) } else { None };
         let named: BTreeSet<Key> = self.names.values().filter_map(key).collect();
         self.named.retain(|key, _| named.contains(key));
-        Ok(named)
+        // A restore unlocks those whose modes are the job's doing.
+        for directory in to_be_replaced.iter().filter(|it| !self.names.contains_key(it)) {
+            accessat(CWD, &**directory, Access::WRITE_OK, AtFlags::EACCESS).with_context(|| {
+                format!(
+                    "a file that the job wrote could not be put back in {}",
+                    directory.display()
+                )
+            })?;
+        }
+        Ok(())
     }
 
     fn refresh_inputs(&mut self, open: Vec<(Location, Stat)>) -> BTreeMap<Location, Identity> {
@@ -150,9 +184,7 @@ impl Ledger {
             if is_output || !is_doubtful {
                 return !is_output;
             }
-            let status = location.status().ok().flatten();
-            let status = status.filter(|it| FileType::from_raw_mode(it.st_mode).is_file());
-            status.inspect(|status| identity.refresh(status)).is_some()
+            identity.look_again(location)
         });
         inputs.values_mut().for_each(|identity| identity.is_open = false);
         for (location, status) in open {
@@ -171,20 +203,33 @@ impl Ledger {
         }
         self.log = log;
         let touched = std::mem::take(&mut self.touched);
-        self.unsynced.extend(touched.iter().filter_map(|name| name.parent()).map(Location::from));
+        self.unsynced.extend(parents(&touched));
         (self.child_ran, self.is_irreversible, self.is_unrepeatable) = (false, false, false);
     }
+}
+
+fn parents<'a>(names: impl IntoIterator<Item = &'a Location>) -> impl Iterator<Item = Location> {
+    names.into_iter().filter_map(|name| name.parent()).map(Location::from)
 }
 
 impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
         while let Some((file, blocks)) = self.changed.last() {
             let saved = self.image.files.get_mut(&file.key).expect("it was described");
-            saved.content = Some(file.save(saved.len, blocks, &self.sparse, sink)?);
+            let opened = {
+                let _names_stand_still = self.tracker.ledger.lock();
+                file.open_for_saving()
+            };
+            let content = opened.and_then(|()| file.save(saved.len, blocks, &self.sparse, sink));
+            let name = || self.image.names.iter().find(|it| *it.1 == Entry::File(file.key));
+            let name = || name().map_or("a deleted file".into(), |it| it.0.display().to_string());
+            saved.content = Some(content.with_context(name)?);
             file.state.lock().stop_saving();
             self.changed.pop();
         }
         self.tracker.fence.sync_directories(&self.unsynced)?;
+        self.accept_changes_to_closed_inputs();
+        self.image.mounts = self.image.translation.mounts()?;
         for (location, identity) in self.image.inputs.iter_mut().filter(|_| self.may_hash) {
             identity.add_hash(location);
             if let Some(known) = self.tracker.ledger.lock().inputs.get_mut(location) {
@@ -192,6 +237,23 @@ impl FilesCut {
             }
         }
         Ok(std::mem::take(&mut self.image))
+    }
+
+    /// What others have done to them by now is past, and must not stop a recovery.
+    fn accept_changes_to_closed_inputs(&mut self) {
+        self.image.inputs.retain(|location, identity| {
+            let Ledger { names, touched, inputs, .. } = &mut *self.tracker.ledger.lock();
+            if identity.is_open || names.contains_key(location) || touched.contains(location) {
+                return true;
+            }
+            let is_there = identity.look_again(location);
+            if is_there {
+                inputs.insert(location.clone(), *identity)
+            } else {
+                inputs.remove(location)
+            };
+            is_there
+        });
     }
 }
 

@@ -1,13 +1,16 @@
 //! One regular file that the job has touched: which blocks have changed, and copying before a write.
+//!
+//! There may be millions, so we keep no descriptor for one. It is reached by a name, or through a
+//! descriptor of the guest's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
@@ -16,26 +19,33 @@ use rustix::fs::{OFlags, SeekFrom, fstat, seek};
 use tessellate_types::Segment;
 
 use super::saved::{Attributes, Blocks, Key, Location, Mark, SavedFile};
-use crate::files::{Inode, magic_link, reopen_as_owner};
+use crate::files::{Inode, reopen, reopen_as_owner};
 use crate::image::Sink;
 
 /// A manifest spends about 60 bytes on each.
 pub const BLOCK: u64 = 256 << 10;
 pub const EVERYTHING: Range<u64> = 0..u64::MAX;
+/// A file that is deleted before it has been saved is kept open. Beyond this many, it is copied.
+const MOST_KEPT_OPEN: usize = 64;
 
 pub struct Tracked {
     pub key: Key,
     pub inode: Inode,
-    /// Only marks the file. It also keeps the inode's number from being used again.
-    pub handle: OwnedFd,
-    /// Stays open, because closing it would release the guest's `fcntl` locks.
-    reader: OnceLock<File>,
     /// Held across each change to the content.
     pub state: Mutex<State>,
 }
 
+/// While there is one, the guest has the file open, so no other can get its inode's number.
+pub struct Held(Arc<Tracked>);
+
 #[derive(Default)]
 pub struct State {
+    /// Those that have led to it, and may still.
+    pub names: Vec<Location>,
+    /// Its length and attributes, when we last looked.
+    pub status: (u64, Attributes),
+    holders: usize,
+    reader: Reader,
     pub generation: Mark,
     pub is_written: bool,
     /// It was open at a cut by a name that had gone, so only an image can bring it back.
@@ -51,11 +61,20 @@ pub struct State {
     pub base: (u64, Arc<Blocks>),
     /// When each block that may differ from the base last changed.
     dirty: RangeMap<u64, Mark>,
-    saving: Option<Saving>,
+    saving: Option<Box<Saving>>,
+}
+
+/// Closing any descriptor that can read a file would release the guest's `fcntl` locks on it.
+#[derive(Default)]
+struct Reader {
+    must_stay_open: bool,
+    open: Option<File>,
 }
 
 struct Saving {
     len: u64,
+    /// Marks the file, once its turn has come or its names cannot be relied on.
+    handle: Option<(OwnedFd, Arc<()>)>,
     /// Blocks that are still in the file as they were at the cut.
     in_place: RangeSet<u64>,
     /// Where the others are in the spool.
@@ -66,8 +85,16 @@ struct Saving {
 
 /// For blocks that were about to change before they had been saved.
 pub struct Spool {
-    pub file: File,
-    pub len: AtomicU64,
+    file: File,
+    len: AtomicU64,
+    /// Each handle has a clone.
+    handles: Arc<()>,
+}
+
+impl Spool {
+    pub fn new(file: File) -> Arc<Spool> {
+        Arc::new(Spool { file, len: 0.into(), handles: Arc::default() })
+    }
 }
 
 fn blocks_of(bytes: Range<u64>) -> Option<Range<u64>> {
@@ -78,7 +105,134 @@ pub fn block_len(index: u64, file_len: u64) -> usize {
     BLOCK.min(file_len - index * BLOCK) as usize
 }
 
+impl Reader {
+    /// Even if the job has taken away its own right to read the file.
+    fn with<T>(
+        &mut self,
+        file: impl AsFd,
+        read: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let open = || reopen_as_owner(file, OFlags::RDONLY).map(File::from);
+        let reader = self.open.take().map_or_else(open, Ok)?;
+        let result = read(&reader);
+        self.open = self.must_stay_open.then_some(reader);
+        result
+    }
+}
+
+impl Saving {
+    fn keep_open(&mut self, file: impl AsFd) -> io::Result<()> {
+        self.handle = Some((reopen(file, OFlags::PATH)?, self.spool.handles.clone()));
+        Ok(())
+    }
+
+    fn copy_aside(&mut self, reader: &mut Reader, file: impl AsFd, blocks: Range<u64>) {
+        let copy = |file: &File| {
+            for run in self.in_place.overlapping(&blocks) {
+                for index in run.start.max(blocks.start)..run.end.min(blocks.end) {
+                    let bytes = read_block(file, index, self.len)?;
+                    let at = self.spool.len.fetch_add(bytes.len() as u64, Relaxed);
+                    self.spool.file.write_all_at(&bytes, at)?;
+                    self.copied.insert(index, at);
+                }
+            }
+            Ok(())
+        };
+        // A checkpoint that fails does no harm, and the guest's call must not.
+        if self.in_place.overlaps(&blocks)
+            && let Err(error) = reader.with(file, copy)
+        {
+            self.failure = Some(format!("cannot copy it before a change: {error}"));
+        }
+        self.in_place.remove(blocks);
+    }
+}
+
+fn read_block(file: &File, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; block_len(index, file_len)];
+    file.read_exact_at(&mut bytes, index * BLOCK)?;
+    Ok(bytes)
+}
+
 impl State {
+    pub fn is_held(&self) -> bool {
+        self.holders > 0 || self.given.is_some()
+    }
+
+    /// Whether it is for certain as the last committed image has it.
+    pub fn is_settled(&self) -> bool {
+        self.is_written && !self.is_logged && self.dirty.is_empty()
+    }
+
+    /// Whether a restore would make another inode in its directory.
+    pub fn would_be_replaced(&self) -> bool {
+        self.is_written && self.given.is_none()
+    }
+
+    /// `file` is any descriptor of it.
+    pub fn read<T>(
+        &mut self,
+        file: impl AsFd,
+        read: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.reader.with(file, read)
+    }
+
+    /// As when we last looked, without its content.
+    pub fn describe(&self) -> SavedFile {
+        let (len, attributes) = self.status;
+        let (is_written, given) = (self.is_written, self.given);
+        SavedFile {
+            len,
+            attributes,
+            is_written,
+            content: None,
+            given,
+            last_name: None,
+            seals: None,
+        }
+    }
+
+    /// These bytes are about to change. An append need not say so: the length shows it.
+    pub fn will_change(&mut self, file: impl AsFd, bytes: Range<u64>) {
+        self.mark_dirty(bytes.clone());
+        if let Some(saving) = &mut self.saving
+            && let Some(blocks) = blocks_of(bytes.start..bytes.end.min(saving.len))
+        {
+            saving.copy_aside(&mut self.reader, file, blocks);
+        }
+    }
+
+    /// Returns the blocks to save, or `None` if the base is still right.
+    pub fn start_saving(&mut self, spool: &Arc<Spool>) -> Option<RangeSet<u64>> {
+        let len = self.status.0;
+        self.mark_dirty(len.min(self.base.0)..len.max(self.base.0));
+        if self.dirty.is_empty() {
+            return None;
+        }
+        let mut blocks: RangeSet<u64> = self.dirty.iter().map(|(run, _)| run.clone()).collect();
+        blocks.remove(len.div_ceil(BLOCK)..u64::MAX);
+        let (in_place, copied, spool) = (blocks.clone(), BTreeMap::new(), spool.clone());
+        self.saving =
+            Some(Box::new(Saving { len, handle: None, in_place, copied, spool, failure: None }));
+        Some(blocks)
+    }
+
+    /// Whether a save that is under way relies on the file's names.
+    pub fn needs_a_name(&self) -> bool {
+        self.saving.as_ref().is_some_and(|it| it.handle.is_none() && !it.in_place.is_empty())
+    }
+
+    /// From now on it does not.
+    pub fn do_without_names(&mut self, file: impl AsFd) {
+        let Some(saving) = &mut self.saving else { return };
+        if Arc::strong_count(&saving.spool.handles) > MOST_KEPT_OPEN
+            || saving.keep_open(&file).is_err()
+        {
+            saving.copy_aside(&mut self.reader, file, EVERYTHING);
+        }
+    }
+
     pub fn mark_dirty(&mut self, bytes: Range<u64>) {
         if let Some(blocks) = blocks_of(bytes) {
             self.dirty.insert(blocks, self.generation);
@@ -115,76 +269,66 @@ impl State {
     }
 }
 
+impl Held {
+    pub fn new(file: Arc<Tracked>) -> Held {
+        file.state.lock().holders += 1;
+        Held(file)
+    }
+
+    /// The guest is about to take an `fcntl` lock.
+    pub fn will_lock(&self) {
+        self.state.lock().reader.must_stay_open = true;
+    }
+}
+
+impl std::ops::Deref for Held {
+    type Target = Arc<Tracked>;
+
+    fn deref(&self) -> &Arc<Tracked> {
+        &self.0
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let mut state = self.state.lock();
+        state.holders -= 1;
+        if state.holders == 0 {
+            state.reader = Reader::default();
+        }
+    }
+}
+
 impl Tracked {
-    pub fn new(key: Key, handle: OwnedFd, state: State) -> io::Result<Tracked> {
-        let inode = Inode::of(&fstat(&handle)?);
-        Ok(Tracked { key, inode, handle, reader: OnceLock::new(), state: Mutex::new(state) })
-    }
-
-    /// Even if the job has taken away its own right to read it.
-    pub fn reader(&self) -> io::Result<&File> {
-        if let Some(reader) = self.reader.get() {
-            return Ok(reader);
-        }
-        let opened = reopen_as_owner(&self.handle, OFlags::RDONLY)?;
-        Ok(self.reader.get_or_init(|| opened.into()))
-    }
-
-    /// As it is now, without its content.
-    pub fn describe(&self, state: &State) -> io::Result<SavedFile> {
-        let status = fstat(&self.handle)?;
-        Ok(SavedFile {
-            len: status.st_size as u64,
-            attributes: Attributes::of(&status),
-            is_written: state.is_written,
-            content: None,
-            given: state.given,
-            last_name: None,
-        })
-    }
-
-    pub fn name(&self) -> Location {
-        std::fs::read_link(magic_link(&self.handle)).unwrap_or_default().into()
-    }
-
-    /// These bytes are about to change. An append need not say so: the length shows it.
-    pub fn will_change(&self, state: &mut State, bytes: Range<u64>) {
-        state.mark_dirty(bytes.clone());
-        let Some(saving) = &mut state.saving else { return };
-        let Some(blocks) = blocks_of(bytes.start..bytes.end.min(saving.len)) else { return };
-        // A checkpoint that fails does no harm, and the guest's write must not.
-        if let Err(error) = self.copy_aside(saving, &blocks) {
-            saving.failure = Some(format!("cannot copy it before a write: {error}"));
-        }
-        saving.in_place.remove(blocks);
-    }
-
-    fn copy_aside(&self, saving: &mut Saving, blocks: &Range<u64>) -> io::Result<()> {
-        for run in saving.in_place.overlapping(blocks) {
-            for index in run.start.max(blocks.start)..run.end.min(blocks.end) {
-                let bytes = self.read_block(index, saving.len)?;
-                let at = saving.spool.len.fetch_add(bytes.len() as u64, Relaxed);
-                saving.spool.file.write_all_at(&bytes, at)?;
-                saving.copied.insert(index, at);
+    /// Marks the file, if one of its names leads to it. They must not change meanwhile.
+    pub fn find(&self) -> Option<OwnedFd> {
+        let is_it = |found: &OwnedFd| fstat(found).is_ok_and(|it| Inode::of(&it) == self.inode);
+        let names = &mut self.state.lock().names;
+        while let Some(name) = names.last() {
+            match name.find() {
+                Ok(Some(found)) if is_it(&found) => return Some(found),
+                Ok(_) => drop(names.pop()),
+                Err(_) => return None,
             }
         }
+        None
+    }
+
+    pub fn add_name(&self, name: &Location) {
+        let names = &mut self.state.lock().names;
+        if !names.contains(name) {
+            names.reserve_exact(1);
+            names.push(name.clone());
+        }
+    }
+
+    /// Its turn to be saved has come. Its names must not change meanwhile.
+    pub fn open_for_saving(&self) -> Result<()> {
+        if self.state.lock().needs_a_name() {
+            let found = self.find().context("another process has removed it")?;
+            self.state.lock().saving.as_mut().expect("a save is under way").keep_open(found)?;
+        }
         Ok(())
-    }
-
-    fn read_block(&self, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; block_len(index, file_len)];
-        self.reader()?.read_exact_at(&mut bytes, index * BLOCK)?;
-        Ok(bytes)
-    }
-
-    /// Returns the blocks to save.
-    pub fn start_saving(&self, state: &mut State, len: u64, spool: &Arc<Spool>) -> RangeSet<u64> {
-        state.mark_dirty(len.min(state.base.0)..len.max(state.base.0));
-        let mut blocks: RangeSet<u64> = state.dirty.iter().map(|(run, _)| run.clone()).collect();
-        blocks.remove(len.div_ceil(BLOCK)..u64::MAX);
-        let (in_place, copied, spool) = (blocks.clone(), BTreeMap::new(), spool.clone());
-        state.saving = Some(Saving { len, in_place, copied, spool, failure: None });
-        blocks
     }
 
     /// The base, with the `changed` blocks as they were at the cut.
@@ -202,8 +346,7 @@ impl Tracked {
         for index in changed.iter().flat_map(Range::clone) {
             let blocks = Arc::make_mut(&mut blocks);
             let old = blocks.remove(&index).filter(|old| !sparse.contains(&old.segment));
-            let taken = self.take_block(index);
-            let bytes = taken.with_context(|| format!("{}", self.name().display()))?;
+            let bytes = self.take_block(index)?;
             if bytes.iter().any(|&byte| byte != 0) {
                 let same = old.filter(|old| blake3::hash(&bytes) == old.blake3);
                 blocks.insert(index, same.map_or_else(|| sink.append(&bytes), Ok)?);
@@ -214,8 +357,8 @@ impl Tracked {
 
     /// Empty for a hole.
     fn take_block(&self, index: u64) -> Result<Vec<u8>> {
-        let mut state = self.state.lock();
-        let saving = state.saving.as_mut().expect("a save is under way");
+        let State { saving, reader, .. } = &mut *self.state.lock();
+        let saving = saving.as_mut().expect("a save is under way");
         if let Some(why) = &saving.failure {
             bail!("{why}");
         }
@@ -225,9 +368,10 @@ impl Tracked {
             return Ok(bytes);
         }
         saving.in_place.remove(index..index + 1);
-        match seek(self.reader()?, SeekFrom::Data(index * BLOCK)) {
+        let (handle, _) = saving.handle.as_ref().expect("it was opened for saving");
+        Ok(reader.with(handle, |file| match seek(file, SeekFrom::Data(index * BLOCK)) {
             Ok(data) if data / BLOCK > index => Ok(Vec::new()),
-            _ => Ok(self.read_block(index, saving.len)?),
-        }
+            _ => read_block(file, index, saving.len),
+        })?)
     }
 }

@@ -8,7 +8,9 @@ use anyhow::{Result, ensure};
 use rustix::fs::{Stat, fstat, stat};
 use serde::{Deserialize, Serialize};
 
+use super::identity::Translation;
 use super::saved::Location;
+use crate::files::{Inode, Kind};
 
 /// Enough for programs and libraries, whose times differ between machines. Hashing all of a large
 /// input would hold up the first checkpoint, and every resume.
@@ -19,6 +21,8 @@ const MOST_NAMED: usize = 8;
 pub struct Identity {
     stamp: Stamp,
     hash: Option<[u8; 32]>,
+    /// The real one. A copy may take its place.
+    inode: Inode,
     /// Whether it was open or mapped at the cut.
     pub is_open: bool,
 }
@@ -37,11 +41,26 @@ impl Stamp {
 
 impl Identity {
     pub fn of(status: &Stat) -> Identity {
-        Identity { stamp: Stamp::of(status), hash: None, is_open: false }
+        Identity { stamp: Stamp::of(status), hash: None, inode: Inode::of(status), is_open: false }
     }
 
     pub fn refresh(&mut self, status: &Stat) {
         self.learn(&Identity::of(status), true);
+        self.inode = Inode::of(status);
+    }
+
+    /// Returns whether there is still a file at the name.
+    pub fn look_again(&mut self, location: &Location) -> bool {
+        let status = stat(&**location).ok().filter(|it| matches!(Kind::of(it), Kind::Regular(_)));
+        status.inspect(|status| self.refresh(status)).is_some()
+    }
+
+    /// Lets the guest know the file that is at the name now as it knew the one `before`.
+    pub fn translate(&mut self, location: &Location, before: &Translation, now: &mut Translation) {
+        if let Ok(status) = stat(&**location) {
+            let known = before.inode(std::mem::replace(&mut self.inode, Inode::of(&status)));
+            now.assign_inode(self.inode, known);
+        }
     }
 
     /// Takes the other's hash if it is of the same version, or else the other itself if newer.

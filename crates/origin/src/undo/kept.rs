@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Seek};
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use rustix::fs::{AtFlags, CWD, linkat};
 
 use super::fence::{Fence, remove_if_there};
 use super::file::Tracked;
-use super::saved::{Key, Mark};
+use super::saved::{Key, Location, Mark};
 use crate::files::magic_link;
 
 const PREFIX: &str = "kept-";
@@ -63,15 +64,21 @@ impl Kept {
     }
 
     /// Copies where a link is enough but impossible, as between file systems.
-    pub fn keep(&mut self, file: &Arc<Tracked>, enough: Form, now: Mark) -> Result<()> {
+    pub fn keep(
+        &mut self,
+        file: &Arc<Tracked>,
+        open: BorrowedFd,
+        enough: Form,
+        now: Mark,
+    ) -> Result<()> {
         let known = self.files.get(&file.key).and_then(|item| item.form);
         let form = match known {
             Some(form) if form == Form::Copy || form == enough => form,
             _ => {
-                let is_linked = enough == Form::Link && self.link(file).is_ok();
+                let is_linked = enough == Form::Link && self.link(file, open).is_ok();
                 if !is_linked {
-                    let name = file.name();
-                    self.copy(file).with_context(|| format!("keeping {}", name.display()))?;
+                    let keeping = || format!("keeping {}", Location::shown(open).display());
+                    self.copy(file, open).with_context(keeping)?;
                 }
                 self.fence.sync_directory()?;
                 if is_linked { Form::Link } else { Form::Copy }
@@ -81,22 +88,20 @@ impl Kept {
         Ok(())
     }
 
-    fn link(&self, file: &Tracked) -> io::Result<()> {
+    fn link(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
         let link = path(&self.fence, file.key, Form::Link);
-        linkat(CWD, magic_link(&file.handle), CWD, link, AtFlags::SYMLINK_FOLLOW)?;
+        linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW)?;
         remove_if_there(&path(&self.fence, file.key, Form::Copy))
     }
 
-    fn copy(&self, file: &Tracked) -> io::Result<()> {
+    fn copy(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
         let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
         remove_if_there(&draft)?;
         let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        // A save moves the reader's offset.
-        let state = file.state.lock();
-        let mut original = file.reader()?;
-        original.rewind()?;
-        io::copy(&mut original, &mut copy)?;
-        drop(state);
+        file.state.lock().read(open, |mut original| {
+            original.rewind()?;
+            io::copy(&mut original, &mut copy)
+        })?;
         self.fence.sync(&copy)?;
         fs::rename(draft, path(&self.fence, file.key, Form::Copy))?;
         remove_if_there(&path(&self.fence, file.key, Form::Link))

@@ -2,20 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use rustix::fs::{FileType, OFlags, fstat, readlinkat};
+use rustix::fs::{FileType, Statx, fstat, makedev, readlinkat};
 use tessellate_types::Segment;
 
 use super::fence::Fence;
-use super::file::{State, Tracked};
+use super::file::{Held, State, Tracked};
+use super::identity::{FileIdentity, Translation, examine};
 use super::inputs::Identity;
 use super::kept::{Form, Kept};
 use super::log::{Log, Record};
 use super::saved::{Attributes, Entry, Key, Location, Mark};
-use crate::files::{Inode, reopen};
+use crate::files::Inode;
 
 pub struct Ledger {
     pub log: Log,
@@ -26,12 +27,14 @@ pub struct Ledger {
     pub touched: BTreeSet<Location>,
     /// Directories with changes that a power failure could lose, and that no image would redo.
     pub unsynced: BTreeSet<Location>,
+    /// An entry may be stale: see [`Ledger::known`].
     pub files: BTreeMap<Inode, Weak<Tracked>>,
     /// Those that a name may lead to. The others last only while they are open or being saved.
     pub named: BTreeMap<Key, Arc<Tracked>>,
     /// Earlier epochs' records know these by their keys, which must last as long as the records.
     pub restored: Vec<Arc<Tracked>>,
     pub inputs: BTreeMap<Location, Identity>,
+    pub translation: Arc<Translation>,
     pub child_ran: bool,
     pub is_irreversible: bool,
     pub is_unrepeatable: bool,
@@ -40,6 +43,29 @@ pub struct Ledger {
     pub segments: BTreeMap<Segment, u64>,
     pub sparse: BTreeSet<Segment>,
     serial: u64,
+}
+
+/// A regular file that a name leads to, and a descriptor that marks it.
+pub type Found = (Arc<Tracked>, OwnedFd);
+
+/// What a call will have done to regular files' names, if it succeeds.
+#[derive(Default)]
+pub struct Renaming {
+    gained: Vec<(Arc<Tracked>, Location)>,
+    /// Those that may be left without a name.
+    losers: Vec<Arc<Tracked>>,
+}
+
+impl Renaming {
+    pub fn will_unlink(&mut self, file: Option<Found>) {
+        let Some((file, found)) = file else { return };
+        let mut state = file.state.lock();
+        if state.needs_a_name() {
+            state.do_without_names(found);
+        }
+        drop(state);
+        self.losers.push(file);
+    }
 }
 
 impl Ledger {
@@ -54,6 +80,7 @@ impl Ledger {
             named: BTreeMap::new(),
             restored: Vec::new(),
             inputs: BTreeMap::new(),
+            translation: Arc::default(),
             child_ran: false,
             is_irreversible: false,
             is_unrepeatable: false,
@@ -64,39 +91,52 @@ impl Ledger {
         }
     }
 
-    pub fn known(&self, inode: Inode) -> Option<Arc<Tracked>> {
-        self.files.get(&inode)?.upgrade()
+    /// A file's number may have gone to another, if a child or another process has deleted it.
+    pub fn known(&self, inode: Inode, name: Option<&Location>) -> Option<Arc<Tracked>> {
+        let file = self.files.get(&inode)?.upgrade()?;
+        let state = file.state.lock();
+        let is_sure = state.is_held() || name.is_some_and(|name| state.names.contains(name));
+        drop(state);
+        (is_sure || self.kept.has_link(file.key) || file.find().is_some()).then_some(file)
     }
 
-    pub fn track(&mut self, file: impl AsFd) -> Result<Arc<Tracked>> {
-        let status = fstat(&file)?;
-        if let Some(known) = self.known(Inode::of(&status)) {
-            return Ok(known);
-        }
-        self.serial += 1;
-        let key = Key { epoch: self.log.mark.epoch, serial: self.serial };
-        // If one without a name was open at a cut, then that image has it under another key.
-        let mut state = State::default();
-        state.is_written = status.st_nlink == 0;
-        self.insert(key, reopen(file, OFlags::PATH)?, state)
+    /// Notes how the file is now, and that the name leads to it.
+    pub fn track(&mut self, file: impl AsFd, name: Option<&Location>) -> Result<Arc<Tracked>> {
+        Ok(self.track_examined(&examine(file)?, name))
     }
 
-    pub fn insert(&mut self, key: Key, handle: OwnedFd, mut state: State) -> Result<Arc<Tracked>> {
+    fn track_examined(&mut self, status: &Statx, name: Option<&Location>) -> Arc<Tracked> {
+        let inode = FileIdentity::of(status).inode;
+        let file = self.known(inode, name).unwrap_or_else(|| {
+            self.serial += 1;
+            let key = Key { epoch: self.log.mark.epoch, serial: self.serial };
+            // If one without a name was open at a cut, then that image has it under another key.
+            let mut state = State::default();
+            state.is_written = status.stx_nlink == 0;
+            self.insert(key, inode, state)
+        });
+        file.state.lock().status = (status.stx_size, Attributes::of(status, &self.translation));
+        name.inspect(|name| file.add_name(name));
+        file
+    }
+
+    pub fn insert(&mut self, key: Key, inode: Inode, mut state: State) -> Arc<Tracked> {
         state.generation = self.log.mark;
-        let file = Arc::new(Tracked::new(key, handle, state)?);
-        self.files.insert(file.inode, Arc::downgrade(&file));
-        Ok(file)
+        let file = Arc::new(Tracked { key, inode, state: state.into() });
+        self.files.insert(inode, Arc::downgrade(&file));
+        file
     }
 
     /// What the name leads to now.
-    pub fn look(&mut self, location: &Location) -> Result<Entry> {
-        let Some(found) = location.find()? else { return Ok(Entry::Absent) };
-        let status = fstat(&found)?;
-        let attributes = Attributes::of(&status);
-        Ok(match attributes.file_type() {
+    pub fn look(&mut self, location: &Location) -> Result<(Entry, Option<Found>)> {
+        let Some(found) = location.find()? else { return Ok((Entry::Absent, None)) };
+        let status = examine(&found)?;
+        let attributes = Attributes::of(&status, &self.translation);
+        let entry = match attributes.file_type() {
             FileType::RegularFile => {
-                let file = self.track(found)?;
-                Entry::File(self.named.entry(file.key).or_insert(file).key)
+                let file = self.track_examined(&status, Some(location));
+                self.named.insert(file.key, file.clone());
+                return Ok((Entry::File(file.key), Some((file, found))));
             }
             FileType::Directory => Entry::Directory(attributes),
             FileType::Symlink => {
@@ -104,34 +144,32 @@ impl Ledger {
                 let target: std::ffi::OsString = std::os::unix::ffi::OsStringExt::from_vec(target);
                 Entry::Symlink(target.into(), attributes)
             }
-            _ => Entry::Special(status.st_rdev, attributes),
-        })
+            _ => Entry::Special(makedev(status.stx_rdev_major, status.stx_rdev_minor), attributes),
+        };
+        Ok((entry, None))
     }
 
-    /// The name, or what it leads to, is about to change. Returns that, if it is a regular file.
-    pub fn touch(&mut self, location: &Location) -> Result<Option<Arc<Tracked>>> {
-        let entry = self.look(location)?;
-        let file = if let Entry::File(key) = entry { Some(self.named[&key].clone()) } else { None };
-        if let Some(file) = &file {
-            self.touch_file(file)?;
-        }
+    /// The name, or what it leads to, is about to change.
+    pub fn touch(&mut self, location: &Location) -> Result<Option<Found>> {
+        let (entry, found) = self.look(location)?;
+        found.as_ref().inspect(|(file, _)| self.touch_file(file));
         if self.touched.insert(location.clone()) {
             self.log.add(Record::Name(location.clone(), entry));
         }
-        Ok(file)
+        Ok(found)
     }
 
-    pub fn touch_file(&mut self, file: &Tracked) -> Result<()> {
+    /// It must have just been looked at.
+    pub fn touch_file(&mut self, file: &Tracked) {
         let mut state = file.state.lock();
         if !std::mem::replace(&mut state.is_logged, true) {
-            self.log.add(Record::File(file.key, file.describe(&state)?));
+            self.log.add(Record::File(file.key, state.describe()));
         }
-        Ok(())
     }
 
     /// The name is about to stop leading to what it does.
-    pub fn will_remove(&mut self, location: &Location) -> Result<Option<Arc<Tracked>>> {
-        let Some(file) = self.touch(location)? else { return Ok(None) };
+    pub fn will_remove(&mut self, location: &Location) -> Result<Option<Found>> {
+        let Some((file, found)) = self.touch(location)? else { return Ok(None) };
         let (is_written, given) = {
             let state = file.state.lock();
             (state.is_written, state.given)
@@ -141,66 +179,81 @@ impl Ledger {
             self.irreversible(format!("moved or removed {name}, which it was given open"));
         }
         if !is_written {
-            self.kept.keep(&file, Form::Link, self.log.mark)?;
+            self.kept.keep(&file, found.as_fd(), Form::Link, self.log.mark)?;
         }
-        Ok(Some(file))
+        Ok(Some((file, found)))
     }
 
     /// Records hold whole paths, so moving a directory moves every name under it.
-    pub fn will_move(&mut self, from: &Location, to: &Location) -> Result<Option<Arc<Tracked>>> {
+    pub fn will_move(
+        &mut self,
+        from: &Location,
+        to: &Location,
+        renaming: &mut Renaming,
+    ) -> Result<Option<Found>> {
         if from.status()?.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_dir()) {
             for entry in fs::read_dir(&**from)? {
                 let name = entry?.file_name();
-                self.will_move(&from.join(&name).into(), &to.join(&name).into())?;
+                self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
             }
         }
         self.touch(to)?;
-        self.will_remove(from)
+        let moved = self.will_remove(from)?;
+        renaming.gained.extend(moved.as_ref().map(|(file, _)| (file.clone(), to.clone())));
+        Ok(moved)
+    }
+
+    pub fn has_renamed(&mut self, Renaming { gained, losers }: Renaming) {
+        for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
+            // Only to forget the name that it had.
+            file.find();
+            file.add_name(&name);
+        }
+        for file in losers.into_iter().filter(|file| file.find().is_none()) {
+            self.named.remove(&file.key);
+        }
     }
 
     /// The job has just made the file at this name, so no earlier cut needs anything of it.
     pub fn was_born(&mut self, location: &Location) -> Result<()> {
-        if let Entry::File(key) = self.look(location)? {
-            let mut state = self.named[&key].state.lock();
+        location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
+        if let (_, Some((file, _))) = self.look(location)? {
+            let mut state = file.state.lock();
             (state.is_written, state.is_logged) = (true, true);
         }
         Ok(())
     }
 
-    /// Lets a deleted file's space go as soon as the guest closes it.
-    pub fn lost_a_name(&mut self, file: &Tracked) {
-        if fstat(&file.handle).is_ok_and(|status| status.st_nlink == 0) {
-            self.named.remove(&file.key);
-        }
-    }
-
     /// The file, which was opened by that name, is about to be written.
-    pub fn will_write(&mut self, file: &Arc<Tracked>, name: Option<Location>) -> Result<()> {
+    pub fn will_write(&mut self, open: BorrowedFd, name: Option<Location>) -> Result<Held> {
+        let file = Held::new(self.track(open, name.as_ref())?);
         let is_first = !file.state.lock().is_written;
         if let Some(name) = name.filter(|name| is_first || !self.names.contains_key(name)) {
             self.touch(&name)?;
         }
-        self.touch_file(file)?;
+        self.touch_file(&file);
         if is_first {
-            self.kept.keep(file, Form::Copy, self.log.mark)?;
-            file.state.lock().has_other_names = self.has_other_names(file)?;
+            self.kept.keep(&file, open, Form::Copy, self.log.mark)?;
+            file.state.lock().has_other_names = self.has_other_names(open)?;
         }
         if file.state.lock().has_other_names {
-            let name = file.name();
+            let name = Location::shown(open);
             self.irreversible(format!("wrote {}, which has other hard links", name.display()));
         }
         self.log.flush()?;
         let mut state = file.state.lock();
         (state.is_written, state.is_writable) = (true, true);
-        Ok(())
+        drop(state);
+        Ok(file)
     }
 
     /// Those would go on leading to the old inode after a restore.
-    fn has_other_names(&self, file: &Tracked) -> Result<bool> {
-        let links = fstat(&file.handle)?.st_nlink as usize;
+    fn has_other_names(&self, file: BorrowedFd) -> Result<bool> {
+        let status = fstat(file)?;
+        let (own, links) = (Inode::of(&status), status.st_nlink as usize);
         let names = self.names.keys().filter(|it| !self.touched.contains(it)).chain(&self.touched);
         let inodes = names.filter_map(|name| Some(Inode::of(&name.status().ok()??)));
-        Ok(links > 1 && inodes.filter(|&inode| inode == file.inode).take(links).count() < links)
+        Ok(links > 1 && inodes.filter(|&inode| inode == own).take(links).count() < links)
     }
 
     pub fn irreversible(&mut self, what: String) {

@@ -9,6 +9,7 @@
 mod cut;
 mod fence;
 mod file;
+mod identity;
 mod inputs;
 mod kept;
 mod ledger;
@@ -17,19 +18,20 @@ mod restore;
 mod saved;
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
-pub use file::{EVERYTHING, Tracked};
-pub use ledger::Ledger;
+pub use file::{EVERYTHING, Held};
+pub use identity::{FileIdentity, Translation, examine};
+pub use ledger::{Ledger, Renaming};
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex};
-pub use restore::Plan;
+pub use restore::{Plan, Restored};
 use rustix::fs::fstat;
-pub use saved::{Key, Location, SavedFiles};
+pub use saved::{Attributes, Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
 
 use self::inputs::Identity;
@@ -66,15 +68,22 @@ impl Tracker {
     }
 
     /// `None` for a file that is not rolled back.
-    pub fn will_write(&self, file: impl AsFd) -> Result<Option<Arc<Tracked>>> {
+    pub fn will_write(&self, file: impl AsFd) -> Result<Option<Held>> {
         let mut ledger = self.ledger.lock();
         let name = Location::of(&file);
         if name.as_ref().is_some_and(Location::is_kernels) {
             return Ok(None);
         }
-        let tracked = ledger.track(file)?;
-        ledger.will_write(&tracked, name)?;
-        Ok(Some(tracked))
+        ledger.will_write(file.as_fd(), name).map(Some)
+    }
+
+    pub fn hold(&self, file: impl AsFd) -> Result<Held> {
+        let mut ledger = self.ledger.lock();
+        Ok(Held::new(ledger.track(&file, Location::of(&file).as_ref())?))
+    }
+
+    pub fn translation(&self) -> Arc<Translation> {
+        self.ledger.lock().translation.clone()
     }
 
     pub fn was_opened(&self, file: impl AsFd) {
@@ -88,7 +97,11 @@ impl Tracker {
     /// Whether one of the file's links is ours, and not for the guest to count.
     pub fn has_link_to(&self, inode: Inode) -> bool {
         let ledger = self.ledger.lock();
-        ledger.known(inode).is_some_and(|file| ledger.kept.has_link(file.key))
+        ledger
+            .files
+            .get(&inode)
+            .and_then(Weak::upgrade)
+            .is_some_and(|file| ledger.kept.has_link(file.key))
     }
 
     pub fn unrepeatable(&self, what: String) -> Result<(), Errno> {

@@ -7,13 +7,16 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Stat, Timespec, Uid};
+use rustix::fs::{
+    self, AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Stat, Statx, Timespec, Uid,
+};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
+use super::identity::{FileIdentity, Mounts, Time, Translation, examine, time};
 use super::inputs::Identity;
-use crate::files::magic_link;
+use crate::files::{Inode, magic_link};
 
 /// Names a cut, and the generation of changes that follows it. An epoch starts with cut 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,12 +77,21 @@ impl Location {
         self.find()?.map(fs::fstat).transpose()
     }
 
+    pub fn leads_to(&self, inode: Inode) -> bool {
+        self.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
+    }
+
     /// The name by which a file was opened, unless that has been removed or it never had one.
     pub fn of(file: impl AsFd) -> Option<Location> {
-        let location = Location::from(std::fs::read_link(magic_link(&file)).ok()?);
+        let location = Location::shown(&file);
         let is_stale = location.0.as_encoded_bytes().ends_with(b" (deleted)")
             && location.status().ok()?.map(|it| it.st_ino) != Some(fs::fstat(file).ok()?.st_ino);
         (location.is_absolute() && !is_stale).then_some(location)
+    }
+
+    /// What `/proc` calls a file, whether or not that is a name.
+    pub fn shown(file: impl AsFd) -> Location {
+        std::fs::read_link(magic_link(file)).unwrap_or_default().into()
     }
 
     /// Whether it is a view of the kernel, which is neither an input nor an output.
@@ -99,22 +111,25 @@ pub enum Entry {
     Special(u64, Attributes),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Attributes {
     /// With the file's type.
     pub mode: u32,
     owner: (u32, u32),
-    accessed: (i64, i64),
-    modified: (i64, i64),
+    accessed: Time,
+    modified: Time,
+    /// As the guest sees it.
+    pub identity: FileIdentity,
 }
 
 impl Attributes {
-    pub fn of(status: &Stat) -> Attributes {
+    pub fn of(status: &Statx, translation: &Translation) -> Attributes {
         Attributes {
-            mode: status.st_mode,
-            owner: (status.st_uid, status.st_gid),
-            accessed: (status.st_atime, status.st_atime_nsec as i64),
-            modified: (status.st_mtime, status.st_mtime_nsec as i64),
+            mode: status.stx_mode.into(),
+            owner: (status.stx_uid, status.stx_gid),
+            accessed: time(status.stx_atime),
+            modified: time(status.stx_mtime),
+            identity: translation.identity(FileIdentity::of(status)),
         }
     }
 
@@ -124,12 +139,12 @@ impl Attributes {
 
     /// Only the mode must succeed: a copy of somebody else's file cannot be given back to them.
     pub fn apply(&self, file: impl AsFd) -> Result<()> {
-        let now = Attributes::of(&fs::fstat(&file)?);
+        let now = Attributes::of(&examine(&file)?, &Translation::default());
         if now.owner != self.owner {
             let (user, group) = (Uid::from_raw(self.owner.0), Gid::from_raw(self.owner.1));
             let _ = fs::chownat(&file, "", Some(user), Some(group), AtFlags::EMPTY_PATH);
         }
-        if now.modified != self.modified {
+        if (now.accessed, now.modified) != (self.accessed, self.modified) {
             let [last_access, last_modification] = [self.accessed, self.modified]
                 .map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
             let times = fs::Timestamps { last_access, last_modification };
@@ -156,17 +171,21 @@ pub struct SavedFile {
     pub given: Option<i32>,
     /// What `/proc` called it, if it had no name.
     pub last_name: Option<Location>,
+    /// A memfd's.
+    pub seals: Option<u32>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedFiles {
     pub mark: Mark,
-    /// By the clock that stamps files, in seconds and nanoseconds.
-    pub cut_at: (i64, i64),
+    /// By the clock that stamps files.
+    pub cut_at: Time,
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,
     pub inputs: BTreeMap<Location, Identity>,
+    pub translation: Arc<Translation>,
+    pub mounts: Mounts,
 }
 
 impl SavedFiles {

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use rustix::fs::{fstat, major, minor};
+use rustix::fs::{major, minor};
 use rustix::process::{Pid, getegid, geteuid, getgid, getppid, getuid};
 use tessellate_linux::calls::Survey;
 use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
@@ -127,8 +127,8 @@ fn describe(request: &Request, heap: Span, Region { span, mapping }: Region) -> 
     let (offset, device, inode, name) = match mapping.backing {
         Backing::File { file, offset } => {
             let file = request.files.mapped.reader(file);
-            let status = fstat(&file)?;
-            (offset, status.st_dev, status.st_ino, file.path()?)
+            let inode = request.files.translation().inode(file.inode);
+            (offset, inode.device, inode.number, file.shown_path()?)
         }
         _ if span.contains(request.files.image.lock().stack_pointer) => (0, 0, 0, "[stack]".into()),
         _ if span.overlaps(heap) => (0, 0, 0, "[heap]".into()),

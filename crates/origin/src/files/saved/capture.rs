@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{FileType, fcntl_get_seals, fcntl_getfl, fstat, tell};
+use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, accessat, fcntl_getfl, fstat, tell};
+use rustix::process::geteuid;
 use tessellate_types::Tid;
 
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
 use super::{Index, Object, SavedDescription, SavedDescriptors};
 use crate::epoch::Rollback;
-use crate::files::description::Made;
-use crate::files::{Description, Files};
+use crate::files::description::{Former, Made};
+use crate::files::{Description, Files, magic_link};
 use crate::given::Role;
-use crate::undo::{Location, OpenFiles};
+use crate::undo::{Attributes, Location, OpenFiles, Translation, examine};
 
 /// Gives each description an index, however many descriptors share it.
 #[derive(Default)]
@@ -37,6 +38,7 @@ impl Census {
 struct Capture<'a> {
     rollback: &'a Rollback,
     census: &'a Census,
+    translation: Arc<Translation>,
     has_locks: bool,
     pipes: BTreeMap<u64, SavedPipe>,
     sockets: BTreeMap<u64, SavedSocket>,
@@ -60,6 +62,7 @@ impl Files {
         let mut capture = Capture {
             rollback: self.rollback.as_ref().expect("checkpoints are on"),
             census: &census,
+            translation: self.translation(),
             has_locks: self.has_locks.load(Relaxed),
             pipes: BTreeMap::new(),
             sockets: BTreeMap::new(),
@@ -88,10 +91,8 @@ impl Capture<'_> {
     fn adopt_if_orphan(&mut self, file: &Description) -> Result<()> {
         let is_real = file.made_up.is_none() && self.passed(file).is_none();
         if is_real && file.file_type.is_file() && Location::of(file).is_none() {
-            let tracked = self.rollback.tracker.ledger.lock().track(file)?;
-            tracked.state.lock().is_orphan = true;
-            // So that the next checkpoint finds the same one, and saves only what changed.
-            let _ = file.orphan.set(tracked);
+            // Held, so that the next checkpoint finds the same one, and saves only what changed.
+            file.hold(&self.rollback.tracker)?.state.lock().is_orphan = true;
         }
         Ok(())
     }
@@ -103,18 +104,22 @@ impl Capture<'_> {
         own.or_else(|| given.passed(file.inode).filter(|_| !has_own_name))
     }
 
-    fn description(&mut self, file: &Description) -> Result<SavedDescription> {
+    fn description(&mut self, file: &Arc<Description>) -> Result<SavedDescription> {
+        let (name, shown) = (Location::of(file), file.shown_path()?);
+        let is_name =
+            name.as_ref().is_some_and(|name| name.as_os_str().as_encoded_bytes() == shown);
         Ok(SavedDescription {
-            object: self.object(file)?,
-            flags: fcntl_getfl(file)?.bits(),
+            object: self.object(file, name)?,
+            former: Former { flags: file.shown_flags()?, path: (!is_name).then(|| shown.into()) },
+            attributes: Attributes::of(&examine(file)?, &self.translation),
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
-            listing: file.rest_of_listing()?,
+            listing: file.rest_of_listing(&self.translation)?,
             locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }
 
-    fn object(&mut self, file: &Description) -> Result<Object> {
+    fn object(&mut self, file: &Arc<Description>, name: Option<Location>) -> Result<Object> {
         if let Some(made_up) = &file.made_up {
             let (text, has_been_read) = made_up.state()?;
             let path = made_up.path.clone().into();
@@ -138,34 +143,33 @@ impl Capture<'_> {
             Some(Made::Epoll(_)) => return self.epoll(file),
             None => {}
         }
-        match (file.file_type, Location::of(file)) {
+        match (file.file_type, name) {
             (FileType::RegularFile, name) => self.regular(file, name),
             (FileType::Fifo, Some(name)) => bail!("the named pipe {} is open", name.display()),
             (FileType::Fifo, None) if file.path()?.starts_with(b"pipe:") => {
                 self.pipes.insert(file.inode.number, SavedPipe::of(file)?);
                 Ok(Object::Pipe(file.inode.number))
             }
-            (_, Some(name)) => Ok(Object::Named(name)),
+            (_, Some(name)) => named(file, name),
             (_, None) => bail!("{} is in use", String::from_utf8_lossy(&file.path()?)),
         }
     }
 
-    fn regular(&mut self, file: &Description, name: Option<Location>) -> Result<Object> {
-        let tracked = self.rollback.tracker.ledger.lock().known(file.inode).filter(|tracked| {
+    fn regular(&mut self, file: &Arc<Description>, name: Option<Location>) -> Result<Object> {
+        let tracked = self.rollback.tracker.ledger.lock().known(file.inode, name.as_ref());
+        let tracked = tracked.filter(|tracked| {
             let state = tracked.state.lock();
             state.is_written || state.is_orphan
         });
         if let Some(tracked) = tracked {
-            let seals = fcntl_get_seals(file).ok().map(|seals| seals.bits());
-            let object = Object::File { key: tracked.key, given: file.given, seals };
-            self.open.saved.push(tracked);
-            return Ok(object);
+            self.open.saved.push((file.clone(), name.clone()));
+            return Ok(Object::File { key: tracked.key, given: file.given, name });
         }
         let name = name.context("an open file has just been deleted")?;
         if !name.is_kernels() {
             self.open.inputs.push((name.clone(), fstat(file)?));
         }
-        Ok(Object::Named(name))
+        named(file, name)
     }
 
     fn epoll(&self, set: &Description) -> Result<Object> {
@@ -179,4 +183,26 @@ impl Capture<'_> {
         let watched = Info::of(set)?.watched()?.into_iter().chain(disarmed);
         Ok(Object::Epoll(watched.filter_map(index).collect()))
     }
+}
+
+/// Fails unless a restore could open it again.
+fn named(file: &Description, name: Location) -> Result<Object> {
+    let process = name.strip_prefix("/proc").ok().and_then(|rest| rest.iter().next()?.to_str());
+    let may_vanish = process.is_some_and(|it| it.parse::<u32>().is_ok());
+    let access = match fcntl_getfl(file)? & (OFlags::ACCMODE | OFlags::PATH) {
+        OFlags::PATH => Access::EXISTS,
+        OFlags::RDONLY => Access::READ_OK,
+        OFlags::WRONLY => Access::WRITE_OK,
+        _ => Access::READ_OK | Access::WRITE_OK,
+    };
+    // An owner can give itself the right.
+    let may_open = fstat(file)?.st_uid == geteuid().as_raw()
+        || accessat(CWD, magic_link(file), access, AtFlags::EACCESS).is_ok();
+    let is_hidden = matches!(name.find(), Ok(None));
+    ensure!(
+        may_open && !is_hidden && !may_vanish,
+        "{} is open, and might not open again",
+        name.display()
+    );
+    Ok(Object::Named(name))
 }

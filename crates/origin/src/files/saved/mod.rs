@@ -13,7 +13,8 @@ use serde_bytes::ByteBuf;
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
 
 use self::channels::{SavedPipe, SavedSocket};
-use crate::undo::{Key, Location};
+use super::description::Former;
+use crate::undo::{Attributes, Key, Location};
 
 /// A place in [`SavedDescriptors::descriptions`].
 type Index = usize;
@@ -38,7 +39,8 @@ pub struct SavedDescriptors {
 #[derive(Clone, Serialize, Deserialize)]
 struct SavedDescription {
     object: Object,
-    flags: u32,
+    former: Former,
+    attributes: Attributes,
     offset: Option<u64>,
     unread: ByteBuf,
     listing: Option<super::listing::Rest>,
@@ -52,7 +54,7 @@ enum Object {
     /// Something that is simply opened again.
     Named(Location),
     /// A file whose content the checkpoint holds.
-    File { key: Key, given: Option<i32>, seals: Option<u32> },
+    File { key: Key, given: Option<i32>, name: Option<Location> },
     /// Whatever the launcher has under this number.
     Passed(i32),
     /// Our pipe for the launcher's stream of this number.

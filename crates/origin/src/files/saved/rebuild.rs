@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll, eventfd};
-use rustix::fs::{self, FlockOperation, Mode, OFlags, SealFlags, SeekFrom};
+use rustix::fs::{self, FlockOperation, Mode, OFlags, SeekFrom};
 use tessellate_linux::calls::Fd;
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
@@ -21,7 +21,7 @@ use crate::files::mapped::Mapped;
 use crate::files::{Description, Files, Table, reopen, reopen_as_owner};
 use crate::given::Role;
 use crate::streams::Pipes;
-use crate::undo::Tracker;
+use crate::undo::{Key, Location, Restored, Tracker};
 
 impl Files {
     /// For a job at its start.
@@ -41,7 +41,7 @@ impl Files {
             };
             // Now, so that every checkpoint holds it, and the next launcher can be given another.
             if slot.role == Role::Written && slot.leader == number {
-                let tracked = tracker.ledger.lock().track(&file)?;
+                let tracked = file.hold(tracker)?;
                 tracked.state.lock().given.get_or_insert(number);
                 host.given.update(number, |slot| slot.key = Some(tracked.key));
                 let _ = file.tracked.set(tracker.will_write(&file)?);
@@ -61,7 +61,7 @@ impl Files {
 struct Builder<'a> {
     saved: &'a SavedDescriptors,
     host: &'a Host,
-    tracker: &'a Tracker,
+    restored: &'a mut Restored,
     streams: &'a Pipes,
     /// How many descriptions of each pipe are still to be opened.
     ends_left: BTreeMap<u64, usize>,
@@ -76,11 +76,12 @@ impl SavedDescriptors {
         job: Tid,
         host: &Host,
         streams: &Pipes,
-        tracker: &Arc<Tracker>,
+        restored: &mut Restored,
     ) -> Result<Files> {
+        let tracker = &restored.tracker.clone();
         let (ends_left, pipes, sockets) = Default::default();
         let mut builder =
-            Builder { saved: self, host, tracker, streams, ends_left, pipes, sockets };
+            Builder { saved: self, host, restored, streams, ends_left, pipes, sockets };
         for saved in &self.descriptions {
             if let Object::Pipe(id) = saved.object {
                 *builder.ends_left.entry(id).or_default() += 1;
@@ -90,7 +91,7 @@ impl SavedDescriptors {
         let all = all.collect::<Result<Vec<_>>>()?;
         for (saved, file) in self.descriptions.iter().zip(&all) {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
-            saved.complete(file, &all).with_context(name)?;
+            saved.complete(file, &all, restored).with_context(name)?;
         }
         let mut table = Table::new(all[self.cwd].clone(), self.umask, self.limit);
         table.has_posix_locks = self.has_posix_locks;
@@ -110,7 +111,7 @@ impl SavedDescriptors {
 
 impl Builder<'_> {
     fn open(&mut self, saved: &SavedDescription) -> Result<Arc<Description>> {
-        let flags = OFlags::from_bits_retain(saved.flags);
+        let flags = OFlags::from_bits_retain(saved.former.flags);
         let access = flags & (OFlags::ACCMODE | OFlags::PATH | OFlags::SYNC);
         // Opening one end of a pipe must not wait for the other.
         let at_once = access | OFlags::NONBLOCK;
@@ -123,16 +124,8 @@ impl Builder<'_> {
                 });
                 (opened.with_context(|| format!("opening {}", name.display()))?, None)
             }
-            Object::File { key, given, .. } => {
-                let file = self.tracker.ledger.lock().named[&key].clone();
-                let is_same =
-                    |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
-                if let Some(number) = given.filter(is_same) {
-                    return self.host.given.describe(number);
-                }
-                let description = Description::new(reopen_as_owner(&file.handle, access)?)?;
-                let _ = description.orphan.set(file);
-                return Ok(description);
+            Object::File { key, given, ref name } => {
+                return self.file(key, given, name.as_ref(), access);
             }
             Object::Passed(number) => return self.host.given.describe(number),
             Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
@@ -157,6 +150,24 @@ impl Builder<'_> {
             }
         };
         Ok(Description::made(real, made)?)
+    }
+
+    fn file(
+        &mut self,
+        key: Key,
+        given: Option<i32>,
+        name: Option<&Location>,
+        access: OFlags,
+    ) -> Result<Arc<Description>> {
+        let (file, found) = self.restored.find(key, name)?;
+        let is_same = |&it: &i32| self.host.given.get(it).is_ok_and(|it| it.inode == file.inode);
+        let description = match given.filter(is_same) {
+            Some(number) => self.host.given.describe(number)?,
+            None => Description::new(reopen_as_owner(found, access)?)?,
+        };
+        let _ = description.held.set(file);
+        self.restored.was_opened(key, &description);
+        Ok(description)
     }
 
     fn pipe_end(&mut self, id: u64, access: OFlags) -> Result<OwnedFd> {
@@ -189,27 +200,34 @@ impl Builder<'_> {
 
 impl SavedDescription {
     /// The steps that need every description to be open.
-    fn complete(&self, file: &Description, all: &[Arc<Description>]) -> Result<()> {
+    fn complete(
+        &self,
+        file: &Description,
+        all: &[Arc<Description>],
+        restored: &mut Restored,
+    ) -> Result<()> {
         *file.unread.lock() = self.unread.to_vec();
         *file.restored_listing.lock() = self.listing.clone();
-        let flags = OFlags::from_bits_retain(self.flags);
-        if flags.contains(OFlags::PATH) {
-            return Ok(());
-        }
         match self.object {
             Object::Passed(_) => return Ok(()),
-            Object::File { seals: Some(seals), .. } => {
-                // Only one that may write can add them, and only a memfd's were the guest's doing.
-                let _ = fs::fcntl_add_seals(file, SealFlags::from_bits_retain(seals));
-            }
+            Object::Named(_) | Object::Stream(_) => restored.reopened(file, &self.attributes),
+            Object::Pipe(_) | Object::Socket(_) => restored.remade(file, &self.attributes)?,
             Object::Epoll(ref watched) => {
                 watched.iter().try_for_each(|&(it, event)| file.restore_watch(&all[it], event))?;
             }
-            _ => {}
+            Object::File { .. } | Object::Counter { .. } | Object::MadeUp { .. } => {}
+        }
+        let _ = file.former.set(self.former.clone());
+        let flags = OFlags::from_bits_retain(self.former.flags);
+        if flags.contains(OFlags::PATH) {
+            return Ok(());
         }
         fs::fcntl_setfl(file, flags)?;
         if let Some(offset) = self.offset {
             fs::seek(file, SeekFrom::Start(offset))?;
+        }
+        if self.locks.iter().any(|lock| lock.command == Some(libc::F_SETLK)) {
+            file.will_lock(&restored.tracker)?;
         }
         self.locks.iter().try_for_each(|lock| lock.take(file)).context("taking its lock again")
     }

@@ -8,11 +8,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{MemfdFlags, Mode, OFlags, fcntl_getfl, fstat, memfd_create};
+use rustix::fs::{
+    MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_getfl, fstat, memfd_create,
+};
 
 use super::{Plan, Wanted};
 use crate::Events;
-use crate::files::{Inode, Kind, reopen};
+use crate::files::{Description, Inode, Kind, reopen};
 use crate::given::Role;
 use crate::image::Source;
 use crate::undo::Tracker;
@@ -21,10 +23,17 @@ use crate::undo::file::{BLOCK, block_len};
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::{Entry, Key, Location};
 
-pub struct Staged {
-    pub handle: OwnedFd,
+/// The way to a file. There may be more files than we can have open.
+pub enum Way {
     /// A temporary name, which its first real name replaces.
-    pub draft: Option<PathBuf>,
+    Draft(PathBuf),
+    Name(PathBuf),
+    Open(Arc<Description>),
+}
+
+pub struct Staged {
+    pub inode: Inode,
+    pub way: Way,
     /// The launcher's descriptor that leads to it.
     pub given: Option<i32>,
     /// The file that is to have its names, if that is another.
@@ -32,8 +41,26 @@ pub struct Staged {
 }
 
 impl Staged {
-    fn new(file: impl AsFd, draft: Option<PathBuf>) -> Result<Staged> {
-        Ok(Staged { handle: reopen(file, OFlags::PATH)?, draft, given: None, twin: None })
+    pub fn new(way: Way) -> Result<Staged> {
+        Ok(Staged { inode: Inode::of(&fstat(way.open()?)?), way, given: None, twin: None })
+    }
+
+    fn held_open(file: impl AsFd) -> Result<Staged> {
+        Staged::new(Way::Open(Description::new(reopen(file, OFlags::PATH)?)?))
+    }
+}
+
+impl Way {
+    /// It only marks the file.
+    pub fn open(&self) -> rustix::io::Result<OwnedFd> {
+        match self {
+            Way::Draft(path) | Way::Name(path) => rustix::fs::open(
+                path,
+                OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+                Mode::empty(),
+            ),
+            Way::Open(file) => reopen(file, OFlags::PATH),
+        }
     }
 }
 
@@ -59,17 +86,14 @@ impl Plan<'_> {
             (None, _, None) => return Ok(None),
             (None, Some(Form::Copy), _) => self.build(key, wanted, source)?,
             (None, Some(Form::Link), _) => {
-                let link = kept::path(self.fence, key, Form::Link);
-                let handle = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-                Staged::new(handle, None)?
+                Staged::new(Way::Name(kept::path(self.fence, key, Form::Link)))?
             }
             (None, None, Some(name)) => {
-                let found = name.find()?.context("it is missing")?;
-                let status = fstat(&found)?;
+                let status = name.status()?.context("it is missing")?;
                 let is_same = matches!(Kind::of(&status), Kind::Regular(_))
                     && (status.st_size as u64 == wanted.saved.len || self.child_ran);
                 ensure!(is_same, "it has changed");
-                Staged::new(found, None)?
+                Staged::new(Way::Name(name.to_path_buf()))?
             }
         }))
     }
@@ -77,12 +101,11 @@ impl Plan<'_> {
     /// Our own last epoch has stopped for certain, so a file that it left alone is still right.
     fn unchanged(&self, key: Key, wanted: &Wanted, last: &Tracker) -> Option<Staged> {
         let file = last.ledger.lock().named.get(&key).cloned()?;
-        let status = fstat(&file.handle).ok()?;
-        let is_same = !wanted.is_logged
-            && !self.child_ran
-            && status.st_size as u64 == wanted.saved.len
-            && leads_to(wanted.names.first()?, file.inode);
-        Staged::new(&file.handle, None).ok().filter(|_| is_same)
+        let name = wanted.names.first().filter(|_| !wanted.is_logged && !self.child_ran)?;
+        let status = name.status().ok()??;
+        let (inode, way) = (Inode::of(&status), Way::Name(name.to_path_buf()));
+        let is_same = inode == file.inode && status.st_size as u64 == wanted.saved.len;
+        is_same.then_some(Staged { inode, way, given: None, twin: None })
     }
 
     /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
@@ -105,7 +128,7 @@ impl Plan<'_> {
             }
             return Ok(None);
         };
-        let has_name = wanted.names.iter().any(|name| leads_to(name, slot.inode));
+        let has_name = wanted.names.iter().any(|name| name.leads_to(slot.inode));
         let is_new_to_us = slot.key.is_none();
         if is_new_to_us && !has_name && self.image.is_none() {
             return Ok(None);
@@ -124,11 +147,11 @@ impl Plan<'_> {
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
             let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
             self.fill(&file, key, wanted, source.as_deref_mut())?;
-            Staged::new(file, None)?
+            Staged::held_open(file)?
         };
-        if staged.draft.is_some() {
+        if let Way::Draft(_) = staged.way {
             let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);
-            let file = Arc::new(reopen(&staged.handle, flags)?);
+            let file = Arc::new(reopen(staged.way.open()?, flags)?);
             let inode = Inode::of(&fstat(&file)?);
             self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
@@ -172,7 +195,13 @@ impl Plan<'_> {
         if let (Err(_), Some(draft)) = (&filled, &draft) {
             let _ = fs::remove_file(draft);
         }
-        filled.and_then(|()| Staged::new(file, draft))
+        filled?;
+        if let Some(seals) = wanted.saved.seals.filter(|_| draft.is_none()) {
+            // A seal may fix the mode. Files on tmpfs have one already, and take no more.
+            wanted.saved.attributes.apply(&file)?;
+            let _ = fcntl_add_seals(&file, SealFlags::from_bits_retain(seals));
+        }
+        draft.map_or_else(|| Staged::held_open(file), |draft| Staged::new(Way::Draft(draft)))
     }
 
     /// The nearest directory above the name that exists, and will stay.
@@ -244,8 +273,4 @@ impl Plan<'_> {
         }
         Ok(())
     }
-}
-
-pub fn leads_to(name: &Location, inode: Inode) -> bool {
-    name.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
 }

@@ -9,17 +9,20 @@ mod names;
 mod unlogged;
 
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::file::State;
+use self::content::{Staged, Way};
+use super::file::{Held, State, Tracked};
+use super::identity::Translation;
 use super::kept::{self, Form};
 use super::ledger::Ledger;
 use super::log::{self, Record};
 use super::saved::{Attributes, Entry, Key, Location, Mark, SavedFile, SavedFiles};
 use super::{Fence, Tracker, inputs};
+use crate::files::Description;
 use crate::image::Source;
 use crate::{Events, Host};
 
@@ -44,8 +47,10 @@ struct Wanted {
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
 pub struct Restored {
     pub tracker: Arc<Tracker>,
-    files: Vec<(Arc<super::Tracked>, Attributes)>,
+    files: BTreeMap<Key, (Arc<Tracked>, Way)>,
     others: Vec<(Location, Attributes)>,
+    /// `None` at the job's start, when the guest knows no file yet.
+    translation: Option<Translation>,
 }
 
 impl<'a> Plan<'a> {
@@ -143,40 +148,41 @@ impl<'a> Plan<'a> {
             let name = name.map_or("a file".into(), |name| name.to_string_lossy());
             staged.extend(file.with_context(|| format!("restoring {name}"))?.map(|it| (key, it)));
         }
-        for (location, entry) in &self.names {
-            let placed = self.place(location, entry, &mut staged, &*events);
-            placed.with_context(|| format!("restoring {}", location.display()))?;
-        }
+        self.place_all(&mut staged, &*events)?;
         let trusts_times = last.is_some();
         drop(last);
-        let handles = staged.into_iter().map(|(key, file)| (key, (file.handle, file.given)));
-        let restored = self.track(handles.collect(), events)?;
+        let mut restored = self.track(staged, events)?;
         if let Some(image) = self.image {
             // The times of the inputs that the job changed must be back first.
-            let is_input = |it: &&(Arc<super::Tracked>, _)| !it.0.state.lock().is_written;
-            let mut changed = restored.files.iter().filter(is_input);
-            changed.try_for_each(|(file, attributes)| attributes.apply(&file.handle))?;
+            for (file, way) in restored.files.values() {
+                let state = file.state.lock();
+                if !state.is_written {
+                    state.status.1.apply(way.open()?)?;
+                }
+            }
             inputs::check(&image.inputs, self.child_ran, trusts_times)?;
+            let mut translation = image.translation.carried_over(&image.mounts)?;
+            for (location, input) in &mut restored.tracker.ledger.lock().inputs {
+                input.translate(location, &image.translation, &mut translation);
+            }
+            restored.translation = Some(translation);
         }
         log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;
         Ok(restored)
     }
 
     /// Each file keeps its key, so that the records of the epochs before stay true.
-    fn track(
-        &self,
-        handles: BTreeMap<Key, (OwnedFd, Option<i32>)>,
-        events: Arc<dyn Events>,
-    ) -> Result<Restored> {
-        let (mut ledger, mut files) = (Ledger::new(self.fence), Vec::new());
-        for (key, (handle, given)) in handles {
-            let saved = &self.files[&key].saved;
+    fn track(&self, staged: BTreeMap<Key, Staged>, events: Arc<dyn Events>) -> Result<Restored> {
+        let (mut ledger, mut files) = (Ledger::new(self.fence), BTreeMap::new());
+        for (key, Staged { inode, way, given, .. }) in staged {
+            let Wanted { saved, names, .. } = &self.files[&key];
             let mut state = State::default();
             (state.is_written, state.given) = (saved.content.is_some(), given);
-            let file = ledger.insert(key, handle, state)?;
+            (state.names, state.status) = (names.clone(), (saved.len, saved.attributes));
+            let file = ledger.insert(key, inode, state);
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
-            files.push((file, saved.attributes));
+            files.insert(key, (file, way));
         }
         for (&key, wanted) in &self.files {
             if let Some(form) = wanted.kept {
@@ -186,11 +192,12 @@ impl<'a> Plan<'a> {
         if let Some(image) = self.image {
             (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
             // A file that went to one of the launcher's descriptors may have a new name.
-            for (file, _) in files.iter().filter(|(file, _)| file.state.lock().given.is_some()) {
+            for (file, way) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
-                ledger
-                    .names
-                    .extend(Location::of(&file.handle).map(|it| (it, Entry::File(file.key))));
+                if let Some(name) = Location::of(way.open()?) {
+                    file.add_name(&name);
+                    ledger.names.insert(name, Entry::File(file.key));
+                }
             }
         }
         ledger.unsynced =
@@ -208,20 +215,52 @@ impl<'a> Plan<'a> {
             failure: Default::default(),
             events,
         });
-        Ok(Restored { tracker, files, others: others.collect() })
+        Ok(Restored { tracker, files, others: others.collect(), translation: None })
     }
 }
 
 impl Restored {
-    pub fn finish(self) -> Result<()> {
-        self.tracker.fence.check()?;
-        for (file, attributes) in self.files {
-            attributes.apply(&file.handle).with_context(|| format!("{}", file.name().display()))?;
+    /// Marks the file, by `name` if that leads to it.
+    pub fn find(&self, key: Key, name: Option<&Location>) -> Result<(Held, OwnedFd)> {
+        let (file, way) = &self.files[&key];
+        let by_name = name.filter(|name| name.leads_to(file.inode)).map(Location::find);
+        let found = by_name.transpose()?.flatten().map_or_else(|| way.open(), Ok)?;
+        Ok((Held::new(file.clone()), found))
+    }
+
+    /// We then need no descriptor of our own for it.
+    pub fn was_opened(&mut self, key: Key, description: &Arc<Description>) {
+        if let Some((_, Way::Open(own))) = self.files.get_mut(&key) {
+            *own = description.clone();
         }
-        for (location, attributes) in self.others.iter().rev() {
-            let applied = location.find()?.map(|found| attributes.apply(found)).transpose();
+    }
+
+    /// Lets the guest know something that was opened again as it knew it before.
+    pub fn reopened(&mut self, file: &Description, known: &Attributes) {
+        if let Some(translation) = &mut self.translation {
+            translation.assign_inode(file.inode, known.identity.inode);
+        }
+    }
+
+    /// The same, for something that was made again.
+    pub fn remade(&mut self, file: impl AsFd, known: &Attributes) -> Result<()> {
+        known.apply(&file)?;
+        self.translation.as_mut().map(|it| it.assign(file, known.identity)).transpose()?;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.tracker.fence.check()?;
+        for (file, way) in std::mem::take(&mut self.files).into_values() {
+            let (found, attributes) = (way.open()?, file.state.lock().status.1);
+            let name = || format!("{}", Location::shown(&found).display());
+            self.remade(&found, &attributes).with_context(name)?;
+        }
+        for (location, attributes) in std::mem::take(&mut self.others).iter().rev() {
+            let applied = location.find()?.map(|found| self.remade(found, attributes)).transpose();
             applied.with_context(|| format!("restoring the mode of {}", location.display()))?;
         }
+        self.tracker.ledger.lock().translation = self.translation.unwrap_or_default().into();
         Ok(())
     }
 }

@@ -4,18 +4,41 @@ use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, symlink};
 
-use anyhow::Result;
-use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, chmod, fstat, linkat, mknodat, renameat_with};
+use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, chmod, linkat, mknodat, renameat_with};
 use rustix::io::Errno;
 
 use super::Plan;
-use super::content::{Staged, leads_to};
+use super::content::{Staged, Way};
 use crate::Events;
-use crate::files::{Inode, Kind, magic_link};
+use crate::files::{Kind, magic_link};
 use crate::undo::saved::{Entry, Key, Location};
 
 impl Plan<'_> {
-    pub(super) fn place(
+    pub(super) fn place_all(
+        &self,
+        files: &mut BTreeMap<Key, Staged>,
+        events: &dyn Events,
+    ) -> Result<()> {
+        // Symbolic links and FIFOs can have several names too.
+        let mut first_names = BTreeMap::new();
+        for (location, entry) in &self.names {
+            let identity = match entry {
+                Entry::Symlink(target, it) => Some((it.identity.inode, Some(target))),
+                Entry::Special(_, it) => Some((it.identity.inode, None)),
+                _ => None,
+            };
+            let placed = match identity.map(|it| *first_names.entry(it).or_insert(location)) {
+                Some(first) if first != location => Staged::new(Way::Name(first.to_path_buf()))
+                    .and_then(|mut it| self.place_file(location, &mut it, events)),
+                _ => self.place(location, entry, files, events),
+            };
+            placed.with_context(|| format!("restoring {}", location.display()))?;
+        }
+        Ok(())
+    }
+
+    fn place(
         &self,
         location: &Location,
         entry: &Entry,
@@ -57,14 +80,17 @@ impl Plan<'_> {
         }
         // One that was given to us has its own name, and the old one's directory is not here.
         let is_elsewhere = file.given.is_some() && !name.parent().is_some_and(|it| it.is_dir());
-        if is_elsewhere || leads_to(name, Inode::of(&fstat(&file.handle)?)) {
+        if is_elsewhere || name.leads_to(file.inode) {
             return Ok(());
         }
         self.clear(name, events)?;
         let fenced = self.fence.through(name);
-        match file.draft.take() {
-            Some(draft) => fs::rename(draft, fenced)?,
-            None => linkat(CWD, magic_link(&file.handle), CWD, fenced, AtFlags::SYMLINK_FOLLOW)?,
+        if let Way::Draft(draft) = &file.way {
+            fs::rename(draft, &fenced)?;
+            file.way = Way::Name(fenced);
+        } else {
+            let found = file.way.open()?;
+            linkat(CWD, magic_link(&found), CWD, fenced, AtFlags::SYMLINK_FOLLOW)?;
         }
         Ok(())
     }

@@ -32,6 +32,43 @@ fn changed_and_missing_inputs_are_named() {
 }
 
 #[test]
+fn what_happened_to_a_closed_input_before_a_checkpoint_does_not_spoil_it() {
+    let mut job = Job::start(Vec::new());
+    for name in ["edited", "lost"] {
+        job.number(FileCall::Close(job.create(name, b"ACGT"))).unwrap();
+    }
+    fs::write(job.at("edited"), "longer").unwrap();
+    fs::remove_file(job.at("lost")).unwrap();
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+}
+
+#[test]
+fn a_copy_of_an_input_has_its_identity() {
+    let mut job = Job::start(Vec::new());
+    job.number(FileCall::Close(job.create("reads", b"ACGT"))).unwrap();
+    let inode = |job: &Job| match job.call(FileCall::Status(named("reads"))) {
+        FileReply::Status(status) => status.inode,
+        other => panic!("{other:?}"),
+    };
+    let known = inode(&job);
+    for _ in 0..2 {
+        job.checkpoint();
+        fs::copy(job.at("reads"), job.at("copy")).unwrap();
+        fs::rename(job.at("copy"), job.at("reads")).unwrap();
+        job.resume(Vec::new()).unwrap();
+        assert_eq!(inode(&job), known);
+    }
+}
+
+#[test]
+fn a_file_that_might_not_open_again_delays_checkpoints() {
+    let job = Job::start(Vec::new());
+    job.open("/proc/1/stat", libc::O_RDONLY).unwrap();
+    assert!(job.origin.cut().is_err_and(|why| why.0.contains("might not open again")));
+}
+
+#[test]
 fn piped_input_is_replayed() {
     let mut job = Job::start(piped(b"onetwothree"));
     for _ in 0..2 {

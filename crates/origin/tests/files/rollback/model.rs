@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use rand::prelude::*;
 
-use super::tree::{act, plant, survey, times};
+use super::tree::{act, identities, plant, survey, times};
 use super::*;
 
 const STEPS: usize = 150;
@@ -19,6 +19,8 @@ struct Run {
     calls: Vec<u64>,
     /// As of the last checkpoint: how many calls there had been, and the files' times.
     committed: (usize, Vec<(PathBuf, SystemTime)>),
+    /// The same, of what tells files apart.
+    identities: Option<Vec<((u32, u32), u64)>>,
 }
 
 impl Run {
@@ -36,6 +38,7 @@ impl Run {
             model: model(&[]),
             calls: Vec::new(),
             committed,
+            identities: None,
         }
     }
 
@@ -49,6 +52,7 @@ impl Run {
 
     fn checkpoint(&mut self) {
         let state = (self.calls.len(), times(&self.job));
+        let known = identities(&self.job);
         let cut = self.job.origin.cut().unwrap();
         println!("cut");
         self.job.store.started += 1;
@@ -60,7 +64,7 @@ impl Run {
         if fate > 0 {
             println!("recorded");
             self.job.record(&image);
-            self.committed = state;
+            (self.committed, self.identities) = (state, Some(known));
             if fate > 1 { self.job.origin.committed(&image) } else { self.fail() }
         }
     }
@@ -83,6 +87,7 @@ impl Run {
         self.model = model(&self.calls);
         self.compare();
         assert_eq!(times(&self.job), self.committed.1);
+        self.identities.as_ref().inspect(|&known| assert_eq!(&identities(&self.job), known));
     }
 
     /// Taking its fence away stops a restore dead, at whatever change it had reached.
@@ -167,6 +172,44 @@ fn the_store_holds_at_most_twice_the_data_and_one_round_of_changes() {
     let before = job.store.segments.clone();
     job.checkpoint();
     assert!(job.store.segments == before, "nothing changed, so nothing is saved");
+}
+
+#[test]
+fn files_that_are_deleted_while_a_checkpoint_is_saved_are_in_it() {
+    let mut job = Job::start(Vec::new());
+    let names = Vec::from_iter((0..100).map(|number| number.to_string()));
+    for name in &names {
+        job.number(FileCall::Close(job.make(name, name.as_bytes()))).unwrap();
+    }
+    let cut = job.origin.cut().unwrap();
+    names.iter().for_each(|name| assert_eq!(job.remove(name), Ok(0)));
+    let image = cut.save(&mut job.store).unwrap();
+    job.record(&image);
+    job.recover().unwrap();
+    names.iter().for_each(|name| assert_eq!(&job.text(name), name));
+}
+
+/// The file system gives a deleted file's number to the next, at least if it is ext4.
+#[test]
+fn a_file_of_somebody_elses_is_not_taken_for_the_one_that_had_its_number() {
+    let mut job = Job::start(Vec::new());
+    job.number(FileCall::Close(job.make("ours", b"scratch"))).unwrap();
+    job.checkpoint();
+    fs::remove_file(job.at("ours")).unwrap();
+    job.put(job.create("theirs", b"precious"), b"spoilt");
+    job.recover().unwrap();
+    assert_eq!([job.text("ours"), job.text("theirs")], ["scratch", "precious"]);
+}
+
+#[test]
+fn an_open_file_that_somebody_renamed_returns_under_its_new_name() {
+    let mut job = Job::start(Vec::new());
+    let fd = job.make("log", b"one");
+    fs::rename(job.at("log"), job.at("log.1")).unwrap();
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+    job.put(fd, b"two");
+    assert_eq!(job.content("log.1"), b"onetwo");
 }
 
 #[test]

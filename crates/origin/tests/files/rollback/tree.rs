@@ -87,16 +87,25 @@ fn open_onto(guest: &Guest, name: &str, onto: Fd, rng: &mut StdRng) -> String {
 
 /// Every name and descriptor. Files that are one and the same get the same number.
 pub fn survey(guest: &Guest) -> Vec<String> {
-    let (mut lines, mut inodes) = (Vec::new(), Vec::new());
-    let mut number = |inode| {
-        inodes.push(inode);
-        inodes.iter().position(|&it| it == inode).unwrap()
+    let numbering = || {
+        let mut inodes = Vec::new();
+        move |inode| {
+            inodes.push(inode);
+            inodes.iter().position(|&it| it == inode).unwrap()
+        }
     };
+    let (mut lines, mut number, mut real_number) = (Vec::new(), numbering(), numbering());
     for (name, status) in walk(guest.home.path()) {
         let whole = guest.home.path().join(&name);
-        let content = status
-            .is_file()
-            .then(|| (number(status.ino()), blake3::hash(&fs::read(&whole).unwrap())));
+        let content = status.is_file().then(|| {
+            let seen = guest.call(FileCall::Status(named(name.to_str().unwrap())));
+            let FileReply::Status(seen) = seen else { panic!("{seen:?}") };
+            (
+                number(seen.inode),
+                real_number(status.ino()),
+                blake3::hash(&fs::read(&whole).unwrap()),
+            )
+        });
         let target = fs::read_link(&whole).ok();
         lines.push(format!("{name:?} {:o} {content:?} {target:?}", status.mode()));
     }
@@ -123,6 +132,18 @@ pub fn survey(guest: &Guest) -> Vec<String> {
 pub fn times(guest: &Guest) -> Vec<(PathBuf, std::time::SystemTime)> {
     let files = walk(guest.home.path()).into_iter().filter(|(_, status)| status.is_file());
     files.map(|(name, status)| (name, status.modified().unwrap())).collect()
+}
+
+/// The device and inode that the guest sees behind each name and descriptor.
+pub fn identities(guest: &Guest) -> Vec<((u32, u32), u64)> {
+    let names = walk(guest.home.path()).into_keys();
+    let names =
+        names.map(|name| Subject::Named { path: path(name.to_str().unwrap()), follow: false });
+    let identity = |subject| match guest.call(FileCall::Status(subject)) {
+        FileReply::Status(status) => Some((status.device, status.inode)),
+        _ => None,
+    };
+    names.chain(FDS.map(|fd| Subject::Open(Fd(fd)))).filter_map(identity).collect()
 }
 
 fn walk(directory: &std::path::Path) -> BTreeMap<PathBuf, fs::Metadata> {

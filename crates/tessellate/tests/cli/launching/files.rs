@@ -1,0 +1,41 @@
+//! Programs that care which file is which, through a recovery, a stop and a resume.
+
+use rustix::process::Signal;
+use tessellate_harness::repository;
+
+use super::Desk;
+use crate::live::{WORKER, signal};
+use crate::support::{eventually, guest};
+
+/// The program must print a line now and then, until `stop` appears.
+fn survives(prefix: &str, program: &str) {
+    let desk = Desk::new();
+    let line =
+        format!("{prefix} tessellate run -n 2 --job-dir .tessellate/job -- {program} >> log");
+    let launcher = desk.start(&line);
+    desk.await_progress(2);
+    desk.checkpoint();
+    desk.await_progress(2);
+    signal(desk.pids(1)[WORKER], Signal::KILL);
+    eventually("a recovery", || (desk.status()["epoch"] == 1).then_some(()));
+    desk.await_progress(2);
+    signal(desk.launcher(), Signal::TERM);
+    desk.assert_ends(launcher, 143);
+
+    let launcher = desk.start(&line);
+    desk.await_progress(2);
+    desk.write("stop", "");
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("log"), String::from_iter((0..desk.audits()).map(|it| format!("{it}\n"))));
+}
+
+#[test]
+fn more_files_than_descriptors_keep_their_content_and_identity() {
+    survives("prlimit --nofile=1024:1024", guest("many_files").to_str().unwrap());
+}
+
+#[test]
+fn sqlite_keeps_its_databases() {
+    let script = repository().join("tests/ledger/database.py");
+    survives("", &format!("/usr/bin/python3 {} stop", script.display()));
+}
