@@ -1,4 +1,5 @@
 // An allocator that is preloaded is asked for exactly what the program asked for.
+// needs: libtcmalloc_minimal.so.4
 #include "allocator.h"
 
 int main(int argc, char **argv) {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use tessellate_harness::repository;
+use tessellate_harness::{lacks, repository};
 
 static PROGRAMS: LazyLock<PathBuf> = LazyLock::new(|| {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fault-workloads");
@@ -19,6 +19,9 @@ static PROGRAMS: LazyLock<PathBuf> = LazyLock::new(|| {
 const PLAIN: &str = "--placements spread --trees flat";
 
 fn passes(arguments: &str) {
+    if lacks(&["make"]) {
+        return;
+    }
     // The files of a trial that fails are left there.
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
     let mut campaign = Command::new(env!("CARGO_BIN_EXE_tessellate-faults"));

@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
 
-use crate::paths::profile_directory;
+use crate::paths::{profile_directory, repository};
 
 /// Which C library a guest uses, and how it is loaded.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -120,6 +120,13 @@ impl Build {
             }
         }
         Ok(output)
+    }
+
+    /// Whether this machine has the compiler and the libraries, so that an empty program builds.
+    pub fn is_possible(&self) -> bool {
+        let language = if has_extension(&self.source, "cc") { "cc" } else { "c" };
+        let source = repository().join("tests/guests/libraries/empty").with_extension(language);
+        Build { source, ..self.clone() }.compile().is_ok()
     }
 
     fn run_compiler(&self, output: &Path) -> Result<()> {

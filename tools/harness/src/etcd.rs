@@ -17,6 +17,10 @@ pub struct EtcdCluster {
 }
 
 impl EtcdCluster {
+    pub fn is_missing() -> bool {
+        crate::lacks(&["etcd"])
+    }
+
     /// Returns once all members listen. They may still be choosing a leader.
     pub fn start(size: usize) -> EtcdCluster {
         let mut endpoints = free_addresses(2 * size);

@@ -28,7 +28,7 @@ pub use build::{Build, Linkage};
 pub use etcd::EtcdCluster;
 pub use mode::Mode;
 pub use outcome::{Outcome, Status, ensure_no_panic};
-pub use paths::{repository, tessellate_binary};
+pub use paths::{lacks, repository, tessellate_binary};
 pub use proxy::Proxy;
 pub use run::Run;
 pub use servers::{SlurmCluster, Sshd};

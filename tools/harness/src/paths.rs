@@ -33,3 +33,12 @@ pub(crate) fn profile_directory() -> Result<PathBuf> {
     }
     Ok(directory)
 }
+
+/// Whether one of these programs is not installed. The test must then return, and `scripts/test`
+/// counts it as skipped.
+pub fn lacks(programs: &[&str]) -> bool {
+    let search = std::env::var_os("PATH").unwrap_or_default();
+    let is_installed = |name| std::env::split_paths(&search).any(|it| it.join(name).is_file());
+    let missing = programs.iter().find(|&&name| !is_installed(name));
+    missing.inspect(|name| eprintln!("skipped: {name} is not installed")).is_some()
+}

@@ -31,6 +31,10 @@ pub struct Sshd {
 struct Server(Child);
 
 impl SlurmCluster {
+    pub fn is_missing() -> bool {
+        crate::lacks(&["/usr/sbin/munged", "/usr/sbin/slurmctld", "/usr/sbin/slurmd", "srun"])
+    }
+
     pub fn start(nodes: usize) -> SlurmCluster {
         let directory = TempDir::new().unwrap();
         let here = directory.path().display().to_string();
@@ -133,6 +137,10 @@ fn free_ports(count: usize) -> Vec<u16> {
 }
 
 impl Sshd {
+    pub fn is_missing() -> bool {
+        crate::lacks(&["/usr/sbin/sshd", "ssh"])
+    }
+
     pub fn start() -> Sshd {
         let (directory, address) = (TempDir::new().unwrap(), free_addresses(1).remove(0));
         let (here, (host, port)) = (directory.path().display(), address.split_once(':').unwrap());

@@ -16,11 +16,17 @@ fn open(endpoints: &[String], key: &str) -> Etcd {
 
 #[test]
 fn only_the_expected_version_is_replaced() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     check_basics(&open(&EtcdCluster::start(1).endpoints, "job"));
 }
 
 #[test]
 fn each_version_has_one_winner_while_a_member_dies() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     let mut cluster = EtcdCluster::start(3);
     let (endpoints, victim) = (cluster.endpoints.clone(), &mut cluster.members[0]);
     let from_own_member = |me: u8| {
@@ -51,6 +57,9 @@ fn swallow_answer(listener: TcpListener, etcd: &str, meanwhile: impl FnOnce()) {
 
 #[test]
 fn a_swap_whose_answer_is_lost_learns_its_fate() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     let cluster = EtcdCluster::start(1);
     let etcd = &cluster.endpoints[0];
     for (rival_first, rivals_after) in [(false, 0), (false, 3), (true, 0), (true, 3)] {
@@ -81,6 +90,9 @@ fn a_swap_whose_answer_is_lost_learns_its_fate() {
 
 #[test]
 fn without_a_majority_nothing_is_read_or_decided() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     let mut cluster = EtcdCluster::start(3);
     let mut record = open(&cluster.endpoints, "job");
     record.swap(Version::NONE, b"one").unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
-use tessellate_harness::{Build, Run, Stats, Status, repository};
+use tessellate_harness::{Build, Run, Stats, Status, lacks, repository};
 
 use crate::live::{DAEMON, LiveJob, signal};
 use crate::support::{eventually, tessellate};
@@ -69,6 +69,9 @@ fn ranked_eviction_keeps_the_popular_pages() {
 /// Its threads would go on fetching and dropping a few pages of code, which is not progress.
 #[test]
 fn an_assembler_that_outgrows_the_cluster_is_stopped() {
+    if lacks(&["make"]) {
+        return;
+    }
     let directory = TempDir::new().unwrap();
     let (here, workloads) = (directory.path().display(), repository().join("workloads"));
     let simreads = Build::new(workloads.join("simreads.c")).compile().unwrap();

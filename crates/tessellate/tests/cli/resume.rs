@@ -183,6 +183,9 @@ fn output_that_was_held_at_the_exit_outlives_the_launcher() {
 
 #[test]
 fn with_the_record_in_etcd_a_standby_takes_over() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     let (machines, mut etcd) = (Machines::start(2), EtcdCluster::start(3));
     let record = format!("--record etcd://{}/job", etcd.endpoints.join(","));
     let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));

@@ -1,7 +1,7 @@
 //! The benchmark against a script that poses as the runtime, and goes wrong on request.
 
 use serde_json::Value;
-use tessellate_harness::{Outcome, Status};
+use tessellate_harness::{Outcome, Status, lacks};
 
 use crate::shell;
 
@@ -35,6 +35,9 @@ END
 
 #[test]
 fn right_answers_give_figures() {
+    if lacks(&["make", "python3", "time"]) {
+        return;
+    }
     let outcome = benchmark("");
     assert!(outcome.succeeded(), "{outcome}");
     let json = std::fs::read(outcome.directory().join("result.json")).unwrap();
@@ -45,6 +48,9 @@ fn right_answers_give_figures() {
 
 #[test]
 fn any_bad_run_fails_the_benchmark_and_gives_no_figures() {
+    if lacks(&["make", "python3", "time"]) {
+        return;
+    }
     let cases = [
         ("sed -i '2s/A/C/' o.fa", "wrong answer"),
         ("[[ $PWD != *-2 ]] || sed -i '2s/A/C/' o.fa", "wrong answer"),

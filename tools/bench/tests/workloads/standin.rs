@@ -1,4 +1,4 @@
-use tessellate_harness::{Outcome, Status};
+use tessellate_harness::{Outcome, Status, lacks};
 
 use crate::shell;
 
@@ -17,6 +17,9 @@ fn assert_fails_with(outcome: Outcome, message: &str) {
 
 #[test]
 fn the_contigs_are_right_and_the_same_however_the_work_is_split() {
+    if lacks(&["make"]) {
+        return;
+    }
     let outcome = after_assembly(
         "check-contigs g.ref.fa o.fa
          for threads in 2 7 1024; do standin -t $threads g_2.fq g_1.fq | cmp - o.fa; done
@@ -27,6 +30,9 @@ fn the_contigs_are_right_and_the_same_however_the_work_is_split() {
 
 #[test]
 fn a_deeper_search_finds_cheaper_alignments() {
+    if lacks(&["make"]) {
+        return;
+    }
     let outcome = after_assembly(
         "for depth in 1 2 16; do standin -t 2 -d $depth -o o.fa g_?.fq 2>&1 | grep -Po 'cost=\\K.*'; done",
     );
@@ -36,6 +42,9 @@ fn a_deeper_search_finds_cheaper_alignments() {
 
 #[test]
 fn the_checker_rejects_each_kind_of_bad_assembly() {
+    if lacks(&["make"]) {
+        return;
+    }
     let cases = [
         ("awk 'NR % 20 == 0 { sub(/A/, \"C\") } 1' o.fa", "too many bases are wrong"),
         ("awk 'NR == 1 || !/>/' o.fa", "contigs fit nowhere"),
@@ -52,6 +61,9 @@ fn the_checker_rejects_each_kind_of_bad_assembly() {
 
 #[test]
 fn bad_input_stops_the_assembler() {
+    if lacks(&["make"]) {
+        return;
+    }
     let cases = [
         ("head -c 300000 g_1.fq", "malformed FASTQ record"),
         ("sed 2001d g_1.fq", "malformed FASTQ record"),

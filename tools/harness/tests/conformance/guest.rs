@@ -21,6 +21,8 @@ pub struct Guest {
     source: PathBuf,
     linkage: Linkage,
     flags: Vec<String>,
+    /// Libraries that it loads by itself.
+    needs: Vec<String>,
     library: Option<PathBuf>,
     case: Option<String>,
     input: String,
@@ -52,6 +54,11 @@ impl Guest {
         let build = |source| Build::new(source).linkage(self.linkage).shared_library().compile();
         let library = self.library.as_ref().map(build).transpose()?;
         Ok(Run::native(program).args(&self.case).args(library).stdin(self.input.as_str()))
+    }
+
+    pub fn can_be_built(&self) -> bool {
+        let needs = self.needs.iter().map(|library| format!("-l:{library}"));
+        Build::new(&self.source).linkage(self.linkage).flags(&self.flags).flags(needs).is_possible()
     }
 
     fn with_case(mut self, case: &str) -> Result<Self> {
@@ -106,6 +113,7 @@ impl Header {
             source: source.into(),
             linkage: Linkage::default(),
             flags: Vec::new(),
+            needs: Vec::new(),
             library: None,
             case: None,
             input: String::new(),
@@ -136,6 +144,7 @@ impl Header {
             ("input", _) => self.guest.input = value.into(),
             ("library", _) => self.guest.library = Some(directory().join(value)),
             ("memory", _) => self.guest.memory = value.into(),
+            ("needs", _) => self.guest.needs.extend(words),
             ("output", _) => self.guest.outputs.extend(words),
             ("status", _) => self.guest.status = value.parse()?,
             _ => bail!("unknown setting `{key}: {value}`"),

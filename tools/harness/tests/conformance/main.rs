@@ -17,14 +17,15 @@ const CORES_PER_TEST: usize = 4;
 fn main() -> Result<()> {
     let mut trials = cluster::trials();
     for guest in Guest::all()? {
-        let alone = guest.clone();
-        trials.push(trial(format!("native::{}", guest.name), move || on_linux(&alone).map(drop)));
+        let (alone, is_skipped) = (guest.clone(), !guest.can_be_built());
+        let mut add = |trial: Trial| trials.push(trial.with_ignored_flag(is_skipped));
+        add(trial(format!("native::{}", guest.name), move || on_linux(&alone).map(drop)));
         for mode in Mode::ALL {
             let guest = guest.clone();
             let name = format!("{}::{}", mode.name(), guest.name);
-            trials.push(trial(name, move || agrees_with_linux(&guest, mode)));
+            add(trial(name, move || agrees_with_linux(&guest, mode)));
         }
-        trials.push(trial(format!("recovery::{}", guest.name), move || survives(&guest)));
+        add(trial(format!("recovery::{}", guest.name), move || survives(&guest)));
     }
 
     let mut arguments = Arguments::from_args();

@@ -6,6 +6,8 @@ use rustix::process::Signal;
 use tessellate_harness::{SlurmCluster, repository};
 
 use super::{ACCOUNTS, Desk};
+use tessellate_harness::lacks;
+
 use crate::live::signal;
 use crate::support::{Owned, eventually, guest};
 
@@ -39,6 +41,9 @@ fn await_statuses(desk: &Desk, expected: &[&str]) {
 
 #[test]
 fn a_job_outlives_a_node_a_warning_and_its_allocation() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (mut slurm, desk) = (SlurmCluster::start(5), Desk::new());
     let job = submit(&slurm, &desk, "--no-kill --nodelist=n[1-3]");
     desk.await_progress(3);
@@ -61,6 +66,9 @@ fn a_job_outlives_a_node_a_warning_and_its_allocation() {
 
 #[test]
 fn a_requeued_job_goes_on_elsewhere_from_where_it_was() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(4), Desk::new());
     let job = submit(&slurm, &desk, "--nodes=2");
     desk.await_progress(2);
@@ -78,6 +86,9 @@ fn a_requeued_job_goes_on_elsewhere_from_where_it_was() {
 
 #[test]
 fn a_slow_last_checkpoint_outlasts_sigterm_to_every_process() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
     for (by_slurm, statuses) in [(false, &["143"][..]), (true, &["143", "143"])] {
         let job = submit(&slurm, &desk, "--nodes=2");
@@ -103,6 +114,9 @@ fn a_slow_last_checkpoint_outlasts_sigterm_to_every_process() {
 
 #[test]
 fn a_warning_stops_a_script_that_takes_no_notice() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
     desk.write("script", "accounts log; true");
     let options = ACCOUNTS.replace("accounts log", "bash script");
@@ -119,6 +133,9 @@ fn a_warning_stops_a_script_that_takes_no_notice() {
 
 #[test]
 fn the_allocation_decides_cores_and_memory() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(3), Desk::new());
     desk.install(&guest("machine"), "machine");
     let run = "salloc --nodes=3 --mem=200M tessellate run -- machine seen";
@@ -132,6 +149,9 @@ fn the_allocation_decides_cores_and_memory() {
 
 #[test]
 fn no_signal_leaves_strays() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
     // The allocation outlasts the launcher, so that Slurm does not clear up for it.
     let steps = "squeue -h -s -o %j | grep -q tessellate";
@@ -143,6 +163,9 @@ fn no_signal_leaves_strays() {
 
 #[test]
 fn the_examples_give_the_native_answer() {
+    if SlurmCluster::is_missing() || lacks(&["skesa", "snakemake"]) {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
     desk.simulate_reads("-g 10k -c 20");
     desk.succeed("skesa --reads reads/g_1.fq,reads/g_2.fq --cores 2 --contigs_out native.fa");
@@ -160,6 +183,9 @@ fn the_examples_give_the_native_answer() {
 
 #[test]
 fn the_doctor_examines_the_allocation() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
     let (slurm, desk) = (SlurmCluster::start(2), Desk::new());
     desk.write("script", "tessellate doctor --heap 1G > out");
     desk.assert_ends(start(&slurm, &desk, "salloc --nodes=2 --mem=200M bash script"), 1);

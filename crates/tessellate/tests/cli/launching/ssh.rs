@@ -19,6 +19,9 @@ fn run(sshd: &Sshd, options: &str) -> String {
 
 #[test]
 fn a_job_survives_a_host_and_moves_to_others() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     let line = run(&sshd, &format!("{ACCOUNTS} > out"));
     desk.write("hosts", "a[1-5] slots=1\n");
@@ -45,6 +48,9 @@ fn a_job_survives_a_host_and_moves_to_others() {
 
 #[test]
 fn checkpoints_on_the_hosts_own_disks_need_those_hosts() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     let line = run(&sshd, &format!("--store disk {ACCOUNTS}"));
     desk.write("hosts", "a machine=a\nb machine=b\n");
@@ -65,6 +71,9 @@ fn checkpoints_on_the_hosts_own_disks_need_those_hosts() {
 
 #[test]
 fn a_paused_launcher_is_fenced_off_from_the_shared_stores() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     desk.write("hosts", "a[1-3]\n");
     let old = desk.start(&run(&sshd, ACCOUNTS));
@@ -91,6 +100,9 @@ fn a_paused_launcher_is_fenced_off_from_the_shared_stores() {
 
 #[test]
 fn a_busy_assembler_that_is_cut_short_again_and_again_gives_the_native_answer() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     desk.simulate_reads("-g 40k");
     let sources = repository().join("workloads/standin");
@@ -130,6 +142,9 @@ fn a_busy_assembler_that_is_cut_short_again_and_again_gives_the_native_answer() 
 
 #[test]
 fn no_signal_leaves_strays() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     desk.write("hosts", "a\nb\n");
     let start = || desk.start(&run(&sshd, ACCOUNTS));
@@ -145,6 +160,9 @@ fn no_signal_leaves_strays() {
 
 #[test]
 fn each_likely_mistake_gets_a_line() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     let line = run(&sshd, "true");
     desk.assert_refuses(&line, &["host file hosts", "No such file"]);
@@ -173,6 +191,9 @@ fn each_likely_mistake_gets_a_line() {
 
 #[test]
 fn the_doctor_examines_each_host_in_the_file() {
+    if Sshd::is_missing() {
+        return;
+    }
     let (desk, sshd) = (Desk::new(), Sshd::start());
     let doctor = run(&sshd, "--store disk > out").replacen("run", "doctor", 1);
     desk.write("hosts", "a[1-2]\nb slots=1\n");

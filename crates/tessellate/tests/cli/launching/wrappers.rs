@@ -6,6 +6,8 @@ use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use serde_json::Value;
 
 use super::{ACCOUNTS, Desk};
+use tessellate_harness::lacks;
+
 use crate::live::signal;
 use crate::support::Owned;
 
@@ -42,6 +44,9 @@ fn contigs(fasta: &str) -> Vec<String> {
 
 #[test]
 fn megahit_gives_its_native_answer() {
+    if lacks(&["megahit"]) {
+        return;
+    }
     let desk = Desk::new();
     desk.simulate_reads("-g 10k -c 20");
     let megahit = "megahit -1 reads/g_1.fq -2 reads/g_2.fq -t 2 --k-list 21,41 -o";
@@ -55,6 +60,9 @@ fn megahit_gives_its_native_answer() {
 
 #[test]
 fn wtdbg2_gives_its_native_answer() {
+    if lacks(&["wtdbg2"]) {
+        return;
+    }
     let desk = Desk::new();
     desk.simulate_reads("-g 20000 -c 0 -C 15");
     let script = "wtdbg2 -x sq -g 20k -i reads/g.long.fa -t 1 -fo $1 && \

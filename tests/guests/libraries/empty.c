@@ -1,0 +1,2 @@
+// Shows whether this machine can build a guest in some way at all.
+int main(void) {}
