@@ -30,7 +30,7 @@ pub struct RunArguments {
     /// This is one run of a `--binary`, started from inside its script
     #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
     pub inside: Vec<OsString>,
-    /// Start N nodes on this host, each standing in for a machine [default: the Slurm allocation's nodes, or 1]
+    /// Start N nodes on this host, each as if it were a machine [default: the Slurm allocation's nodes, or 1]
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     #[arg(help_heading = "Machines")]
     pub nodes: Option<NonZeroU16>,
