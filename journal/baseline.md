@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against commit `74c9edc`, tagged `baseline`. It has plain coherence: a fixed hold of 50 us,
+Later versions are measured against commit `74c9edc`. It has plain coherence: a fixed hold of 50 us,
 read-ahead only within an extent, every descriptor call sent to the launcher, and threads dealt round the nodes.
 The stand-in is frozen there.
 

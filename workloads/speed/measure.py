@@ -128,7 +128,7 @@ def parse_options():
         help="tried natively, once each, to find the best thread count (0.5,1,2)")
     add("--seconds", type=int, default=5, help="for each run of paths (5)")
     add("--timeout", default="30m", help="for one run (30m)")
-    add("--baseline", type=Path, metavar="FILE", help="the binary built at the tag `baseline`, to race in turn")
+    add("--baseline", type=Path, metavar="FILE", help="the binary built at commit 74c9edc, to race in turn")
     add("--baseline-timeout", default="10m", help="for one of its runs (10m)")
     add("--hosts", help="eight running nodes")
     add("--key", help="their key")

@@ -47,7 +47,7 @@ def race_table(row, measured):
         for link in links:
             cells += [spread(series[link]), spread(series.ratios(link, "native"))]
         lines.append(cells + [against_baseline(series)] * has_baseline)
-    return table(header + ["`baseline`, s"] * has_baseline, lines)
+    return table(header + ["`74c9edc`, s"] * has_baseline, lines)
 
 
 def some_of(programs, measured):
@@ -61,7 +61,7 @@ def shortfalls(row, measured):
         "Input too small to keep 8 cores busy for a minute": lambda it: median(it["native"]) * race.native_cores < 60 * 8,
         "Fewer than three runs": lambda it: len(it["native"]) < 3,
         "Only one native thread count was tried": lambda it: not race.same_threads and len(it.note("tried")) < 2,
-        "Not raced against `baseline`": lambda it: not it.baseline,
+        "Not raced against `74c9edc`": lambda it: not it.baseline,
     }
     for text, applies in tests.items():
         if programs := [program for program, series in measured.items() if applies(series)]:
