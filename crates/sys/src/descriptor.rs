@@ -22,8 +22,14 @@ pub fn take_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
         // it cannot come to mean some other file to code that still holds it.
         unsafe {
             let duplicate = OwnedFd::from_raw_fd(checked(fcntl(number, F_DUPFD_CLOEXEC, 3))?);
-            if number > STDERR_FILENO {
-                checked(dup3(null.as_raw_fd(), number, O_CLOEXEC))?;
+            if number > STDERR_FILENO
+                && let Err(error) = checked(dup3(null.as_raw_fd(), number, O_CLOEXEC))
+            {
+                if error.raw_os_error() != Some(EBADF) {
+                    return Err(error);
+                }
+                // It is above our limit on descriptors, so no other file can get this number.
+                libc::close(number);
             }
             Ok((number, duplicate))
         }

@@ -27,3 +27,11 @@ fn one_thread_too_many_is_refused() {
         assert_one_line(&outcome.stderr, &["75 threads", "ulimit -i"]);
     }
 }
+
+#[test]
+fn a_descriptor_above_the_limit_is_inherited() {
+    let job = format!("{TESSELLATE} run --nodes 2 -- readlink /proc/self/fd/300");
+    let script = format!("exec 300</dev/zero; ulimit -n 200; {job}");
+    let outcome = Run::native("bash").args(["-c", &script]).finish().unwrap();
+    assert_eq!(outcome.stdout, "/dev/zero\n", "{outcome}");
+}
