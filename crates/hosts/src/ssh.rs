@@ -29,7 +29,10 @@ fn parse(text: &str) -> Result<Vec<Host>> {
     for (number, line) in (1..).zip(text.lines()) {
         for host in parse_line(line).with_context(|| format!("line {number}"))? {
             let name = &host.name;
-            ensure!(seen.insert(name.clone()), "line {number}: list {name} once, with slots=CORES");
+            ensure!(
+                seen.insert(name.clone()),
+                "line {number}: {name} is listed twice: write it once, as `{name} slots=CORES`"
+            );
             hosts.push(host);
         }
     }
@@ -40,6 +43,11 @@ fn parse(text: &str) -> Result<Vec<Host>> {
 fn parse_line(line: &str) -> Result<Vec<Host>> {
     let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
     let Some(list) = words.next() else { return Ok(Vec::new()) };
+    if let Some((name, number)) = list.split_once(':')
+        && number.parse::<u16>().is_ok()
+    {
+        bail!("for cores write `{name} slots={number}`, and for a port --ssh \"ssh -p {number}\"");
+    }
     let mut host = Host::default();
     for word in words {
         match word.split_once('=') {
@@ -83,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_mistake_is_placed() {
-        for text in ["a\na", "a\nb slots=0", "a\nb c", "a\n-oProxyCommand=x"] {
+        for text in ["a\na", "a\nb slots=0", "a\nb c", "a\nb:2", "a\n-oProxyCommand=x"] {
             assert!(format!("{:#}", parse(text).unwrap_err()).starts_with("line 2: "), "{text}");
         }
     }

@@ -27,8 +27,8 @@ pub struct WatchingArguments {
     /// Record every fault, message and wake-up in this file, for `tessellate trace`
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
-    /// Serve metrics for Prometheus here, to anyone who can connect
-    #[arg(long, value_name = "ADDR:PORT")]
+    /// Serve metrics for Prometheus here, to anyone who can connect [default ADDR: 127.0.0.1]
+    #[arg(long, value_name = "[ADDR:]PORT", value_parser = values::listening_address)]
     metrics: Option<String>,
     /// Show no progress line, even on a terminal
     #[arg(long)]

@@ -28,9 +28,25 @@ pub fn explain(error: &Error) {
     let likeness = tips.find(|tip| tip.contains("similar"));
     let is_misplaced =
         command.is_none() || command == Some("run") && error.kind() == ErrorKind::UnknownArgument;
-    let advice = likeness.or(is_misplaced.then_some(FORM)).map(|advice| format!("; {advice}"));
+    let advice = habit_of_mpi(&complaint)
+        .or(likeness)
+        .or(is_misplaced.then_some(FORM))
+        .map(|advice| format!("; {advice}"));
     let help = command.map_or("--help".into(), |name| format!("{name} --help"));
     tell_user(format_args!("{complaint}{} (see `tessellate {help}`)", advice.unwrap_or_default()));
+}
+
+/// What someone who is used to `mpirun` probably meant.
+fn habit_of_mpi(complaint: &str) -> Option<&'static str> {
+    let gave = |option: &str| env::args_os().any(|word| word == option);
+    if gave("-np") && complaint.contains("--nodes") {
+        return Some(
+            "there is no -np: a job uses all of its allocation or --hostfile, and --nodes N tries it on this machine",
+        );
+    }
+    (gave("--hosts") && complaint.contains("--key")).then_some(
+        "--hosts is for machines where `tessellate node` is running: to use ssh, list them in a --hostfile",
+    )
 }
 
 /// All that follows the program's name is the program's, so the job would quietly use one node.

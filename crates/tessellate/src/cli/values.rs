@@ -78,6 +78,15 @@ pub fn address(text: &str) -> Result<String> {
     Ok(format!("{host}:{port}"))
 }
 
+/// A port alone is for this machine only, since whoever can connect can read.
+pub fn listening_address(text: &str) -> Result<String> {
+    if let Ok(port) = text.parse::<u16>() {
+        return Ok(format!("127.0.0.1:{port}"));
+    }
+    ensure!(text.contains(':'), "expected a port, or an address like 0.0.0.0:9464");
+    Ok(text.into())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -104,5 +113,6 @@ mod tests {
         assert_eq!(address("::1").unwrap(), "[::1]:7740");
         assert_eq!(address("[::1]:80").unwrap(), "[::1]:80");
         assert!(address("alpha:http").is_err() && address("").is_err());
+        assert_eq!(listening_address("9464").unwrap(), "127.0.0.1:9464");
     }
 }

@@ -149,7 +149,9 @@ fn options_that_make_no_sense() {
 
 #[test]
 fn a_command_in_the_wrong_shape() {
-    let mistakes: [(&[&str], _, _); 7] = [
+    let mistakes: [(&[&str], _, _); 9] = [
+        (&["run", "-np", "4", "true"], 125, "there is no -np"),
+        (&["run", "--hosts", "a,b", "true"], 125, "list them in a --hostfile"),
         (&["skesa", "--cores", "4"], 125, "-- PROGRAM"),
         (&["run", "-t", "4", "skesa"], 125, "-- PROGRAM"),
         (&["run", "--node", "2", "true"], 125, "'--nodes'"),
