@@ -72,12 +72,8 @@ impl fmt::Display for Chart {
     }
 }
 
-/// As the command line takes it.
 pub(crate) fn size(bytes: u64) -> String {
-    match bytes >> 20 {
-        mebibytes @ ..10_240 => format!("{mebibytes}M"),
-        mebibytes => format!("{}G", mebibytes >> 10),
-    }
+    tessellate_types::Size(bytes).to_string()
 }
 
 pub(crate) fn rate(bytes_per_second: u64) -> String {

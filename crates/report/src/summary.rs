@@ -5,7 +5,7 @@ use tessellate_figures::{Doing, Totals};
 use crate::advice::advice;
 use crate::estimate::{Machines, estimate};
 use crate::run::{EventKind, HotRow, Run};
-use crate::words::{bytes, counted, fit, label, percent, ratio, time};
+use crate::words::{bytes, counted, fit, label, percent, rate, ratio, time};
 
 const WIDTH: usize = 100;
 const TIMELINE_COLUMNS: usize = 60;
@@ -42,10 +42,10 @@ pub fn facts(run: &Run) -> String {
 
 pub fn describe(machines: Machines) -> String {
     format!(
-        "machines of {}, {:.2} ms apart, at {}/s",
+        "machines of {}, {:.2} ms apart, at {}",
         counted(machines.cores as usize, "core"),
         machines.round_trip_s * 1e3,
-        bytes(machines.bytes_per_s)
+        rate(machines.bytes_per_s)
     )
 }
 

@@ -33,9 +33,12 @@ pub fn time(seconds: f64) -> String {
 }
 
 pub fn bytes(count: f64) -> String {
-    let power = (count.max(1.0).log(1000.0) as usize).min(4);
-    let digits = usize::from(power > 0);
-    format!("{:.digits$} {}B", count / 1000f64.powi(power as i32), ["", "k", "M", "G", "T"][power])
+    tessellate_types::Size(count as u64).to_string()
+}
+
+/// In powers of 1,000, as the command line takes it.
+pub fn rate(bytes_per_s: f64) -> String {
+    format!("{:.0} MB/s", bytes_per_s / 1e6)
 }
 
 /// Zero if there is no whole.

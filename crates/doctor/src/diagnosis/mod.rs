@@ -112,8 +112,8 @@ impl Diagnosis {
         // A node minds its cgroup by itself, unless the scheduler has said what it may use.
         let assumed = needs.granted_bytes.map_or(0, share);
         if let Some(limit) = machine.cgroup_bytes.filter(|&limit| limit < assumed) {
-            let (limit, safe) = (size(limit), size(share(limit)));
-            let text = format!("its cgroup is killed at {limit}: add --memory-per-node {safe}");
+            let (limit, safe) = (size(limit), share(limit) >> 20);
+            let text = format!("its cgroup is killed at {limit}: add --memory-per-node {safe}M");
             self.at(name, Warning, text);
         }
     }

@@ -42,7 +42,7 @@ fn healthy_machines_get_only_notes() {
     assert_eq!(
         findings(heap(96), |_| ()),
         "note: a full checkpoint should take about 48 s: use --checkpoint-every 8m\n\
-         note: the nodes' memory holds a heap of 340G\nA job can run here."
+         note: the nodes' memory holds a heap of 340 GiB\nA job can run here."
     );
 }
 
@@ -62,17 +62,17 @@ fn an_older_cpu_is_a_fault_only_if_it_cannot_be_hidden() {
 fn memory_must_outlast_a_node_and_respect_a_cgroup() {
     assert!(findings(heap(300), |_| ()).contains("too little if one is lost"));
     let confined = findings(heap(300), |machine| machine.cgroup_bytes = Some(20 * GIB));
-    assert!(confined.starts_with("fault: the nodes' memory holds a heap of 272G"), "{confined}");
+    assert!(confined.starts_with("fault: the nodes' memory holds a heap of 272 GiB"), "{confined}");
     assert!(!confined.contains("cgroup"), "{confined}");
     let granted = Needs { granted_bytes: Some(100 * GIB), ..Needs::default() };
     let misled = findings(granted, |machine| machine.cgroup_bytes = Some(20 * GIB));
-    assert!(misled.contains("n2: its cgroup is killed at 20G: add --memory-per-node 17G"));
+    assert!(misled.contains("n2: its cgroup is killed at 20 GiB: add --memory-per-node 17408M"));
 }
 
 #[test]
 fn a_shared_disk_is_counted_once() {
     let shared = findings(Needs { shares_disk: true, ..heap(96) }, |_| ());
-    assert!(shared.starts_with("warning: there is room for the checkpoints of a heap of 25G"));
+    assert!(shared.starts_with("warning: there is room for the checkpoints of a heap of 25 GiB"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Epoch, Tid};
+use tessellate_types::{Epoch, Size, Tid};
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,10 +82,10 @@ impl fmt::Display for Status {
         )?;
         for (index, node) in self.nodes.iter().enumerate() {
             let NodeStatus { address, pids, threads, guest_cpu_s, guest_bytes } = node;
-            let (worker, mebibytes) = (pids.last().unwrap_or(&0), guest_bytes >> 20);
+            let (worker, memory) = (pids.last().unwrap_or(&0), Size(*guest_bytes));
             write!(
                 f,
-                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {mebibytes:>7} MiB {:>8}",
+                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {memory:>11} {:>8}",
                 threads.len()
             )?;
         }

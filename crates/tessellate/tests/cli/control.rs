@@ -21,7 +21,7 @@ fn status_follows_a_job_to_its_end() {
     assert!(threads_by_node(&job).iter().all(|threads| !threads.is_empty()));
     let shown = tessellate(["status", &job.job_dir]).stdout;
     assert!(shown.starts_with("running, epoch 0\n"));
-    let counts = shown.lines().filter_map(|line| line.split_once("MiB"));
+    let counts = shown.lines().filter_map(|line| line.split_once("B "));
     assert_eq!(counts.map(|(_, count)| count.trim().parse::<u32>().unwrap()).sum::<u32>(), 5);
     let intruder = tessellate(["run", "--job-dir", &job.job_dir, "--", "true"]);
     assert_refused(&intruder, 125, &["another job"]);

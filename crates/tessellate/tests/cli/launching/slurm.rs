@@ -191,6 +191,6 @@ fn the_doctor_examines_the_allocation() {
     desk.assert_ends(start(&slurm, &desk, "salloc --nodes=2 --mem=200M bash script"), 1);
     let out = desk.read("out");
     assert_eq!(out.lines().filter(|line| line.contains(" us ")).count(), 2, "{out}");
-    assert!(out.contains("fault: the nodes' memory holds a heap of 340M"), "{out}");
+    assert!(out.contains("fault: the nodes' memory holds a heap of 340 MiB"), "{out}");
     desk.await_no_process();
 }
