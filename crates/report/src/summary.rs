@@ -14,13 +14,13 @@ const ROWS: usize = 5;
 pub fn summary(run: &Run, machines: Machines) -> String {
     let sections = [
         vec![fit(&headline(run), WIDTH), facts(run)],
+        advice(run, machines).iter().flat_map(|text| bullet(text)).collect(),
+        estimates(run, machines),
         timeline(run),
         placements(run),
         table("Hottest pages", &run.pages, true),
         table("Instructions that waited for pages", &run.instructions, false),
         table("Hottest locks", &run.locks, true),
-        estimates(run, machines),
-        advice(run, machines).iter().flat_map(|text| bullet(text)).collect(),
     ];
     Vec::from_iter(sections.iter().filter(|it| !it.is_empty()).map(|it| it.join("\n"))).join("\n\n")
 }

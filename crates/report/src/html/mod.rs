@@ -123,7 +123,7 @@ fn hot(id: &str, title: &str, rows: &[HotRow], whole_s: f64) -> Markup {
         @if rows.is_empty() { p.note { "No thread was seen waiting." } } @else {
             .scroll { table.hot id=(id) {
                 tr {
-                    @for title in ["Waited", "Share", "Fought", "Around"] { th.number { (title) } }
+                    @for title in ["Waited", "Share", "Of that, contended", "Mostly at"] { th.number { (title) } }
                     th { "Typical data" } th { "Typical instruction" }
                 }
                 @for row in rows {
