@@ -23,4 +23,4 @@ pub use metrics::metrics;
 pub use run::{BUSY, Children, Event, EventKind, HotRow, Location, Node, Run, Traffic};
 pub use summary::summary;
 pub use symbols::Symbols;
-pub use words::{bytes, time};
+pub use words::{bytes, counted, time};

@@ -27,6 +27,7 @@ pub struct History {
     events: VecDeque<Event>,
     /// How many events there have been, kept or not.
     pub event_count: usize,
+    pub was_spread: bool,
     hot: Hot,
     lately: Lately,
     earlier_cpu_s: f64,
@@ -59,6 +60,7 @@ impl History {
             joined: 1,
             events: VecDeque::new(),
             event_count: 0,
+            was_spread: false,
             hot: Hot::default(),
             lately: Lately { began: started, present: Hot::default(), before: Hot::default() },
             earlier_cpu_s: 0.0,
@@ -111,6 +113,7 @@ impl History {
             .into_iter()
             .for_each(|(way, it)| *self.traffic.entry(way).or_default() += it);
         for layout in figures.layouts {
+            self.was_spread |= layout.nodes > 1;
             let (kind, verb) = match layout.nodes > mem::replace(&mut self.width, layout.nodes) {
                 true => (EventKind::Spread, "spread"),
                 false => (EventKind::Gather, "gathered"),

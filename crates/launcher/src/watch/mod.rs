@@ -11,7 +11,7 @@ mod stall;
 mod trace;
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,7 +32,7 @@ use trace::TraceFile;
 use crate::board::Board;
 use crate::control::State;
 use crate::epoch::Job;
-use crate::{VERSION, tell_user};
+use crate::{Nodes, VERSION, tell_user};
 
 /// Of each table, in a report and on the screen.
 const REPORTED_ROWS: usize = 25;
@@ -100,6 +100,15 @@ impl Watchers {
         board.watch.log_events();
         let wall_s = board.watch.history.lock().wall_s();
         log("end", json!({ "state": state, "exit_status": exit_status, "wall_s": wall_s }));
+        if self.progress
+            && state == State::Finished
+            && board.has_audience()
+            && board.was_never_spread()
+        {
+            tell_user(
+                "the threads were never spread, so only one node computed: --report says why",
+            );
+        }
         let Some(mut file) = self.report else { return };
         let status =
             if exit_status == 0 { String::new() } else { format!(" with status {exit_status}") };
@@ -213,6 +222,23 @@ impl Board {
         let (live, hot) = (self.glance(), self.watch.history.lock().recently_hot());
         let rows = |subject| self.watch.rows(&hot, subject, LIVE_ROWS);
         Live { pages: rows(Subject::Page), locks: rows(Subject::Lock), ..live }
+    }
+
+    fn is_local(&self) -> bool {
+        matches!(self.keeper.record().recipe.nodes, Nodes::Local { .. })
+    }
+
+    /// Whether someone is at the terminal, or will read a batch job's log. Scripts get only warnings.
+    fn has_audience(&self) -> bool {
+        std::io::stderr().is_terminal()
+            || matches!(self.keeper.record().recipe.nodes, Nodes::Hired(_))
+    }
+
+    /// Whether the job has had several nodes for some seconds, and has run on one throughout.
+    fn was_never_spread(&self) -> bool {
+        let is_automatic = self.keeper.record().recipe.placement != Placement::Spread;
+        let history = self.watch.history.lock();
+        is_automatic && history.nodes().len() > 1 && history.wall_s() > 10.0 && !history.was_spread
     }
 
     fn children(&self) -> Children {

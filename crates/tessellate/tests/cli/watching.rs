@@ -228,6 +228,7 @@ fn progress_is_shown_only_on_a_terminal_and_gives_way_to_the_program() {
             .map(|it| it.join().unwrap())
     });
     assert!(shared.contains("cores busy") && shared.contains("\r\x1b[Kagreed\r\n"), "{shared:?}");
+    assert!(alone.contains("running on 1 node with") && alone.contains("this machine alone"));
     assert!(alone.contains("cores busy") && alone.ends_with("\r\x1b[K"), "{alone:?}");
     assert_eq!([redirected, unwanted], ["ready\r\nagreed\r\n"; 2]);
     assert_eq!([out, err].map(|it| fs::read_to_string(it).unwrap()), ["ready\nagreed\n", ""]);
