@@ -29,7 +29,7 @@ mod stats;
 mod watch;
 
 pub use control::{
-    NodeStatus, State, Status, checkpoint, drain, join, live, migrate, report, status,
+    NodeStatus, State, Status, checkpoint, drain, is_job, join, live, migrate, report, status,
 };
 pub use options::{Nodes, Recipe, Site};
 pub use remove::remove;

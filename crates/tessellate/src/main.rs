@@ -2,6 +2,7 @@
 
 mod cli;
 mod doctor;
+mod jobs;
 mod key_file;
 mod manual;
 mod run;
@@ -55,17 +56,21 @@ fn execute(command: Command) -> Result<u8> {
             serve(&listen, &key, store.as_deref(), machine)?
         }
         Command::Status { job_dir, json } => show_status(&job_dir, json)?,
-        Command::Top { job_dir, once } => watching::top(&job_dir, once)?,
+        Command::Top { job_dir, once } => watching::top(&jobs::find(&job_dir)?, once)?,
         Command::Report(arguments) => watching::report(&arguments)?,
         Command::Trace(arguments) => trace::run(arguments)?,
         Command::Migrate { job_dir, tid, node } => {
-            tessellate_launcher::migrate(&job_dir, Tid(tid), NodeId(node))?;
+            tessellate_launcher::migrate(&jobs::find(&job_dir)?, Tid(tid), NodeId(node))?;
         }
-        Command::Checkpoint { job_dir } => show(tessellate_launcher::checkpoint(&job_dir)?)?,
+        Command::Checkpoint { job_dir } => {
+            show(tessellate_launcher::checkpoint(&jobs::find(&job_dir)?)?)?
+        }
         Command::Drain { job_dir, node } => {
-            show(tessellate_launcher::drain(&job_dir, NodeId(node))?)?
+            show(tessellate_launcher::drain(&jobs::find(&job_dir)?, NodeId(node))?)?
         }
-        Command::Join { job_dir, host } => show(tessellate_launcher::join(&job_dir, host)?)?,
+        Command::Join { job_dir, host } => {
+            show(tessellate_launcher::join(&jobs::find(&job_dir)?, host)?)?
+        }
         Command::Doctor(arguments) => return doctor::run(*arguments),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { directory } => manual::write_pages(&directory)?,
@@ -98,7 +103,13 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
 }
 
 fn show_status(job_dir: &Path, json: bool) -> Result<()> {
-    let status = tessellate_launcher::status(job_dir)?;
+    let several = jobs::within(job_dir);
+    if several.len() > 1 && !json {
+        return several.iter().try_for_each(|job| {
+            show(format!("{}: {}", job.display(), tessellate_launcher::status(job)?.state))
+        });
+    }
+    let status = tessellate_launcher::status(&jobs::find(job_dir)?)?;
     show(if json { serde_json::to_string_pretty(&status)? } else { status.to_string() })
 }
 

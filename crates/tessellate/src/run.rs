@@ -53,6 +53,9 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         return tessellate_launcher::run(recipe, &site);
     }
     let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    if !is_one_of_many {
+        crate::jobs::warn_of_stopped_twin(&job_dir);
+    }
     site.job_dir = Some(job_dir.clone());
     tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
 }

@@ -90,7 +90,7 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
 
 fn load(source: &Path) -> Result<Run> {
     if source.is_dir() {
-        return tessellate_launcher::report(source);
+        return tessellate_launcher::report(&crate::jobs::find(source)?);
     }
     let read = || tessellate_report::read(&fs::read_to_string(source)?);
     read().with_context(|| format!("cannot read {}", source.display()))

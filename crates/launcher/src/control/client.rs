@@ -15,6 +15,11 @@ use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
 /// Longer than the launcher waits for a thread to move.
 const PATIENCE: Duration = Duration::from_secs(40);
 
+/// Whether a launcher has ever used this directory.
+pub fn is_job(directory: &Path) -> bool {
+    directory.join(LAST_STATUS).exists()
+}
+
 /// Asks the launcher; or, if it has gone, reads what it left.
 pub fn status(job_dir: &Path) -> Result<Status> {
     if let Some(status) = ask(job_dir, &Request::Status)? {
@@ -90,9 +95,9 @@ fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<
 }
 
 fn no_job(job_dir: &Path) -> String {
-    let advice = match job_dir.join(LAST_STATUS).exists() {
+    let advice = match is_job(job_dir) {
         true => " on this machine: `tessellate status` says how it was last seen",
-        false => ": name its --job-dir, or the directory inside ./.tessellate",
+        false => ": name its --job-dir, or ./.tessellate",
     };
     format!("no job is running in {}{advice}", job_dir.display())
 }

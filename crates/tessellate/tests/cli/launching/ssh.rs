@@ -203,3 +203,25 @@ fn the_doctor_examines_each_host_in_the_file() {
     assert!(out.contains("b: has only 1 ") && out.contains("need stores on two machines"), "{out}");
     desk.await_no_process();
 }
+
+#[test]
+fn stopped_jobs_are_found_listed_and_mentioned() {
+    if Sshd::is_missing() {
+        return;
+    }
+    let (desk, sshd) = (Desk::new(), Sshd::start());
+    desk.write("hosts", "a\nb\n");
+    let launcher = desk.start(&run(&sshd, "sleep 1000"));
+    let is_running = || desk.shell("tessellate checkpoint .tessellate").status().unwrap().success();
+    eventually("a checkpoint", || is_running().then_some(()));
+    signal(launcher.0.id(), Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    desk.succeed("tessellate status .tessellate | grep ^stopped");
+
+    let _launcher = desk.start(&run(&sshd, "sleep 999 2> said"));
+    eventually("its nodes", || desk.read("said").contains("running on 2 nodes").then_some(()));
+    assert!(desk.read("said").contains("starting from zero"), "{}", desk.read("said"));
+    desk.succeed(
+        "test $(tessellate status .tessellate | grep -cE 'sleep-.*: (stopped|running)') = 2",
+    );
+}
