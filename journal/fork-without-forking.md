@@ -34,6 +34,7 @@ musl then fall back to fresh mappings. The `fork_heap` guest checks both.
 **The child's id.** It needs one before a real process exists. But the parent hears only after
 `execve`, so it is given the real pid, which matches what the child's program will say. Only if the
 child has already called `getpid` does it keep the made-up one, which `kill` and `wait` translate.
+([Later](unlike-linux-in-silence.md), every child was given a real pid from the start.)
 
 **A child that waits for its parent** can never go on. It may wait on a pipe, a futex, a signal, a
 file or a spin on shared memory, so we do not try to recognise the wait: after 20 seconds as a

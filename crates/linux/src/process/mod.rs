@@ -15,7 +15,7 @@ pub(crate) use exit::end_process;
 pub(crate) use stand_in::{StandIn, dispatch};
 
 crate::table::syscall_table! {
-    partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared.";
+    partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared. It fails with `EAGAIN` at three quarters of the threads that the most limited node allows.";
     partial clone3 => clone::clone3, "As `clone`.";
     partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads before that.";
     partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them: if its wait for a descriptor, a signal or a shared futex times out, the job halts, and if it sleeps or its timer expires, there is a warning. It can change only mappings that it made itself. Its memory is a copy, as usual.";
