@@ -49,6 +49,11 @@ fn checked<T: From<i8> + PartialEq>(result: T) -> std::io::Result<T> {
     if result == T::from(-1) { Err(std::io::Error::last_os_error()) } else { Ok(result) }
 }
 
+/// How many bytes there are from `addr` to the end of its page.
+fn rest_of_page(addr: tessellate_types::Addr) -> usize {
+    (tessellate_types::PAGE_SIZE - addr.offset_in_page()) as usize
+}
+
 fn read_clock(id: libc::clockid_t) -> std::io::Result<std::time::Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the pointer is to a live structure.

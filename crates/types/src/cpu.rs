@@ -34,6 +34,30 @@ impl Registers {
         let Registers { r8, r9, r10, r11, r12, r13, r14, r15, .. } = *self;
         [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
     }
+
+    /// In the same order, which is that of their numbers.
+    pub fn general_mut(&mut self) -> [&mut u64; 16] {
+        let Registers {
+            rax,
+            rbx,
+            rcx,
+            rdx,
+            rsi,
+            rdi,
+            rbp,
+            rsp,
+            r8,
+            r9,
+            r10,
+            r11,
+            r12,
+            r13,
+            r14,
+            r15,
+            ..
+        } = self;
+        [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+    }
 }
 
 /// x87, SSE, AVX and AVX-512 registers, in a form that does not depend on the CPU's vendor.

@@ -88,6 +88,7 @@ impl Handler for Deaf {
 fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
     sys::self_test()?;
     let window = Box::leak(Box::new(Window::reserve()?));
+    window.split().obey_test_mode()?;
     let cores = sys::thread::allowed_cores().map_err(|error| format!("no cores: {error}"))?;
     let report = NodeReport {
         worker_pid: process::id(),

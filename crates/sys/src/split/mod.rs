@@ -4,17 +4,23 @@
 //! *shadow* frame. Translated code and the window's `try_` methods use the shadow where the
 //! permissions and the page's protection allow, and otherwise report [`Cause::Parts`].
 
+pub(crate) mod code;
+pub(crate) mod runners;
 mod shadows;
+mod translation;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use rangemap::RangeMap;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Prot, Span};
 
-use crate::{Cause, PageFault};
+use crate::{Cause, PageFault, rest_of_page};
+use code::Code;
 use shadows::{Shadows, granule_of};
+use translation::Translate;
 
 pub const PART_SIZE: u64 = 8;
 const PARTS: usize = (PAGE_SIZE / PART_SIZE) as usize;
@@ -29,6 +35,9 @@ pub struct SplitPages {
     table: RwLock<Table>,
     /// Spares the lock in jobs that split nothing.
     is_in_use: AtomicBool,
+    code: Code,
+    reviews: AtomicU64,
+    always: OnceLock<Translate>,
 }
 
 #[derive(Default)]
@@ -45,10 +54,7 @@ impl SplitPages {
     /// before any part is allowed until it is removed.
     pub fn add(&self, page: Page) -> Result<(), CannotSplit> {
         let table = &mut *self.table.write();
-        if table.shadows.is_none() {
-            table.shadows = Shadows::new().ok();
-        }
-        if !table.shadows.as_mut().is_some_and(|shadows| shadows.open(page)) {
+        if !table.open_shadows()?.open(page) {
             return Err(CannotSplit);
         }
         self.is_in_use.store(true, Ordering::Release);
@@ -66,10 +72,13 @@ impl SplitPages {
         let granule = granule_of(page.addr());
         let is_last = table.pages_in(granule).next().is_none();
         let shadows = table.shadows.as_mut().expect("a page was split");
-        shadows.clear(page);
+        let frame = shadows.frame_of(page);
         if is_last {
             shadows.close(granule);
         }
+        // A thread that has found the granule's shadow must not see it given to another.
+        runners::stop_accesses(&[if is_last { granule } else { page.span() }]);
+        shadows.clear(frame);
     }
 
     pub fn contains(&self, page: Page) -> bool {
@@ -96,9 +105,11 @@ impl SplitPages {
     pub fn revoke(&self, spans: &[Span], keep: Option<Access>) {
         let mut table = self.table.write();
         spans.iter().for_each(|&span| table.change(span, |old| old.min(keep)));
+        drop(table);
+        runners::stop_accesses(spans);
     }
 
-    /// Notes what the window's protection has become.
+    /// Notes what the window's protection is about to be.
     pub(crate) fn set_prot(&self, span: Span, prot: Prot) {
         let mut table = self.table.write();
         if !span.is_empty() {
@@ -106,6 +117,13 @@ impl SplitPages {
         }
         let pages: Vec<Span> = table.pages_in(span).map(Page::span).collect();
         pages.iter().for_each(|&page| table.change(page, |old| old));
+        drop(table);
+        if !pages.is_empty() {
+            runners::stop_accesses(&pages);
+        }
+        if !translation::is_fixed_code(prot) {
+            self.forget_code(&[span]);
+        }
     }
 
     /// `None` unless the page is split. The bytes must lie in one page.
@@ -131,6 +149,34 @@ impl SplitPages {
         })
     }
 
+    /// Why these bytes of one page cannot be used now, if it is split.
+    pub(crate) fn refusal(&self, span: Span, access: Access) -> Option<PageFault> {
+        self.in_use()?.verdict(span, access)?.err()
+    }
+
+    /// Writes to both of two pages or to neither, provided that one is split. `write_plainly` is for
+    /// a page that is not.
+    pub(crate) fn write_whole(
+        &self,
+        to: Addr,
+        bytes: &[u8],
+        write_plainly: impl Fn(Addr, &[u8]) -> Result<(), PageFault>,
+    ) -> Result<(), PageFault> {
+        let (first, second) = bytes.split_at(rest_of_page(to).min(bytes.len()));
+        let halves = [(to, first), (to + first.len() as u64, second)];
+        let table = self.table.read();
+        let (mut split, mut plain) = (Vec::new(), Vec::new());
+        for (at, half) in halves.into_iter().filter(|(_, half)| !half.is_empty()) {
+            match table.verdict(Span::at(at, half.len() as u64), Access::Write).transpose()? {
+                Some(()) => split.push((at, half)),
+                None => plain.push((at, half)),
+            }
+        }
+        plain.into_iter().try_for_each(|(at, half)| write_plainly(at, half))?;
+        split.into_iter().for_each(|(at, half)| table.shadows_for(at, half.len()).write(at, half));
+        Ok(())
+    }
+
     fn in_use(&self) -> Option<RwLockReadGuard<'_, Table>> {
         self.is_in_use.load(Ordering::Acquire).then(|| self.table.read())
     }
@@ -143,19 +189,32 @@ impl SplitPages {
         act: impl FnOnce(&Shadows) -> T,
     ) -> Option<Result<T, PageFault>> {
         let table = self.in_use()?;
-        let permissions = table.pages.get(&span.start.page())?;
-        if !table.prot(span.start).allows(access) {
-            return Some(Err(PageFault::denied(span.start, access)));
-        }
-        if parts(span).any(|part| permissions[number(part)] < Some(access)) {
-            let cause = Cause::Parts { len: span.len() as u16 };
-            return Some(Err(PageFault { addr: span.start, access, fetch: false, cause }));
-        }
-        Some(Ok(act(table.shadows_for(span.start, span.len() as usize))))
+        let verdict = table.verdict(span, access)?;
+        Some(verdict.map(|()| act(table.shadows_for(span.start, span.len() as usize))))
     }
 }
 
 impl Table {
+    fn open_shadows(&mut self) -> Result<&mut Shadows, CannotSplit> {
+        if self.shadows.is_none() && runners::are_possible() {
+            self.shadows = Shadows::new().ok();
+        }
+        self.shadows.as_mut().ok_or(CannotSplit)
+    }
+
+    /// `None` unless the page is split. The bytes must lie in one page.
+    fn verdict(&self, span: Span, access: Access) -> Option<Result<(), PageFault>> {
+        let permissions = self.pages.get(&span.start.page())?;
+        Some(if !self.prot(span.start).allows(access) {
+            Err(PageFault::denied(span.start, access))
+        } else if parts(span).any(|part| permissions[number(part)] < Some(access)) {
+            let cause = Cause::Parts { len: span.len() as u16 };
+            Err(PageFault { addr: span.start, access, fetch: false, cause })
+        } else {
+            Ok(())
+        })
+    }
+
     fn prot(&self, addr: Addr) -> Prot {
         self.protections.get(&addr).copied().unwrap_or(Prot::NONE)
     }

@@ -7,13 +7,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering};
 
+use tessellate_translate::GRANULE_BITS;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Span};
 
 use crate::mapped::Mapped;
 
-pub const GRANULE_BITS: u32 = 16;
 const GRANULE: u64 = 1 << GRANULE_BITS;
 /// Leaves a gap of zeroes after each set of permissions, which refuses an access that runs over.
 const STRIDE: u64 = GRANULE + PAGE_SIZE;
@@ -36,6 +36,9 @@ pub struct Shadows {
     vacant: Vec<u64>,
 }
 
+/// One page's part of a shadow.
+pub struct Frame(u64);
+
 pub fn granule_of(addr: Addr) -> Span {
     Span::at(Addr(addr.0 & !(GRANULE - 1)), GRANULE)
 }
@@ -49,6 +52,10 @@ impl Shadows {
             offsets: HashMap::new(),
             vacant: (0..MOST_GRANULES).rev().map(|number| number * 3 * STRIDE).collect(),
         })
+    }
+
+    pub fn index_address(&self) -> u64 {
+        self.index.at(0, 0) as u64
     }
 
     /// Gives the page's granule a shadow if it has none. False if there is no room.
@@ -68,9 +75,12 @@ impl Shadows {
         self.vacant.extend(self.offsets.remove(&granule.start));
     }
 
-    /// Frees the page's frame, and leaves it with no permissions.
-    pub fn clear(&self, page: Page) {
-        let frame = self.offset_of(page.span());
+    pub fn frame_of(&self, page: Page) -> Frame {
+        Frame(self.offset_of(page.span()))
+    }
+
+    /// Frees the frame, and leaves it with no permissions.
+    pub fn clear(&self, Frame(frame): Frame) {
         (0..3).for_each(|nth| self.frames.discard(frame + nth * STRIDE, PAGE_SIZE));
     }
 
@@ -89,6 +99,7 @@ impl Shadows {
                 match range.len() {
                     8 => AtomicU64::from_ptr(at.cast()).load(Ordering::Acquire),
                     4 => AtomicU32::from_ptr(at.cast()).load(Ordering::Acquire).into(),
+                    2 => AtomicU16::from_ptr(at.cast()).load(Ordering::Acquire).into(),
                     _ => AtomicU8::from_ptr(at).load(Ordering::Acquire).into(),
                 }
             };
@@ -104,6 +115,7 @@ impl Shadows {
                 match range.len() {
                     8 => AtomicU64::from_ptr(at.cast()).store(value, Ordering::Release),
                     4 => AtomicU32::from_ptr(at.cast()).store(value as u32, Ordering::Release),
+                    2 => AtomicU16::from_ptr(at.cast()).store(value as u16, Ordering::Release),
                     _ => AtomicU8::from_ptr(at).store(value as u8, Ordering::Release),
                 }
             }
@@ -117,7 +129,7 @@ impl Shadows {
         unsafe { AtomicU32::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 4)), 4).cast()) }
     }
 
-    /// Cuts bytes of a shadow into aligned pieces of 8, 4 or 1, which live as long as we do.
+    /// Cuts bytes of a shadow into aligned pieces of up to 8, which live as long as we do.
     fn units(
         &self,
         start: Addr,
@@ -128,7 +140,7 @@ impl Shadows {
         std::iter::from_fn(move || {
             let at = first.wrapping_add(done);
             let fits = |size: &usize| at.addr().is_multiple_of(*size) && done + size <= len;
-            let size = [8, 4, 1].into_iter().find(fits)?;
+            let size = [8, 4, 2, 1].into_iter().find(fits)?;
             done += size;
             Some((at, done - size..done))
         })

@@ -15,6 +15,7 @@ use tessellate_types::Registers;
 
 use super::direct::{self, OwnFrame};
 use super::switch::{self, Switch};
+use crate::split::runners::{self, Runner};
 use crate::{arch, checked, signals};
 
 thread_local!(static IN_USE: Cell<bool> = const { Cell::new(false) });
@@ -58,6 +59,8 @@ impl Frame {
             old_mask,
             old_stack,
         };
+        // SAFETY: `drop` unlists it, and runs on this thread.
+        unsafe { runners::list(frame.runner()) };
         // A new thread inherits GS from its creator, which may have been running a guest.
         frame.set_gs_base(0);
         frame.make_first().map_err(|error| format!("cannot set up a signal stack: {error}"))?;
@@ -93,6 +96,17 @@ impl Frame {
             self.unused_gs = switch as u64;
             self.set_gs_base(self.gs_base);
         }
+    }
+
+    /// Points GS at the switch, if it can, which is where translated code looks for its slots.
+    pub fn prepare_for_translation(&mut self) -> bool {
+        self.allow_direct_calls();
+        self.unused_gs != 0
+    }
+
+    pub fn runner(&self) -> &Runner {
+        // SAFETY: the switch is ours until we are dropped, and this part of it is all atomics.
+        unsafe { &(*self.switch.as_ptr()).runner }
     }
 
     /// Whether a kick came during a direct call. Kicks must be blocked.
@@ -241,6 +255,7 @@ impl Frame {
 
 impl Drop for Frame {
     fn drop(&mut self) {
+        runners::unlist(self.runner());
         let (option, off) = (PR_SET_SYSCALL_USER_DISPATCH as i32, u64::from(PR_SYS_DISPATCH_OFF));
         // SAFETY: it takes only numbers. It fails only where it could never be turned on.
         unsafe { libc::prctl(option, off, 0_u64, 0_u64, 0_u64) };

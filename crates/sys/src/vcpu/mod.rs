@@ -3,9 +3,13 @@
 mod deadline;
 mod decode;
 pub(crate) mod direct;
+mod emulate;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod kicker;
 pub(crate) mod switch;
+mod translated;
 mod xsave;
 
 use std::sync::LazyLock;
@@ -51,6 +55,8 @@ pub struct Vcpu {
     kicker: Kicker,
     /// What `CPUID` is answered from, if it is trapped.
     model: Option<CpuModel>,
+    /// How many [reviews](crate::SplitPages::review) there had been.
+    last_split_fault: Option<u64>,
 }
 
 impl Vcpu {
@@ -63,7 +69,12 @@ impl Vcpu {
     pub(crate) fn try_new(model: &CpuModel, use_fsgsbase: bool) -> Result<Vcpu, String> {
         let frame = Frame::new(use_fsgsbase)?;
         let kicker = Kicker::for_this_thread();
-        let mut vcpu = Vcpu { frame, kicker, model: model.can_mask.then(|| model.clone()) };
+        let mut vcpu = Vcpu {
+            frame,
+            kicker,
+            model: model.can_mask.then(|| model.clone()),
+            last_split_fault: None,
+        };
         vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
         if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {
             Ok(vcpu)
@@ -88,6 +99,7 @@ impl Vcpu {
     /// For another guest: earlier kickers reach it no more, and its CPU time starts from zero.
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
+        self.last_split_fault = None;
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.
@@ -101,6 +113,11 @@ impl Vcpu {
 
     /// Runs one instruction, or one round of a repeated one, unless that traps or a kick is waiting.
     pub fn step(&mut self, window: &Window, registers: &mut Registers) -> Trap {
+        let trap = self.step_natively(window, registers);
+        self.finish_step(window, registers, trap)
+    }
+
+    fn step_natively(&mut self, window: &Window, registers: &mut Registers) -> Trap {
         if registers.rflags & TRAP_FLAG != 0 {
             // The guest is stepping itself, and is owed the exception.
             return self.resume(registers).unwrap_or(Trap::Stepped);
@@ -115,11 +132,7 @@ impl Vcpu {
 
         registers.rflags |= TRAP_FLAG;
         let trap = match self.resume(registers) {
-            Some(Trap::Exception(exception))
-                if (exception.trap_number, exception.code) == (DEBUG_VECTOR, libc::TRAP_TRACE) =>
-            {
-                Trap::Stepped
-            }
+            Some(trap) if is_single_step(trap) => Trap::Stepped,
             trap => trap.unwrap_or(Trap::Stepped),
         };
         if (trap, instruction) != (Trap::Stepped, Instruction::LoadFlags) {
@@ -147,7 +160,12 @@ impl Vcpu {
             let trap_number = GENERAL_PROTECTION_VECTOR;
             return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
         }
-        let trap = match self.frame.run(registers) {
+        let arrival = self.frame.run(registers);
+        self.interpret(arrival, registers)
+    }
+
+    fn interpret(&self, arrival: Arrival, registers: &mut Registers) -> Option<Trap> {
+        let trap = match arrival {
             Arrival::Signal => self.classify(registers),
             Arrival::DirectCall => return Some(Trap::Syscall),
             Arrival::OwedKick => return Some(Trap::Kicked),
@@ -244,6 +262,10 @@ fn syscall(info: &libc::siginfo_t, registers: &mut Registers) -> Trap {
         X86_64 => Trap::Syscall,
         _ => Trap::Exception(refusal(libc::SIGSYS)),
     }
+}
+
+fn is_single_step(trap: Trap) -> bool {
+    matches!(trap, Trap::Exception(it) if (it.trap_number, it.code) == (DEBUG_VECTOR, libc::TRAP_TRACE))
 }
 
 /// An exception of our own making.

@@ -17,11 +17,14 @@ use linux_raw_sys::general::SS_AUTODISARM;
 use linux_raw_sys::prctl::{SYSCALL_DISPATCH_FILTER_ALLOW, SYSCALL_DISPATCH_FILTER_BLOCK};
 
 use super::direct::OwnFrame;
+use crate::split::runners::Runner;
 use crate::{arch, signals};
 
 /// An alternate stack, with the state that the assembly needs at its far end.
 #[repr(C)]
 pub struct Switch {
+    /// It comes first, since translated code expects its slots at the base of GS.
+    pub runner: Runner,
     pub host_rsp: u64,
     pub host_fs: u64,
     pub guest_fs: u64,

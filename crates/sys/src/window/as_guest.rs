@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Access, Addr, PAGE_SIZE};
+use tessellate_types::{Access, Addr};
 
 use super::{Window, access};
-use crate::{Cause, PageFault, PartialCopy};
+use crate::{Cause, PageFault, PartialCopy, rest_of_page};
 
 type Outcome<T> = Result<T, PageFault>;
 
@@ -28,6 +28,14 @@ impl Window {
                 // SAFETY: no Rust object lives in the reservation.
                 None => Step::Whole(unsafe { access::write(self.span(), at, rest) }),
             }
+        })
+    }
+
+    /// Writes all of the bytes or none. They lie in at most two pages.
+    pub(crate) fn try_write_whole(&self, to: Addr, bytes: &[u8]) -> Outcome<()> {
+        self.split.write_whole(to, bytes, |at, bytes| {
+            // SAFETY: no Rust object lives in the reservation.
+            unsafe { access::write(self.span(), at, bytes) }.map_err(|copy| copy.fault)
         })
     }
 
@@ -61,7 +69,7 @@ impl Window {
         let mut done = 0;
         while done < len {
             let at = start + done as u64;
-            let page_end = len.min(done + (PAGE_SIZE - at.offset_in_page()) as usize);
+            let page_end = len.min(done + rest_of_page(at));
             done = match step(at, done..page_end) {
                 Step::Whole(Ok(())) => len,
                 Step::Split(Ok(())) => page_end,

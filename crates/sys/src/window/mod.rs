@@ -113,9 +113,10 @@ impl Window {
     pub fn set_prot(&self, span: Span, prot: Prot) -> Result<(), OutOfMappings> {
         // With protection keys, the kernel would make `EXEC` alone unreadable on some nodes only.
         let bits = if prot == Prot::NONE { prot.0 } else { prot.0 | Prot::READ.0 };
+        // Translations must be gone before their code can be written.
+        self.split.set_prot(span, prot);
         let result = self.reservation.protect(span, bits.into());
-        self.split.set_prot(span, if result.is_ok() { prot } else { Prot::NONE });
-        match result {
+        match result.inspect_err(|_| self.split.set_prot(span, Prot::NONE)) {
             Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Err(OutOfMappings),
             result => must("protect", span, result),
         }
@@ -152,6 +153,7 @@ impl Window {
     /// As `drop_pages`, but on a recent kernel the other cores are interrupted only once.
     pub fn drop_many(&self, spans: &[Span]) {
         must("drop", spans, self.reservation.drop_pages(spans));
+        self.split.forget_code(spans);
     }
 
     pub fn drops_many_at_once(&self) -> bool {

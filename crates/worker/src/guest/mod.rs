@@ -145,7 +145,9 @@ impl Guest {
         let let_go = thread.registers;
         let trap = match self.faults.is_stuck() {
             true => self.faults.force_one_instruction(&mut self.host.vcpu, &mut thread.registers),
-            false => self.host.vcpu.run(&mut thread.registers),
+            false => {
+                self.host.vcpu.run_with(self.services.faults.memory.window, &mut thread.registers)
+            }
         };
         self.mailbox.status.wait_state.on_trap(&thread.registers);
         let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);

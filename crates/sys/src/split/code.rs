@@ -1,0 +1,159 @@
+//! The node's cache of translated code, and its end when the guest's code changes.
+//!
+//! Only pages that are executable and not writable are translated. Such a page can change only after
+//! its protection has, or after it has left the node, and the window tells us of both.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tessellate_translate::{
+    CODE_LEN, Cache, CodeMemory, Entrance, GuestCode, Layout, Point, TABLE_LEN, Untranslated,
+};
+use tessellate_types::{Addr, Page, Span};
+
+use super::runners;
+use crate::mapped::Mapped;
+
+#[derive(Default)]
+pub struct Code {
+    current: RwLock<Option<Arc<Translations>>>,
+    /// Spares the lock in jobs that translate nothing.
+    is_in_use: AtomicBool,
+}
+
+/// One cache. Threads keep it alive until they have left it.
+pub struct Translations {
+    cache: RwLock<Cache<Memory>>,
+    /// What it was made from. This has its own lock, so that dropping a page waits for no translation.
+    pages: Mutex<BTreeSet<Page>>,
+    is_stale: AtomicBool,
+}
+
+impl Code {
+    /// `layout` is asked for all but where the code is, and whether to check every instruction.
+    pub fn current(&self, layout: impl FnOnce() -> (Layout, bool)) -> Arc<Translations> {
+        if let Some(current) = &*self.current.read() {
+            return current.clone();
+        }
+        let (layout, checks_all) = layout();
+        self.is_in_use.store(true, Ordering::SeqCst);
+        let mut current = self.current.write();
+        current.get_or_insert_with(|| Arc::new(Translations::new(layout, checks_all))).clone()
+    }
+
+    /// When this returns, no thread runs a translation of what was in the spans.
+    pub fn forget(&self, spans: &[Span]) {
+        if self.is_in_use.load(Ordering::SeqCst) {
+            self.flush_if(|current| spans.iter().any(|&span| current.is_made_from(span)));
+        }
+    }
+
+    pub fn flush_if(&self, is_due: impl Fn(&Translations) -> bool) {
+        if !self.current.read().as_deref().is_some_and(&is_due) {
+            return;
+        }
+        // Others who would flush it must wait until its threads have stopped.
+        let mut current = self.current.write();
+        if let Some(old) = current.take_if(|it| is_due(it)) {
+            old.is_stale.store(true, Ordering::SeqCst);
+            runners::stop_all();
+        }
+    }
+}
+
+impl Translations {
+    fn new(layout: Layout, checks_all: bool) -> Translations {
+        let prot = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
+        let memory = Mapped::new((TABLE_LEN + CODE_LEN).into(), prot)
+            .unwrap_or_else(|error| panic!("cannot map memory for translated code: {error}"));
+        let layout = Layout { code: memory.at(TABLE_LEN.into(), 0) as u64, ..layout };
+        let cache = RwLock::new(Cache::new(layout, Memory(memory), checks_all));
+        Translations { cache, pages: Mutex::default(), is_stale: AtomicBool::new(false) }
+    }
+
+    /// The host address. `fetch` copies bytes of one page, if they may be translated.
+    pub fn enter(
+        &self,
+        entrance: Entrance,
+        fetch: impl Fn(Addr, &mut [u8]) -> bool,
+    ) -> Result<u64, Untranslated> {
+        let found = self.cache.read().find(entrance);
+        let source = Source { pages: &self.pages, fetch };
+        found.map_or_else(|| self.cache.write().translate(entrance, &source), Ok)
+    }
+
+    pub fn point(&self, address: u64) -> Option<Point> {
+        self.cache.read().point(address)
+    }
+
+    /// A thread must ask after it has said that it is inside.
+    pub fn is_stale(&self) -> bool {
+        self.is_stale.load(Ordering::SeqCst)
+    }
+
+    fn is_made_from(&self, span: Span) -> bool {
+        self.pages.lock().range(span.start.page()..span.end.page_ceil().page()).next().is_some()
+    }
+}
+
+struct Source<'a, F> {
+    pages: &'a Mutex<BTreeSet<Page>>,
+    fetch: F,
+}
+
+impl<F: Fn(Addr, &mut [u8]) -> bool> GuestCode for Source<'_, F> {
+    fn fetch(&self, from: Addr, into: &mut [u8]) -> usize {
+        fetch_by_pages(from, into, |at, piece| {
+            // The lock is held, so that a change either comes before the copy or finds the page.
+            let mut pages = self.pages.lock();
+            let is_fetched = (self.fetch)(at, piece);
+            pages.extend(is_fetched.then_some(at.page()));
+            is_fetched
+        })
+    }
+}
+
+/// Returns how many bytes were copied before `fetch` refused a page.
+pub fn fetch_by_pages(
+    from: Addr,
+    into: &mut [u8],
+    fetch: impl Fn(Addr, &mut [u8]) -> bool,
+) -> usize {
+    let mut done = 0;
+    while done < into.len() {
+        let at = from + done as u64;
+        let end = into.len().min(done + crate::rest_of_page(at));
+        if !fetch(at, &mut into[done..end]) {
+            break;
+        }
+        done = end;
+    }
+    done
+}
+
+struct Memory(Mapped);
+
+impl CodeMemory for Memory {
+    fn write(&mut self, offset: u32, bytes: &[u8]) {
+        let to = self.0.at((TABLE_LEN + offset).into(), bytes.len() as u64);
+        // SAFETY: the range is in our mapping, and nothing else uses it yet.
+        unsafe { to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    }
+
+    fn patch(&mut self, offset: u32, bytes: [u8; 4]) {
+        let word = self.0.at((TABLE_LEN + offset / 8 * 8).into(), 8);
+        // SAFETY: the word is aligned and in our mapping, and others only read it.
+        let word = unsafe { AtomicU64::from_ptr(word.cast()) };
+        let mut all = word.load(Ordering::Relaxed).to_le_bytes();
+        all[offset as usize % 8..][..4].copy_from_slice(&bytes);
+        word.store(u64::from_le_bytes(all), Ordering::Release);
+    }
+
+    fn set_bucket(&mut self, bucket: u16, offset: u32) {
+        let entry = self.0.at(u64::from(bucket) * 4, 4);
+        // SAFETY: as in `patch`.
+        unsafe { AtomicU32::from_ptr(entry.cast()) }.store(offset, Ordering::Release);
+    }
+}

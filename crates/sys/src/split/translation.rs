@@ -1,0 +1,110 @@
+//! When threads run translated code, and what it is made from.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tessellate_translate::{Entrance, Layout, Untranslated};
+use tessellate_types::{Access, Addr, Prot, Span, WINDOW};
+
+use super::code::{Translations, fetch_by_pages};
+use super::shadows::permission_offset;
+use super::{CannotSplit, SplitPages, runners};
+use crate::PageFault;
+use crate::window::access;
+
+/// How the test mode runs instructions that have touched no split page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Translate {
+    Unchecked,
+    Checked,
+}
+
+pub fn is_fixed_code(prot: Prot) -> bool {
+    prot.covers(Prot::EXEC) && !prot.covers(Prot::WRITE)
+}
+
+impl SplitPages {
+    /// Sends threads back to native code, until they next touch a split page, and returns a sample of
+    /// the addresses in split pages that they have used since the last review.
+    pub fn review(&self) -> Vec<Addr> {
+        self.reviews.fetch_add(1, Ordering::SeqCst);
+        let mut used = runners::sample();
+        used.retain(|addr| self.contains(addr.page()));
+        used
+    }
+
+    /// With `TESSELLATE_TRANSLATE=checked` or `unchecked`, guests run in translated code wherever they
+    /// can, for tests and measurements. Call it before any guest runs.
+    pub fn obey_test_mode(&self) -> Result<(), String> {
+        let how = match std::env::var("TESSELLATE_TRANSLATE").as_deref() {
+            Ok("checked") => Translate::Checked,
+            Ok("unchecked") => Translate::Unchecked,
+            Ok(_) => return Err("TESSELLATE_TRANSLATE must be checked or unchecked".into()),
+            Err(_) => return Ok(()),
+        };
+        self.table
+            .write()
+            .open_shadows()
+            .map_err(|CannotSplit| "this node cannot translate code")?;
+        self.always.get_or_init(|| how);
+        Ok(())
+    }
+
+    pub(crate) fn reviews(&self) -> u64 {
+        self.reviews.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn is_translating(&self, last_split_fault: Option<u64>) -> bool {
+        last_split_fault == Some(self.reviews()) || self.always.get().is_some()
+    }
+
+    /// Finds or makes a translation. If the cache is full, it will be empty for the next attempt.
+    pub(crate) fn enter(
+        &self,
+        entrance: Entrance,
+    ) -> Result<(Arc<Translations>, u64), Untranslated> {
+        let code =
+            self.code.current(|| (self.layout(), self.always.get() == Some(&Translate::Checked)));
+        let address = code.enter(entrance, |at, into| self.fetch(at, into).is_ok());
+        if address == Err(Untranslated::CacheIsFull) {
+            self.code.flush_if(|current| std::ptr::eq(current, &*code));
+        }
+        Ok((code, address?))
+    }
+
+    /// Copies what could be translated. Returns its length, and the fault that ended it, if one did.
+    pub(crate) fn fetch_instruction(
+        &self,
+        rip: Addr,
+        into: &mut [u8],
+    ) -> (usize, Option<PageFault>) {
+        let obstacle = Cell::new(None);
+        let fetch =
+            |at, into: &mut [u8]| self.fetch(at, into).map_err(|it| obstacle.set(it)).is_ok();
+        (fetch_by_pages(rip, into, fetch), obstacle.get())
+    }
+
+    /// The pages have left the node, or can change from now on.
+    pub(crate) fn forget_code(&self, spans: &[Span]) {
+        self.code.forget(spans);
+    }
+
+    /// From one page. There is no fault if the page is not fit to be translated.
+    fn fetch(&self, from: Addr, into: &mut [u8]) -> Result<(), Option<PageFault>> {
+        if !is_fixed_code(self.table.read().prot(from)) {
+            return Err(None);
+        }
+        access::read(WINDOW, from, into)
+            .map_err(|copy| Some(PageFault { fetch: true, ..copy.fault }))
+    }
+
+    fn layout(&self) -> Layout {
+        Layout {
+            code: 0,
+            index: self.table.read().shadows.as_ref().expect("a page was split").index_address(),
+            readable: permission_offset(Access::Read) as u32,
+            writable: permission_offset(Access::Write) as u32,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Accesses to split pages that have no inline check, and cost a trap each.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tessellate_translate::{Entrance, LONGEST_ACCESS, StringMove, Touch};
+use tessellate_types::{Access, Addr, PAGE_SIZE, Registers};
+
+use super::translated::Stay;
+use super::{RESUME_FLAG, Trap, Vcpu};
+use crate::{PageFault, Window, rest_of_page};
+
+impl Vcpu {
+    /// Runs an instruction on a copy of its operand, which lies in two pages. The CPU does not make
+    /// such an access atomic either. After an error it is either done or not begun.
+    pub(super) fn bounce(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        touch: Touch,
+        reads: bool,
+        next_rip: u64,
+    ) -> Result<(), Trap> {
+        let (mut copy, len) = ([0; LONGEST_ACCESS as usize], touch.span.len() as usize);
+        if reads {
+            window
+                .try_read(touch.span.start, &mut copy[..len])
+                .map_err(|it| Trap::Fault(PageFault { access: touch.access, ..it.fault }))?;
+        }
+        for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks().0) {
+            slot.store(u64::from_le_bytes(*word), Relaxed);
+        }
+
+        let before = (*registers, self.vector_state());
+        let outcome = match self.stay(window, registers, Entrance::Bounce(registers.rip), None) {
+            Stay::Trap(trap) => Err(trap),
+            Stay::Exit(_) | Stay::Refused => Ok(()),
+        };
+        if registers.rip != next_rip || touch.access == Access::Read {
+            return outcome;
+        }
+
+        for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks_mut().0) {
+            *word = slot.load(Relaxed).to_le_bytes();
+        }
+        let stored = window.try_write_whole(touch.span.start, &copy[..len]);
+        if stored.is_err() {
+            *registers = before.0;
+            self.set_vector_state(&before.1).expect("it was this CPU's");
+        }
+        // A kick must not be lost, whereas the fault will come again.
+        outcome.and(stored.map_err(Trap::Fault))
+    }
+}
+
+/// Carries out a `movs` or `stos` until it ends, faults, or has left the split pages behind.
+pub fn string_move(
+    window: &Window,
+    registers: &mut Registers,
+    string: StringMove,
+) -> Result<(), PageFault> {
+    let element = string.element_len as usize;
+    let mut buffer = [0; PAGE_SIZE as usize];
+    loop {
+        let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
+        let mut room = rest_of_page(to);
+        if string.is_copy {
+            // Elements that it has stored may be loaded again.
+            let lead = if to > from { (to - from) as usize } else { usize::MAX };
+            room = room.min(rest_of_page(from)).min(lead);
+        }
+        let left = if string.is_repeated { registers.rcx as usize } else { 1 };
+        let count = (room / element).max(1).min(left);
+        let piece = &mut buffer[..count * element];
+        if string.is_copy {
+            window.try_read(from, piece).map_err(|copy| copy.fault)?;
+        } else {
+            let value = &registers.rax.to_le_bytes()[..element];
+            piece.chunks_mut(element).for_each(|it| it.copy_from_slice(value));
+        }
+        window.try_write_whole(to, piece)?;
+
+        registers.rdi += piece.len() as u64;
+        registers.rsi += if string.is_copy { piece.len() as u64 } else { 0 };
+        registers.rcx -= if string.is_repeated { count as u64 } else { 0 };
+        if count == left {
+            registers.rip = string.next_rip;
+            registers.rflags &= !RESUME_FLAG;
+            return Ok(());
+        }
+        let is_split = |addr| window.split().contains(Addr(addr).page());
+        if !(is_split(registers.rdi) || string.is_copy && is_split(registers.rsi)) {
+            return Ok(());
+        }
+    }
+}

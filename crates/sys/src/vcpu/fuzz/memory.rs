@@ -1,0 +1,113 @@
+//! A case's data, with some of its pages split.
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Span};
+
+use crate::{PART_SIZE, Window};
+
+const PART: usize = PART_SIZE as usize;
+
+/// The shadow of a part that the node lacks holds rubbish, so that reading it gives a wrong answer.
+pub struct Data<'a> {
+    window: &'a Window,
+    span: Span,
+    original: &'a [u8],
+    permissions: Vec<Option<Access>>,
+}
+
+impl<'a> Data<'a> {
+    pub fn whole(window: &'a Window, span: Span, original: &'a [u8]) -> Data<'a> {
+        window.install(span.start, original, true);
+        let permissions = vec![Some(Access::Write); original.len() / PART];
+        Data { window, span, original, permissions }
+    }
+
+    pub fn split_at_random(&mut self, rng: &mut StdRng) {
+        for page in self.pages().filter(|_| rng.random_ratio(3, 4)).collect::<Vec<_>>() {
+            self.window.drop_pages(page.span());
+            self.window.split().add(page).unwrap();
+            let rubbish: Vec<u8> = self.original_of(page.span()).iter().map(|byte| !byte).collect();
+            self.window.split().write(page.addr(), &rubbish);
+            let parts = self.parts(page.span());
+            self.permissions[parts].fill(None);
+            let share_held = rng.random_range(0..=4);
+            for part in (0..PAGE_SIZE).step_by(PART).map(|at| Span::at(page.addr() + at, PART_SIZE))
+            {
+                if rng.random_ratio(share_held, 4) {
+                    self.allow(
+                        part,
+                        if rng.random_ratio(1, 4) { Access::Read } else { Access::Write },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Returns whether any part lacked the permission.
+    pub fn allow(&mut self, span: Span, access: Access) -> bool {
+        let mut was_lacking = false;
+        for number in self.parts(span) {
+            let part = Span::at(self.span.start + (number * PART) as u64, PART_SIZE);
+            let old = self.permissions[number];
+            if old.is_none() {
+                self.window.split().write(part.start, self.original_of(part));
+            }
+            was_lacking |= old < Some(access);
+            self.permissions[number] = old.max(Some(access));
+        }
+        self.window.split().allow(span, access);
+        was_lacking
+    }
+
+    pub fn join(&mut self, page: Page) {
+        self.allow(page.span(), Access::Write);
+        let mut bytes = [0; PAGE_SIZE as usize];
+        self.window.split().read(page.addr(), &mut bytes);
+        self.window.split().remove(page);
+        self.window.install(page.addr(), &bytes, true);
+    }
+
+    /// What the cluster as a whole holds. Panics if a part was written without permission.
+    pub fn contents(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.original.len()];
+        for (page, into) in self.pages().zip(bytes.chunks_mut(PAGE_SIZE as usize)) {
+            match self.window.split().contains(page) {
+                true => self.window.split().read(page.addr(), into),
+                false => self.window.copy_out(page.addr(), into),
+            }
+        }
+        let parts = bytes.chunks_mut(PART).zip(self.original.chunks(PART));
+        for ((now, original), permission) in parts.zip(&self.permissions) {
+            if permission.is_none() {
+                now.iter_mut().for_each(|byte| *byte = !*byte);
+            }
+            assert!(*permission == Some(Access::Write) || now == original, "a forbidden store");
+        }
+        bytes
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> + use<> {
+        (self.span.start.page().0..self.span.end.page().0).map(Page)
+    }
+
+    fn offset(&self, addr: Addr) -> usize {
+        (addr - self.span.start) as usize
+    }
+
+    fn parts(&self, span: Span) -> std::ops::Range<usize> {
+        self.offset(span.start) / PART..self.offset(span.end).div_ceil(PART)
+    }
+
+    fn original_of(&self, span: Span) -> &'a [u8] {
+        &self.original[self.offset(span.start)..self.offset(span.end)]
+    }
+}
+
+impl Drop for Data<'_> {
+    fn drop(&mut self) {
+        let split = self.window.split();
+        self.pages().filter(|&page| split.contains(page)).for_each(|page| split.remove(page));
+        self.window.drop_pages(self.span);
+    }
+}

@@ -1,0 +1,159 @@
+//! Runs random instructions natively on whole pages, and then translated on split ones.
+//!
+//! The translation is stopped after every host instruction, as a kick might stop it. The guest's
+//! registers and memory must then be those from before the native run, or those from after it.
+//!
+//! `TRANSLATION_SEEDS=FROM..TO` chooses the cases.
+
+mod case;
+mod memory;
+
+use std::collections::{BTreeMap, HashSet};
+
+use iced_x86::FlowControl;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tessellate_translate::Entrance;
+use tessellate_types::{Prot, Registers, Span};
+
+use super::translated::Next;
+use super::{RESUME_FLAG, Trap, Vcpu};
+use crate::{Cause, PageFault, Window, cpu};
+use case::{ARENAS, Case};
+use memory::Data;
+
+#[derive(PartialEq)]
+struct State {
+    registers: Registers,
+    vectors: Vec<u8>,
+    data: Vec<u8>,
+}
+
+impl State {
+    fn of(vcpu: &Vcpu, registers: &Registers, data: &Data) -> State {
+        let mut vectors = vcpu.vector_state().0;
+        // The x87 unit's note of its last instruction and operand, and which registers are in use.
+        vectors[6..24].fill(0);
+        vectors[512] = 0;
+        let registers = Registers { rflags: registers.rflags & !RESUME_FLAG, ..*registers };
+        State { registers, vectors, data: data.contents() }
+    }
+}
+
+/// What the CPU makes of a case.
+struct Reference {
+    before: State,
+    after: State,
+    trap: Trap,
+}
+
+impl Reference {
+    fn of(vcpu: &mut Vcpu, window: &Window, case: &Case) -> Reference {
+        let (data, mut registers) =
+            (Data::whole(window, case.data, &case.data_bytes), case.registers);
+        vcpu.set_vector_state(&case.vectors).unwrap();
+        let before = State::of(vcpu, &registers, &data);
+        let mut trap = match case.instruction.is_string_instruction() {
+            true => vcpu.run(&mut registers),
+            false => vcpu.step(window, &mut registers),
+        };
+        if case.instruction.is_string_instruction() && registers.rip != case.registers.rip {
+            (trap, registers.rip) = (Trap::Stepped, case.instruction.next_ip());
+        }
+        Reference { before, after: State::of(vcpu, &registers, &data), trap }
+    }
+}
+
+/// Returns how it went, for the tally.
+fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> &'static str {
+    window.drop_pages(case.code);
+    window.install(case.code.start, &case.code_bytes, false);
+    let Reference { before, after, trap: expected } = Reference::of(vcpu, window, case);
+    let is_branch = case.instruction.flow_control() != FlowControl::Next;
+    match expected {
+        // A branch to an impossible address faults at its target in translated code.
+        Trap::Exception(_) if is_branch => return "skipped",
+        // The CPU may do more or less of it before the fault.
+        Trap::Fault(_) if case.is_divisible() => return "skipped",
+        _ => {}
+    }
+
+    let (mut data, mut registers) =
+        (Data::whole(window, case.data, &case.data_bytes), case.registers);
+    data.split_at_random(rng);
+    vcpu.set_vector_state(&case.vectors).unwrap();
+    vcpu.last_split_fault = Some(window.split().reviews());
+    let (mut outcome, mut is_done) = ("held", false);
+    let mut is_checked = rng.random();
+    let trap = loop {
+        let mut watcher = |vcpu: &Vcpu, registers: &Registers| {
+            is_done |= registers.rip != before.registers.rip;
+            let (now, due) =
+                (State::of(vcpu, registers, &data), if is_done { &after } else { &before });
+            if is_done || !case.is_divisible() {
+                assert_eq!(now.registers, due.registers);
+                assert!(now == *due, "memory or vector registers differ");
+            }
+            true
+        };
+        let entrance = if is_checked { Entrance::Checked } else { Entrance::Plain };
+        let next = Next::Enter(entrance(registers.rip));
+        let trap = vcpu.go_on(window, &mut registers, next, Some(&mut watcher));
+        // What follows the instruction is an `int3`, or no code at all.
+        if registers.rip != after.registers.rip + 1 {
+            watcher(vcpu, &registers);
+        }
+        let Trap::Fault(fault) = trap else { break trap };
+        match fault.cause {
+            Cause::Parts { len } => {
+                assert!(data.allow(Span::at(fault.addr, len.into()), fault.access), "a false miss");
+                outcome = "missed";
+            }
+            Cause::NeedsWholePage => {
+                data.join(fault.addr.page());
+                outcome = "joined";
+            }
+            Cause::Absent | Cause::Denied => break trap,
+        }
+        is_checked = rng.random();
+    };
+
+    match (expected, trap) {
+        (Trap::Stepped, _) => assert!(is_done, "it ended with {trap:?}"),
+        // The CPU may name any byte of the operand that is in the page.
+        (Trap::Fault(due), Trap::Fault(fault)) if due.addr.page() == fault.addr.page() => {
+            assert_eq!(PageFault { addr: due.addr, ..fault }, due);
+        }
+        _ => assert_eq!(trap, expected),
+    }
+    if expected == Trap::Stepped { outcome } else { "trapped" }
+}
+
+#[test]
+fn translated_instructions_do_what_the_cpu_does() {
+    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or("0..12000".into());
+    let (from, to) = seeds.split_once("..").expect("a range");
+    let (window, mut vcpu) = (Window::reserve().unwrap(), Vcpu::new(&cpu::detect()));
+    for arena in ARENAS {
+        window.set_prot(arena.page().span(), Prot::EXEC).unwrap();
+        window.set_prot(case::data_of(arena), Prot::READ_WRITE).unwrap();
+    }
+    window.split().add(ARENAS[0].page()).unwrap();
+    window.split().remove(ARENAS[0].page());
+
+    let (mut tally, mut forms) = (BTreeMap::<_, u64>::new(), HashSet::new());
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let case = Case::draw(&mut rng);
+        let attempt =
+            std::panic::AssertUnwindSafe(|| try_case(&mut vcpu, &window, &case, &mut rng));
+        let outcome = std::panic::catch_unwind(attempt).unwrap_or_else(|_| {
+            panic!("TRANSLATION_SEEDS={seed}..{}: {:?}", seed + 1, case.instruction.code())
+        });
+        *tally.entry(outcome).or_default() += 1;
+        forms.extend((outcome == "missed").then_some(case.instruction.code()));
+    }
+    println!("{tally:?}, and {} kinds of instruction missed", forms.len());
+    let count = |outcome| tally.get(outcome).copied().unwrap_or(0);
+    assert!(count("joined") * 4 <= count("missed"), "too many need the whole page");
+}

@@ -1,0 +1,215 @@
+//! Runs a guest in translated code for as long as it uses split pages.
+
+use std::sync::atomic::Ordering;
+
+use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
+use tessellate_types::{Addr, Registers};
+
+use super::frame::Arrival;
+use super::{
+    GENERAL_PROTECTION_VECTOR, RESUME_FLAG, TRAP_FLAG, Trap, Vcpu, emulate, is_single_step,
+};
+use crate::split::code::Translations;
+use crate::{Cause, PageFault, Window};
+
+const ALIGNMENT_CHECK_FLAG: u64 = 1 << 18;
+
+/// What to do next with a guest that has trapped.
+pub(super) enum Next {
+    Report(Trap),
+    Enter(Entrance),
+}
+
+/// How a stay in translated code ended.
+pub(super) enum Stay {
+    Trap(Trap),
+    /// The guest can go on from here.
+    Exit(Entrance),
+    /// It never began, since the guest can only run natively here.
+    Refused,
+}
+
+/// Is shown the guest's registers after each host instruction, and says whether to run another.
+pub(super) type Watcher<'a> = dyn FnMut(&Vcpu, &Registers) -> bool + 'a;
+
+impl Vcpu {
+    /// As [`run`](Vcpu::run), but the guest can use the parts of split pages that the node has.
+    pub fn run_with(&mut self, window: &Window, registers: &mut Registers) -> Trap {
+        self.go_on(window, registers, Next::Enter(Entrance::Plain(registers.rip)), None)
+    }
+
+    /// Completes a single step that has ended in `trap`, if that was for a split page.
+    pub(super) fn finish_step(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        trap: Trap,
+    ) -> Trap {
+        let start = (registers.rip, registers.rcx);
+        let next = self.use_parts(window, registers, trap);
+        self.go_on(window, registers, next, Some(&mut |_, now| (now.rip, now.rcx) == start))
+    }
+
+    pub(super) fn go_on(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        mut next: Next,
+        mut watcher: Option<&mut Watcher>,
+    ) -> Trap {
+        loop {
+            let entrance = match next {
+                Next::Report(trap) => return trap,
+                Next::Enter(entrance) => entrance,
+            };
+            if watcher.as_mut().is_some_and(|watcher| !watcher(self, registers)) {
+                return Trap::Stepped;
+            }
+            let stay = match window.split().is_translating(self.last_split_fault) {
+                true => self.stay(window, registers, entrance, watcher.as_deref_mut()),
+                false => Stay::Refused,
+            };
+            let trap = match stay {
+                Stay::Exit(entrance) => {
+                    next = Next::Enter(entrance);
+                    continue;
+                }
+                // For a wild address, the CPU's answer depends on which register held it.
+                Stay::Trap(ours @ Trap::Exception(it))
+                    if it.trap_number == GENERAL_PROTECTION_VECTOR =>
+                {
+                    match self.step_natively(window, registers) {
+                        Trap::Fault(_) => ours,
+                        Trap::Stepped => Trap::Kicked,
+                        trap => trap,
+                    }
+                }
+                Stay::Trap(trap) => trap,
+                Stay::Refused if watcher.is_some() => self.step_natively(window, registers),
+                Stay::Refused => self.run(registers),
+            };
+            next = self.use_parts(window, registers, trap);
+        }
+    }
+
+    fn use_parts(&mut self, window: &Window, registers: &mut Registers, trap: Trap) -> Next {
+        let split = window.split();
+        let fault = match trap {
+            Trap::Fault(it) if it.cause == Cause::Absent && split.contains(it.addr.page()) => it,
+            _ => return Next::Report(trap),
+        };
+        self.last_split_fault = Some(split.reviews());
+        self.frame.runner().last_fault.store(fault.addr.0, Ordering::Relaxed);
+        let whole = Trap::Fault(PageFault { cause: Cause::NeedsWholePage, ..fault });
+        if fault.fetch || !self.can_translate(registers) {
+            return Next::Report(whole);
+        }
+        let mut code = [0; 15];
+        let (len, obstacle) = split.fetch_instruction(Addr(registers.rip), &mut code);
+        let outcome = match tessellate_translate::remedy(&code[..len], registers) {
+            Remedy::WholePage => Err(whole),
+            // It has just left the node, or may not be translated.
+            Remedy::MoreCode => Err(obstacle.map_or(whole, Trap::Fault)),
+            Remedy::Check(touches) => {
+                let miss = touches.iter().find_map(|touch| split.refusal(touch.span, touch.access));
+                let is_explained = touches
+                    .iter()
+                    .any(|touch| touch.span.contains(fault.addr) && touch.access >= fault.access);
+                return match miss {
+                    Some(miss) => Next::Report(Trap::Fault(miss)),
+                    None if is_explained => Next::Enter(Entrance::Checked(registers.rip)),
+                    None => Next::Report(whole),
+                };
+            }
+            Remedy::Bounce { touch, reads, next_rip } => {
+                self.bounce(window, registers, touch, reads, next_rip)
+            }
+            Remedy::Emulate(string) => {
+                emulate::string_move(window, registers, string).map_err(Trap::Fault)
+            }
+        };
+        outcome.map_or_else(Next::Report, |()| Next::Enter(Entrance::Plain(registers.rip)))
+    }
+
+    /// Translated code needs GS, and would show itself to a guest that steps or checks alignment.
+    fn can_translate(&self, registers: &Registers) -> bool {
+        registers.gs_base == 0
+            && registers.rflags & (TRAP_FLAG | ALIGNMENT_CHECK_FLAG) == 0
+            && self.frame.accepts(registers)
+    }
+
+    /// Runs translated code until the next signal. The registers are the guest's own afterwards.
+    pub(super) fn stay(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        entrance: Entrance,
+        watcher: Option<&mut Watcher>,
+    ) -> Stay {
+        if !self.can_translate(registers) || !self.frame.prepare_for_translation() {
+            return Stay::Refused;
+        }
+        let (code, address) = match window.split().enter(entrance) {
+            Ok(found) => found,
+            Err(Untranslated::NoCode) => return Stay::Refused,
+            Err(Untranslated::CacheIsFull) => return Stay::Exit(entrance),
+        };
+        let runner = self.frame.runner();
+        runner.slots.fs_base.store(registers.fs_base, Ordering::Relaxed);
+        runner.is_inside.store(true, Ordering::SeqCst);
+        let stay = match code.is_stale() {
+            true => Stay::Exit(entrance),
+            false => self.run_in(&code, address, registers, watcher),
+        };
+        self.frame.runner().is_inside.store(false, Ordering::Release);
+        stay
+    }
+
+    fn run_in(
+        &mut self,
+        code: &Translations,
+        address: u64,
+        registers: &mut Registers,
+        mut watcher: Option<&mut Watcher>,
+    ) -> Stay {
+        let stepping = if watcher.is_some() { TRAP_FLAG } else { 0 };
+        let mut host =
+            Registers { rip: address, rflags: registers.rflags | stepping, ..*registers };
+        loop {
+            let arrival = self.frame.run(&mut host);
+            *registers = Registers { rflags: host.rflags & !stepping, ..host };
+            let point = code.point(host.rip);
+            if let Some(point) = point {
+                point.recover(registers, &self.frame.runner().slots);
+            }
+            if let Some(point) = point.filter(|point| point.is_exit && self.is_illegal(arrival)) {
+                registers.rflags &= !RESUME_FLAG;
+                return Stay::Exit(entrance_after(point, registers.rip));
+            }
+            let mut trap = match self.interpret(arrival, registers) {
+                Some(trap) => trap,
+                None => return Stay::Exit(Entrance::Plain(registers.rip)),
+            };
+            if let Some(watcher) = watcher.as_mut().filter(|_| is_single_step(trap)) {
+                if watcher(self, registers) {
+                    continue;
+                }
+                trap = Trap::Stepped;
+            }
+            if let Trap::Exception(exception) = &mut trap
+                && exception.addr == Addr(host.rip)
+            {
+                exception.addr = Addr(registers.rip);
+            }
+            return Stay::Trap(trap);
+        }
+    }
+
+    fn is_illegal(&self, arrival: Arrival) -> bool {
+        arrival == Arrival::Signal && self.frame.info().si_signo == libc::SIGILL
+    }
+}
+
+fn entrance_after(exit: Point, rip: u64) -> Entrance {
+    if exit.is_indirect() { Entrance::Indirect(rip) } else { Entrance::Plain(rip) }
+}

@@ -1,0 +1,217 @@
+//! Sorts instructions by how they are translated, and finds what memory they touch.
+
+use iced_x86::{
+    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory,
+    MemoryOperand, Mnemonic, OpAccess, OpKind, Register,
+};
+use tessellate_types::{Access, Addr, Registers, Span};
+
+use crate::LONGEST_ACCESS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// It has one operand in memory, and touches nothing else there.
+    Operand {
+        len: u64,
+        access: Access,
+    },
+    Push,
+    Pop,
+    Leave,
+    Jump,
+    Call,
+    Return,
+    /// `Jcc`, `loop` or `jrcxz`.
+    Conditional,
+    /// It goes on to the next instruction, and either touches no memory or has no check.
+    Other,
+    /// It is rare, and could upset translated code or reveal it. The thread goes back to run it.
+    Native,
+}
+
+impl Form {
+    pub fn of(instruction: &Instruction, info: &mut InstructionInfoFactory) -> Form {
+        let is_on_rsp = instruction.op0_register() == Register::RSP;
+        match instruction.code() {
+            _ if needs_native_code(instruction) => Form::Native,
+            Code::Jmp_rel8_64 | Code::Jmp_rel32_64 | Code::Jmp_rm64 => Form::Jump,
+            Code::Call_rel32_64 | Code::Call_rm64 => Form::Call,
+            Code::Retnq | Code::Retnq_imm16 => Form::Return,
+            Code::Push_r64 | Code::Push_rm64 | Code::Pushq_imm8 | Code::Pushq_imm32
+                if !is_on_rsp =>
+            {
+                Form::Push
+            }
+            Code::Pop_r64 if !is_on_rsp => Form::Pop,
+            Code::Leaveq => Form::Leave,
+            _ => match instruction.flow_control() {
+                FlowControl::Next => operand_form(instruction, info).unwrap_or(Form::Other),
+                FlowControl::ConditionalBranch
+                    if instruction.op0_kind() == OpKind::NearBranch64 =>
+                {
+                    Form::Conditional
+                }
+                _ => Form::Native,
+            },
+        }
+    }
+}
+
+/// It uses GS, which is ours, or changes a segment, or could turn on single steps or alignment checks.
+fn needs_native_code(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    instruction.segment_prefix() == Register::GS
+        || instruction.op0_register().is_segment_register()
+        || matches!(instruction.mnemonic(), Popf | Popfq | Wrfsbase | Wrgsbase | Lfs | Lgs | Lss)
+}
+
+fn operand_form(instruction: &Instruction, info: &mut InstructionInfoFactory) -> Option<Form> {
+    use Mnemonic::*;
+    if !has_memory_operand(instruction)
+        || instruction.is_vsib()
+        || instruction.is_stack_instruction()
+    {
+        return None;
+    }
+    let is_unfit = match instruction.mnemonic() {
+        // The number of the bit can lead anywhere.
+        Bt | Btc | Btr | Bts => instruction.op1_kind() == OpKind::Register,
+        // These stores could arrive after the next hazard has hidden them from a revocation.
+        Movnti | Movntq | Movntdq | Movntps | Movntpd | Movntss | Movntsd | Movdiri => true,
+        Vmovntdq | Vmovntps | Vmovntpd => true,
+        Xlatb => true,
+        _ => false,
+    };
+    // The moves with a 64-bit address have no form that takes a register instead.
+    let is_far = (Code::Mov_AL_moffs8..=Code::Mov_moffs64_RAX).contains(&instruction.code());
+    let [used] = info.info(instruction).used_memory() else { return None };
+    let (len, access) = (used.memory_size().size() as u64, access_of(used.access())?);
+    let is_fit = !is_unfit && !is_far && (1..=LONGEST_ACCESS).contains(&len);
+    is_fit.then_some(Form::Operand { len, access })
+}
+
+fn access_of(access: OpAccess) -> Option<Access> {
+    match access {
+        OpAccess::None | OpAccess::NoMemAccess => None,
+        OpAccess::Read | OpAccess::CondRead => Some(Access::Read),
+        _ => Some(Access::Write),
+    }
+}
+
+pub fn has_memory_operand(instruction: &Instruction) -> bool {
+    instruction.op_kinds().any(|kind| kind == OpKind::Memory)
+}
+
+/// The operand in memory, with an address that was relative to the instruction made absolute.
+pub fn memory_operand(instruction: &Instruction) -> MemoryOperand {
+    let is_relative = instruction.is_ip_rel_memory_operand();
+    MemoryOperand::new(
+        if is_relative { Register::None } else { instruction.memory_base() },
+        instruction.memory_index(),
+        instruction.memory_index_scale(),
+        instruction.memory_displacement64() as i64,
+        instruction.memory_displ_size(),
+        false,
+        // No other segment has a base in translated code.
+        Some(instruction.segment_prefix()).filter(|&it| it == Register::FS).unwrap_or_default(),
+    )
+}
+
+pub fn decoder(code: &[u8], rip: u64) -> Decoder<'_> {
+    Decoder::with_ip(64, code, rip, DecoderOptions::NONE)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Touch {
+    pub span: Span,
+    pub access: Access,
+}
+
+/// What remains of a `movs` or `stos` that goes upwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StringMove {
+    pub element_len: u64,
+    /// From `rsi`, rather than from `rax`.
+    pub is_copy: bool,
+    pub is_repeated: bool,
+    pub next_rip: u64,
+}
+
+/// How an instruction that has faulted on a split page can be carried out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// With inline checks, once it has the permissions for these. Each is in one page.
+    Check(Vec<Touch>),
+    /// Its operand is in two pages, so it must work on a [copy](crate::Slots::bounce).
+    Bounce {
+        touch: Touch,
+        reads: bool,
+        next_rip: u64,
+    },
+    /// By the runtime. A check for each element would slow the same instruction's long copies.
+    Emulate(StringMove),
+    WholePage,
+    /// It is longer than the bytes that were given.
+    MoreCode,
+}
+
+/// For the instruction at the start of `code`.
+pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
+    let mut decoder = decoder(code, registers.rip);
+    let instruction = decoder.decode();
+    if decoder.last_error() == DecoderError::NoMoreBytes {
+        return Remedy::MoreCode;
+    }
+    let mut info = InstructionInfoFactory::new();
+    let form = Form::of(&instruction, &mut info);
+    if let Form::Native | Form::Other = form {
+        return string_move(&instruction, registers).map_or(Remedy::WholePage, Remedy::Emulate);
+    }
+    let value = |register: Register, _, _| match register {
+        Register::FS => Some(registers.fs_base),
+        _ if register.is_segment_register() => Some(0),
+        _ => Some(registers.general()[register.full_register().number()]),
+    };
+    let used = info.info(&instruction).used_memory();
+    let touches = used.iter().filter_map(|used| {
+        let span =
+            Span::at(Addr(used.virtual_address(0, value)?), used.memory_size().size() as u64);
+        Some(Touch { span, access: access_of(used.access())? })
+    });
+    let touches: Vec<Touch> = touches.collect();
+    if touches.iter().all(|touch| touch.span.start.page().span().covers(touch.span)) {
+        Remedy::Check(touches)
+    } else if matches!(form, Form::Operand { .. }) && can_bounce(&instruction) {
+        let reads = used[0].access() != OpAccess::Write;
+        Remedy::Bounce { touch: touches[0], reads, next_rip: instruction.next_ip() }
+    } else {
+        Remedy::WholePage
+    }
+}
+
+/// A copy is not atomic, and touches the bytes that a mask would spare.
+fn can_bounce(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    !instruction.has_lock_prefix()
+        && !instruction.has_op_mask()
+        && !matches!(
+            instruction.mnemonic(),
+            Xchg | Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq
+        )
+}
+
+fn string_move(instruction: &Instruction, registers: &Registers) -> Option<StringMove> {
+    const DOWNWARDS: u64 = 1 << 10;
+    let is_plain = instruction.is_string_instruction()
+        && instruction.op0_kind() == OpKind::MemoryESRDI
+        && instruction.op1_register() != Register::DX
+        && !instruction.has_segment_prefix()
+        && !instruction.has_repne_prefix()
+        && registers.rflags & DOWNWARDS == 0;
+    is_plain.then(|| StringMove {
+        element_len: instruction.memory_size().size() as u64,
+        is_copy: instruction.op1_kind() == OpKind::MemorySegRSI,
+        is_repeated: instruction.has_rep_prefix(),
+        next_rip: instruction.next_ip(),
+    })
+}

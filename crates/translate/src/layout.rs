@@ -1,0 +1,73 @@
+//! What translated code expects to find in memory.
+
+use std::sync::atomic::AtomicU64;
+
+/// The index of shadows has a word for each aligned *granule* of this many address bits.
+pub const GRANULE_BITS: u32 = 16;
+/// No checked access is longer.
+pub const LONGEST_ACCESS: u64 = 64;
+/// The table of indirect branches' targets, which lies just below the code.
+pub const TABLE_LEN: u32 = 4 << u16::BITS;
+pub const CODE_LEN: u32 = 256 << 20;
+
+/// One thread's scratch memory, which must be at the base of GS.
+#[repr(C, align(64))]
+pub struct Slots {
+    /// Stands in for an operand that lies in two pages.
+    pub bounce: [AtomicU64; LONGEST_ACCESS as usize / 8],
+    /// By the registers' numbers.
+    pub spilled: [AtomicU64; 16],
+    /// The address of the latest checked access, which is stored before its permission is read.
+    pub hazard: AtomicU64,
+    /// Where an indirect branch is going.
+    pub target: AtomicU64,
+    pub fs_base: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// Where the code starts.
+    pub code: u64,
+    /// The address of the index. Each word is zero, or the distance from a granule to its shadow.
+    pub index: u64,
+    /// From a byte of a shadow to a byte that is `0xff` if it may be read, and zero if not.
+    pub readable: u32,
+    /// The same for writing.
+    pub writable: u32,
+}
+
+/// The slots, as operands.
+pub(crate) mod slot {
+    use std::mem::offset_of;
+
+    use iced_x86::{MemoryOperand, Register};
+
+    use super::Slots;
+
+    pub fn bounce() -> MemoryOperand {
+        at(offset_of!(Slots, bounce))
+    }
+
+    pub fn spilled(register: Register) -> MemoryOperand {
+        at(offset_of!(Slots, spilled) + register.number() * 8)
+    }
+
+    pub fn hazard() -> MemoryOperand {
+        at(offset_of!(Slots, hazard))
+    }
+
+    pub fn target() -> MemoryOperand {
+        at(offset_of!(Slots, target))
+    }
+
+    pub fn fs_base() -> MemoryOperand {
+        at(offset_of!(Slots, fs_base))
+    }
+
+    fn at(offset: usize) -> MemoryOperand {
+        MemoryOperand {
+            segment_prefix: Register::GS,
+            ..MemoryOperand::with_displ(offset as u64, 8)
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Translates x86-64 code into x86-64 code that can use split pages.
+//!
+//! A split page is absent from the address space, and its bytes are in a shadow frame. A thread that
+//! faults on one goes on in a copy of its code. There, each instruction that has ever touched a split
+//! page is *checked*: it looks up its address, and uses the shadow if the permissions allow.
+//! Otherwise it uses the address itself, so a miss is an ordinary page fault. Other instructions are
+//! copied, but for those that refer to their own address.
+//!
+//! Between any two guest instructions all registers are the guest's own, so a thread can enter a
+//! translation anywhere. Within one, some are *spilled* to the thread's [`Slots`]. Nothing that we add
+//! changes the flags or touches the guest's stack. Each translation has one host instruction that
+//! *commits* it, and a [`Point`] tells how to get the guest's registers at any host instruction:
+//! as they were before if it is not past the commit, and as they will be afterwards if it is.
+//!
+//! - `form` sorts instructions by how they are translated, and finds what they touch.
+//! - `assembler` emits host instructions, and records the points.
+//! - `check` is the inline check, and `branch` the look-up of an indirect branch's target.
+//! - `instruction` translates one instruction with those.
+//! - [`Cache`] holds translations and links them together.
+//!
+//! This crate only computes bytes. `tessellate-sys` provides the memory, and runs them.
+
+mod assembler;
+mod branch;
+mod cache;
+mod check;
+mod form;
+mod instruction;
+mod layout;
+
+pub use assembler::Point;
+pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};
+pub use form::{Remedy, StringMove, Touch, remedy};
+pub use layout::{CODE_LEN, GRANULE_BITS, LONGEST_ACCESS, Layout, Slots, TABLE_LEN};
