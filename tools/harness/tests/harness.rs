@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
-use tessellate_harness::{Build, Linkage, Run, Status};
+use tessellate_harness::{Build, Linkage, Run, Status, lacks};
 
 fn shell(script: &str) -> Run {
     Run::native("/bin/sh").args(["-c", script])
@@ -57,6 +57,9 @@ fn a_timeout_ends_grandchildren_too() -> Result<()> {
 
 #[test]
 fn every_linkage_builds_from_many_threads_at_once() -> Result<()> {
+    if lacks(&["musl-gcc"]) {
+        return Ok(());
+    }
     let directory = tempfile::tempdir()?;
     let build = program_exiting_with(7, directory.path())?;
     thread::scope(|scope| {

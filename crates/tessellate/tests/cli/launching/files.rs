@@ -1,7 +1,7 @@
 //! Programs that care which file is which, through a recovery, a stop and a resume.
 
 use rustix::process::Signal;
-use tessellate_harness::repository;
+use tessellate_harness::{lacks, repository};
 
 use super::Desk;
 use crate::live::{WORKER, signal};
@@ -36,6 +36,9 @@ fn more_files_than_descriptors_keep_their_content_and_identity() {
 
 #[test]
 fn sqlite_keeps_its_databases() {
+    if lacks(&["/usr/bin/python3"]) {
+        return;
+    }
     let script = repository().join("tests/ledger/database.py");
     survives("", &format!("/usr/bin/python3 {} stop", script.display()));
 }
