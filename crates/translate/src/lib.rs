@@ -27,6 +27,7 @@ mod check;
 mod form;
 mod instruction;
 mod layout;
+pub mod prototype;
 
 pub use assembler::Point;
 pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};
