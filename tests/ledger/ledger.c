@@ -10,6 +10,7 @@ static const char USAGE[] = "usage: ledger [OPTION...], in an empty directory\n"
                             "  -r ROUNDS  stop after so many\n"
                             "  -u FILE    stop once this file exists\n"
                             "  -m MIB     the size of the vault [16]\n"
+                            "  -k MIB     memory that is written once, and kept until the end [0]\n"
                             "  -p COUNT   pulse threads [0]\n"
                             "  -s         they spin, and make no system call\n"
                             "  -c         they make one system call after another\n";
@@ -72,13 +73,14 @@ static void *work(void *id) {
 }
 
 int main(int argc, char **argv) {
-    size_t vault_mib = 16;
+    size_t vault_mib = 16, kept_size = 0;
     int pulses = 0;
     enum pace pace = RESTING;
-    for (int option; (option = getopt(argc, argv, "r:u:m:p:sc")) != -1;) {
+    for (int option; (option = getopt(argc, argv, "r:u:m:k:p:sc")) != -1;) {
         if (option == 'r') rounds = atoll(optarg);
         else if (option == 'u') stop_file = optarg;
         else if (option == 'm') vault_mib = atoll(optarg);
+        else if (option == 'k') kept_size = atoll(optarg) << 20;
         else if (option == 'p') pulses = atoi(optarg);
         else if (option == 's') pace = SPINNING;
         else if (option == 'c') pace = CALLING;
@@ -87,6 +89,9 @@ int main(int argc, char **argv) {
     open_output();
     open_accounts();
     open_vault(vault_mib << 20);
+    // All else is soon written again, so no other checkpoint would build on an old one for long.
+    char *kept = kept_size ? map(kept_size) : NULL;
+    if (kept) fill(kept, kept_size, 1);
     open_events();
     start_pulses(pulses, pace);
 
@@ -96,6 +101,7 @@ int main(int argc, char **argv) {
         EXPECT(pthread_create(&tellers[id], NULL, work, (void *)id) == 0);
     for (int id = 0; id < TELLERS; id++) EXPECT(pthread_join(tellers[id], NULL) == 0);
     audit_vault();
+    EXPECT(!kept || is_filled(kept, kept_size, 1));
     list_files();
     publish("end");
 }

@@ -183,6 +183,7 @@ fn observe(arguments: Observe) -> Result<bool> {
         placement,
         seed: common.seed,
         stdout_is_file: stdout_to_file,
+        arguments: Vec::new(),
         options,
     };
     observe::observe(setup, seconds)?;

@@ -85,6 +85,10 @@ impl Disk {
         self.run("rm -rf disk/store")
     }
 
+    pub fn largest_file(&self) -> Option<u64> {
+        files(&self.store(), |_| true).flat_map(|file| file.metadata()).map(|it| it.len()).max()
+    }
+
     /// A segment may be collected before its turn.
     pub fn truncate_segments(&self) -> Result<()> {
         self.run("truncate --no-create --size 0 disk/store/*/*-*")

@@ -6,6 +6,7 @@ mod network;
 mod plan;
 mod strike;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -66,6 +67,7 @@ pub fn run_trial(bed: &Bed, plan: &Plan, directory: &Path) -> Result<()> {
         seed: plan.seed,
         stdout_is_file: plan.stdout_is_file,
         options: [options(plan, etcd.as_ref()), bed.options.clone()].concat(),
+        arguments: plan.needs_old_pages().then(|| "-k32".into()).into_iter().collect(),
     })?;
     let stores: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.store()).collect();
     job.watch(move |job| watch_stores(job, &stores));
@@ -132,6 +134,11 @@ impl Trial {
         self.keep_standby()?;
         let mut victims = Vec::from_iter(0..self.plan.nodes);
         victims.shuffle(&mut self.rng);
+        if blow.fault == Fault::DamageThenLoss {
+            // The two that hold the largest segment, which is the likeliest to be built on.
+            victims
+                .sort_by_cached_key(|&it| Reverse(self.cluster.machines[it].disk.largest_file()));
+        }
         if blow.fault == Fault::OldDisk {
             self.cluster.machines[victims[0]].disk.back_up()?;
         }

@@ -129,7 +129,15 @@ impl Dealer {
 impl Plan {
     /// No node can hold the ledger, and two just can. Then pages are evicted during checkpoints.
     pub fn is_short_of_memory(&self) -> bool {
-        self.workload == Workload::Ledger && self.nodes >= 4 && self.seed.is_multiple_of(2)
+        self.workload == Workload::Ledger
+            && self.nodes >= 4
+            && self.seed.is_multiple_of(2)
+            && !self.needs_old_pages()
+    }
+
+    /// Damage can lie hidden only in what no checkpoint saves again.
+    pub fn needs_old_pages(&self) -> bool {
+        self.workload.is_ledger() && self.blows.iter().any(|blow| blow.fault == DamageThenLoss)
     }
 
     pub fn has_clock_jumps(&self) -> bool {

@@ -38,7 +38,9 @@ impl Job {
         command.args(["run", "--placement", &setup.placement, "--hosts", &setup.hosts.join(",")]);
         command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
         command.args(&setup.options).args(options).arg("--");
-        command.args(setup.workload.command(&setup.programs, setup.hosts.len()));
+        command
+            .args(setup.workload.command(&setup.programs, setup.hosts.len()))
+            .args(&setup.arguments);
         self.launch(command)
     }
 

@@ -44,6 +44,8 @@ pub struct Setup {
     pub stdout_is_file: bool,
     /// For `tessellate run`.
     pub options: Vec<String>,
+    /// For the workload.
+    pub arguments: Vec<String>,
 }
 
 pub struct Job {
