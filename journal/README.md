@@ -35,6 +35,8 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [job-record](job-record.md): compare-and-swap in a directory, and in etcd
 - [commit-and-salvage](commit-and-salvage.md): what the stores alone can say if the record is lost
 - [recovery](recovery.md): one path for recovery, takeover, `drain` and `join`
+- [stops-and-old-directories](stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
+- [latent-damage](latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
 - [file-rollback](file-rollback.md): returning files to the checkpoint along with memory
 
 ## Speed on one node
