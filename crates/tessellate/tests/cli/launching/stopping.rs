@@ -18,6 +18,15 @@ fn stop(desk: &Desk, line: &str, nodes: usize) {
     desk.await_no_process();
 }
 
+#[track_caller]
+fn finish(desk: &Desk, line: &str, nodes: usize) {
+    let launcher = desk.start(line);
+    desk.await_progress(nodes);
+    desk.close_accounts();
+    desk.assert_ends(launcher, 0);
+    assert_eq!(desk.read("out"), desk.read("log"));
+}
+
 #[test]
 fn a_stopped_job_loses_no_work_and_a_finished_one_starts_afresh() {
     let desk = Desk::new();
@@ -60,11 +69,7 @@ fn no_signal_from_outside_discards_a_checkpoint() {
         assert!(advice.iter().all(|it| desk.read("stderr").contains(it)), "{sent:?}");
         assert_eq!(desk.status()["checkpoints_committed"], checkpoints);
     }
-    let launcher = desk.start(&format!("tessellate resume {JOB} > out"));
-    desk.await_progress(2);
-    desk.close_accounts();
-    desk.assert_ends(launcher, 0);
-    assert_eq!(desk.read("out"), desk.read("log"));
+    finish(&desk, &format!("tessellate resume {JOB} > out"), 2);
 }
 
 #[test]
@@ -86,11 +91,7 @@ fn a_terminal_that_hangs_up_does_not_stand_in_the_way_of_going_on() {
     drop(terminal);
     desk.await_no_process();
     assert_eq!(desk.status()["exit_status"], 129);
-    let launcher = desk.start(&format!("tessellate resume {JOB} > out"));
-    desk.await_progress(2);
-    desk.close_accounts();
-    desk.assert_ends(launcher, 0);
-    assert_eq!(desk.read("out"), desk.read("log"));
+    finish(&desk, &format!("tessellate resume {JOB} > out"), 2);
 }
 
 #[test]
@@ -222,11 +223,7 @@ fn a_node_that_is_lost_during_the_stop_leaves_the_last_checkpoint() {
     eventually("the signal", || status().contains("ShdPnd:\t0000000000000000").then_some(()));
     signal(worker, Signal::KILL);
     desk.assert_ends(launcher, 143);
-    let launcher = desk.start(&line);
-    desk.await_progress(3);
-    desk.close_accounts();
-    desk.assert_ends(launcher, 0);
-    assert_eq!(desk.read("out"), desk.read("log"));
+    finish(&desk, &line, 3);
 }
 
 #[test]
@@ -241,11 +238,7 @@ fn a_program_that_fails_during_the_stop_keeps_its_checkpoint() {
     desk.await_progress(3);
     signal(launcher.0.id(), Signal::ALARM);
     desk.assert_ends(launcher, 143);
-    let launcher = desk.start(&line);
-    desk.await_progress(3);
-    desk.close_accounts();
-    desk.assert_ends(launcher, 0);
-    assert_eq!(desk.read("out"), desk.read("log"));
+    finish(&desk, &line, 3);
 }
 
 #[test]
