@@ -30,6 +30,7 @@ mod watch;
 
 pub use control::{
     NodeStatus, State, Status, checkpoint, drain, is_job, join, live, migrate, report, status,
+    was_left_unfinished,
 };
 pub use options::{Nodes, Recipe, Site};
 pub use remove::remove;

@@ -56,6 +56,9 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     if !is_one_of_many {
         crate::jobs::warn_of_stopped_twin(&job_dir);
     }
+    if !job_dir.exists() {
+        venue::warn_of_stopped_siblings(&job_dir);
+    }
     site.job_dir = Some(job_dir.clone());
     tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
 }

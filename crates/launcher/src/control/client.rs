@@ -37,6 +37,14 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     Ok(status)
 }
 
+/// Whether its launcher said, as it went, that the job has a checkpoint to go on from.
+pub fn was_left_unfinished(job_dir: &Path) -> bool {
+    let last = fs::read(job_dir.join(LAST_STATUS)).unwrap_or_default();
+    serde_json::from_slice(&last).is_ok_and(|it: Status| {
+        matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
+    })
+}
+
 pub fn live(job_dir: &Path) -> Result<Live> {
     ask(job_dir, &Request::Live)?.with_context(|| no_job(job_dir))
 }

@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, Tid};
 
-pub use client::{checkpoint, drain, is_job, join, live, migrate, report, status};
+pub use client::{
+    checkpoint, drain, is_job, join, live, migrate, report, status, was_left_unfinished,
+};
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
 

@@ -107,6 +107,16 @@ fn another_command_or_input_does_not_go_on_with_it() {
 }
 
 #[test]
+fn a_changed_command_says_which_job_it_does_not_go_on_with() {
+    let desk = Desk::new();
+    let run = "tessellate run -n 2 --job-dir .tessellate --binary accounts";
+    stop(&desk, &format!("{run} {ACCOUNTS}"), 2);
+    let stopped = desk.job_dir().unwrap().display().to_string();
+    desk.assert_ends(desk.start(&format!("{run} -- accounts")), 1);
+    assert!(desk.read("stderr").contains(&format!("stopped in {stopped}")));
+}
+
+#[test]
 fn a_pipe_that_would_miss_its_start_is_refused() {
     let (desk, line) = (Desk::new(), format!("{RUN} -n 2 {ACCOUNTS} | cat >> out"));
     // An audit is printed and then logged, and a stop can come between the two.
