@@ -140,6 +140,10 @@ pub enum FileCall {
     /// Gets the `Number` of bytes in the file.
     MappedLen(FileId),
     SyncMapped(FileId),
+    /// The caller has its turn, and is about to list every mapping.
+    BeginSweep,
+    /// These files were in that list. Any other is closed, unless a thread is about to map it.
+    EndSweep(Vec<FileId>),
 }
 
 /// What the origin asked for when it handed a call back.
@@ -189,7 +193,7 @@ pub enum FileReply {
     /// The words of a `struct statfs`, without its padding.
     FileSystem([u64; 11]),
     Entries(Vec<Entry>),
-    Mappable { file: Option<FileId>, writable: bool },
+    Mappable { file: Option<FileId>, writable: bool, wants_sweep: bool },
     /// Nothing was done, because a shared mapping may hold newer bytes. The call comes back.
     Overlaps(Overlap, Box<FileCall>),
     /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.

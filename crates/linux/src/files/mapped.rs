@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use serde_bytes::ByteBuf;
-use tessellate_types::{FileId, Prot, Region, Span, WINDOW};
+use tessellate_types::{Backing, FileId, Prot, Region, Span, WINDOW};
 
 use super::ask::{answer, ask, ask_number, conclude};
 use crate::calls::{
@@ -40,7 +40,23 @@ pub fn map(
     write: bool,
 ) -> Result<MappedFile, Errno> {
     let reply = ask(machine, caller, FileCall::Map { fd, shared, write })?;
-    Ok(answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }))
+    let (mapped, wants_sweep) = answer!(reply, FileReply::Mappable { file, writable, wants_sweep } =>
+        (MappedFile { file, writable }, wants_sweep));
+    if wants_sweep {
+        turn(machine, caller, |machine| sweep(machine, caller))?;
+    }
+    Ok(mapped)
+}
+
+/// Lets the origin close the files that are no longer mapped. The list of mappings is not made at
+/// one instant, so whoever moves a mapping of a file must have its [`turn`].
+fn sweep(machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
+    ask(machine, caller, FileCall::BeginSweep)?;
+    let files = machine.regions(WINDOW).into_iter().filter_map(|it| match it.mapping.backing {
+        Backing::File { file, .. } => Some(file),
+        Backing::Zeroes => None,
+    });
+    ask(machine, caller, FileCall::EndSweep(files.collect())).map(drop)
 }
 
 /// The call that fetches a mapping's content. Any caller will do, and it cannot block for long.

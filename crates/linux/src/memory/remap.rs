@@ -36,7 +36,8 @@ pub fn mremap(
     let moved = if is_shrinking_in_place {
         start
     } else {
-        shared_files::in_turn(cx, [source.mapping], |cx| {
+        // Even if it is private: a sweep could miss a file whose mapping is on the move.
+        shared_files::in_turn_if(cx, source.mapping.backing != Backing::Zeroes, |cx| {
             check_growth(cx, source, new_len - kept.len(), target)?;
             match () {
                 () if !must_move && grow_in_place(cx, source, new_len) => Ok(start),

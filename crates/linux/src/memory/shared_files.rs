@@ -12,7 +12,12 @@ pub fn in_turn<T>(
     mappings: impl IntoIterator<Item = Mapping>,
     work: impl FnOnce(&mut Context) -> T,
 ) -> T {
-    if mappings.into_iter().all(|mapping| mapping.shared_file().is_none()) {
+    let is_shared = mappings.into_iter().any(|mapping| mapping.shared_file().is_some());
+    in_turn_if(cx, is_shared, work)
+}
+
+pub fn in_turn_if<T>(cx: &mut Context, is_needed: bool, work: impl FnOnce(&mut Context) -> T) -> T {
+    if !is_needed {
         return work(cx);
     }
     files::turn(cx.machine, cx.thread.caller(), |machine| {

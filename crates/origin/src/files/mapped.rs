@@ -1,6 +1,7 @@
-//! The files behind mappings. They stay open for the rest of the job.
+//! The files behind mappings. Nobody tells us of an unmapping, so when many are open, the guest is
+//! asked for a sweep: it lists its mappings, and the other files are closed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -27,6 +28,9 @@ const LOADER_CACHE: &[u8] = b"/etc/ld.so.cache";
 /// How often a mapping that waits for a change looks whether it has been cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(10);
 
+/// A sweep is due when this many are open, and twice as many as the last one left.
+const LEAST_SWEPT: usize = 64;
+
 const ZERO_DEVICE: u32 = 5;
 
 #[derive(Default)]
@@ -41,8 +45,15 @@ pub struct MappedFiles {
 #[derive(Default)]
 struct Known {
     ids: HashMap<Inode, FileId>,
-    /// By id.
-    files: Vec<Mapped>,
+    files: BTreeMap<FileId, Mapped>,
+    /// No id is used twice.
+    next: u32,
+    /// The files that each thread last asked to map, whose mappings may not exist yet. The loader
+    /// asks for a program and its interpreter before it maps either.
+    latest: HashMap<Tid, [FileId; 2]>,
+    /// Those that the sweep under way may close.
+    doubted: BTreeSet<FileId>,
+    survivors: usize,
 }
 
 #[derive(Clone)]
@@ -53,7 +64,7 @@ pub struct Mapped {
 }
 
 impl MappedFiles {
-    fn map(&self, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
+    fn map(&self, thread: Tid, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
         let flags = fcntl_getfl(file)?;
         let access = flags & OFlags::ACCMODE;
         let writable = access == OFlags::RDWR;
@@ -65,33 +76,39 @@ impl MappedFiles {
         }
         let id = match file.kind {
             Kind::Regular(inode) if file.made_up.is_none() || (is_allocator(file) && !shared) => {
-                Some(self.register(inode, file, shared, writable)?)
+                Some(self.register(thread, inode, file, shared, writable)?)
             }
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
             _ => return Err(Errno::ENODEV.into()),
         };
-        Ok(FileReply::Mappable { file: id, writable })
+        let Known { files, survivors, .. } = &*self.known.read();
+        let wants_sweep = files.len() >= LEAST_SWEPT.max(2 * survivors);
+        Ok(FileReply::Mappable { file: id, writable, wants_sweep })
     }
 
     fn register(
         &self,
+        thread: Tid,
         inode: Inode,
         file: &Arc<Description>,
         shared: bool,
         writable: bool,
     ) -> Outcome<FileId> {
-        let Known { ids, files } = &mut *self.known.write();
+        let Known { ids, files, next, latest, doubted, .. } = &mut *self.known.write();
         let id = match ids.get(&inode) {
             Some(&id) => id,
             None => {
                 let is_cache = !shared && file.path().is_ok_and(|path| path == LOADER_CACHE);
                 let is_copied = is_cache || is_allocator(file);
                 let reader = if is_copied { copy(file)? } else { keep(file, OFlags::RDONLY)? };
-                files.push(Mapped { reader, writer: None, was_shared: false });
-                *ids.entry(inode).or_insert(FileId(files.len() as u32 - 1))
+                let id = FileId(std::mem::replace(next, *next + 1));
+                files.insert(id, Mapped { reader, writer: None, was_shared: false });
+                *ids.entry(inode).or_insert(id)
             }
         };
-        let mapped = &mut files[id.0 as usize];
+        latest.entry(thread).and_modify(|it| *it = [it[1], id]).or_insert([id; 2]);
+        doubted.remove(&id);
+        let mapped = files.get_mut(&id).expect("it has an id");
         if shared && writable && mapped.writer.is_none() {
             mapped.writer = Some(keep(file, OFlags::WRONLY)?);
         }
@@ -99,24 +116,28 @@ impl MappedFiles {
         Ok(id)
     }
 
-    /// By id.
-    pub fn all(&self) -> Vec<Mapped> {
-        self.known.read().files.clone()
+    /// With the next id.
+    pub fn all(&self) -> (BTreeMap<FileId, Mapped>, u32) {
+        let known = self.known.read();
+        (known.files.clone(), known.next)
     }
 
-    /// Gives it the next id.
-    pub fn push(&mut self, mapped: Mapped) {
-        let Known { ids, files } = self.known.get_mut();
-        ids.insert(mapped.reader.inode, FileId(files.len() as u32));
-        files.push(mapped);
+    pub fn restore(&mut self, files: BTreeMap<FileId, Mapped>, next: u32) {
+        let ids = files.iter().map(|(&id, mapped)| (mapped.reader.inode, id)).collect();
+        *self.known.get_mut() = Known { ids, files, next, ..Known::default() };
     }
 
     pub fn clear(&self) {
         *self.known.write() = Known::default();
     }
 
-    pub fn reader(&self, id: FileId) -> Arc<Description> {
-        self.known.read().files[id.0 as usize].reader.clone()
+    /// `None` if it has been unmapped since the caller saw its mapping.
+    pub fn reader(&self, id: FileId) -> Option<Arc<Description>> {
+        self.known.read().files.get(&id).map(|mapped| mapped.reader.clone())
+    }
+
+    pub fn len(&self, id: FileId) -> io::Result<u64> {
+        self.reader(id).map_or(Ok(0), |reader| reader.len())
     }
 
     pub fn includes(&self, inode: Inode) -> bool {
@@ -127,7 +148,7 @@ impl MappedFiles {
     pub fn shared(&self, kind: Kind) -> Option<FileId> {
         let Kind::Regular(inode) = kind else { return None };
         let known = self.known.read();
-        known.ids.get(&inode).copied().filter(|id| known.files[id.0 as usize].was_shared)
+        known.ids.get(&inode).copied().filter(|id| known.files[id].was_shared)
     }
 
     /// As [`MappedFiles::shared`]. If it is not, it cannot become so until the change ends.
@@ -148,15 +169,18 @@ impl MappedFiles {
     }
 
     pub fn read(&self, id: FileId, offset: u64, len: u64) -> Outcome {
-        let bytes = read_once(&self.reader(id), Position::At(offset), len as usize)?;
-        Ok(FileReply::Bytes(bytes.into()))
+        let read = |file: Arc<_>| read_once(&file, Position::At(offset), len as usize);
+        Ok(FileReply::Bytes(self.reader(id).map(read).transpose()?.unwrap_or_default().into()))
     }
 
     /// Pages that are unchanged are left alone, so holes stay holes and times stay as they were.
     pub fn write(&self, files: &Files, id: FileId, offset: u64, bytes: &[u8]) -> Outcome {
         const PAGE: usize = PAGE_SIZE as usize;
-        let writer = self.known.read().files[id.0 as usize].writer.clone().ok_or(Errno::EACCES)?;
-        let stored = read_once(&self.reader(id), Position::At(offset), bytes.len())?;
+        let mapped = self.known.read().files.get(&id).cloned();
+        let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
+            return Err(Errno::EACCES.into());
+        };
+        let stored = read_once(&reader, Position::At(offset), bytes.len())?;
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((new, old), at) in pages.zip((offset..).step_by(PAGE)) {
             if new != old && files.write(&writer, Position::At(at), new)? < new.len() as u64 {
@@ -197,7 +221,7 @@ impl Request<'_> {
         if !shared {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;
         }
-        let reply = mapped.map(&file, shared, write)?;
+        let reply = mapped.map(self.caller.thread, &file, shared, write)?;
         // Changes that began earlier will not bring the mapping up to date, so they must end first.
         let mut changing = mapped.changing.lock();
         while shared && changing.values().any(|inode| *inode == file.inode) {
@@ -205,6 +229,30 @@ impl Request<'_> {
             mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
         }
         Ok(reply)
+    }
+
+    pub fn begin_sweep(&self) -> Outcome {
+        let threads: HashSet<Tid> =
+            self.job.table.lock().processes[&self.job.pid].threads.keys().copied().collect();
+        let Known { files, latest, doubted, .. } = &mut *self.files.mapped.known.write();
+        latest.retain(|thread, _| threads.contains(thread));
+        *doubted = files.keys().copied().collect();
+        latest.values().flatten().for_each(|id| _ = doubted.remove(id));
+        Ok(DONE)
+    }
+
+    pub fn end_sweep(&self, mapped: &[FileId]) -> Outcome {
+        // Locked throughout: to close a file would release any `fcntl` lock that the guest took.
+        let table = self.files.table(self.job.pid)?;
+        let table = table.lock();
+        let locked = table.iter().filter(|_| table.has_posix_locks).map(|(_, it)| it.file.inode);
+        let locked: HashSet<Inode> = locked.collect();
+        let Known { ids, files, doubted, survivors, .. } = &mut *self.files.mapped.known.write();
+        mapped.iter().for_each(|id| _ = doubted.remove(id));
+        files.retain(|id, file| !doubted.contains(id) || locked.contains(&file.reader.inode));
+        ids.retain(|_, id| files.contains_key(id));
+        *survivors = files.len();
+        Ok(DONE)
     }
 
     /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does,
@@ -233,7 +281,8 @@ impl Files {
             rustix::io::pread(reader, &mut magic, 0).ok()?;
             reader.path().ok().filter(|_| magic == *b"\x7fELF" && !was_shared)
         };
-        let known = self.mapped.all();
-        known.iter().map(|it| OsString::from_vec(path(it).unwrap_or_default()).into()).collect()
+        let (known, next) = self.mapped.all();
+        let paths = (0..next).map(|id| known.get(&FileId(id)).and_then(path).unwrap_or_default());
+        paths.map(|path| OsString::from_vec(path).into()).collect()
     }
 }

@@ -132,8 +132,10 @@ impl Request<'_> {
             WriteMapped { file, offset, ref bytes } => {
                 mapped.write(self.files, file, offset, bytes)
             }
-            MappedLen(file) => Ok(FileReply::Number(mapped.reader(file).len()?)),
-            SyncMapped(file) => done(rustix::fs::fdatasync(mapped.reader(file))),
+            MappedLen(file) => Ok(FileReply::Number(mapped.len(file)?)),
+            SyncMapped(file) => done(mapped.reader(file).map_or(Ok(()), rustix::fs::fdatasync)),
+            BeginSweep => self.begin_sweep(),
+            EndSweep(ref mapped) => self.end_sweep(mapped),
         }
     }
 

@@ -126,7 +126,7 @@ impl Task {
 fn describe(request: &Request, heap: Span, Region { span, mapping }: Region) -> Outcome<String> {
     let (offset, device, inode, name) = match mapping.backing {
         Backing::File { file, offset } => {
-            let file = request.files.mapped.reader(file);
+            let Some(file) = request.files.mapped.reader(file) else { return Ok(String::new()) };
             let inode = request.files.translation().inode(file.inode);
             (offset, inode.device, inode.number, file.shown_path()?)
         }

@@ -54,8 +54,9 @@ impl Files {
         let slots = table.iter().map(|(fd, it)| (fd, census.index(&it.file), it.close_on_exec));
         let slots = slots.collect();
         let cwd = census.index(&table.cwd);
-        let mapped = self.mapped.all().into_iter().map(|it| {
-            (census.index(&it.reader), it.writer.map(|it| census.index(&it)), it.was_shared)
+        let (mapped, next_mapped) = self.mapped.all();
+        let mapped = mapped.into_iter().map(|(id, it)| {
+            (id, (census.index(&it.reader), it.writer.map(|it| census.index(&it)), it.was_shared))
         });
         let mapped = mapped.collect();
 
@@ -81,6 +82,7 @@ impl Files {
             limit: table.limit,
             has_posix_locks: table.has_posix_locks,
             mapped,
+            next_mapped,
             loaded: self.image.lock().clone(),
         };
         Ok((saved, capture.open))

@@ -11,6 +11,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
+use tessellate_types::FileId;
 
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
@@ -31,8 +32,9 @@ pub struct SavedDescriptors {
     umask: u32,
     limit: u64,
     has_posix_locks: bool,
-    /// By `FileId`: the reader, the writer, and whether it was ever mapped shared.
-    mapped: Vec<(Index, Option<Index>, bool)>,
+    /// The reader, the writer, and whether it was ever mapped shared.
+    mapped: BTreeMap<FileId, (Index, Option<Index>, bool)>,
+    next_mapped: u32,
     loaded: Image,
 }
 

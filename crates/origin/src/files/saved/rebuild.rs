@@ -99,10 +99,11 @@ impl SavedDescriptors {
             table.put(fd, all[index].clone(), close_on_exec);
         }
         let mut files = Files::resumed(job, table, host, tracker);
-        for &(reader, writer, was_shared) in &self.mapped {
+        let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared))| {
             let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));
-            files.mapped.push(Mapped { reader, writer, was_shared });
-        }
+            (id, Mapped { reader, writer, was_shared })
+        });
+        files.mapped.restore(mapped.collect(), self.next_mapped);
         *files.image.get_mut() = self.loaded.clone();
         *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());
         Ok(files)
