@@ -16,6 +16,7 @@ use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
 
 use super::description::{Kind, Made};
 use super::request::{Outcome, Request, done};
+use crate::process::process_group;
 
 impl Request<'_> {
     pub fn control(&self, fd: Fd, command: i32, argument: u32) -> Outcome {
@@ -53,7 +54,19 @@ impl Request<'_> {
         }
         let mut bytes = [0; IOCTL_ROOM];
         bytes[..argument.len()].copy_from_slice(argument);
+        // The guest knows its process group by the first launcher's number.
+        let groups = [self.job.table.lock().group, process_group()].map(|it| it.0.to_ne_bytes());
+        let swap_groups = |bytes: &mut [u8]| {
+            let which = groups.iter().position(|group| bytes.starts_with(group));
+            which.inspect(|which| bytes[..4].copy_from_slice(&groups[1 - which]));
+        };
+        if u64::from(request) == libc::TIOCSPGRP {
+            swap_groups(&mut bytes);
+        }
         self.transfer(&file, || plain_ioctl(file.as_fd(), request, &mut bytes))?;
+        if u64::from(request) == libc::TIOCGPGRP {
+            swap_groups(&mut bytes);
+        }
         if u64::from(request) == libc::FIONREAD {
             let count = bytes.first_chunk_mut().expect("there is room for a number");
             *count = (i32::from_ne_bytes(*count) + file.unread.lock().len() as i32).to_ne_bytes();

@@ -14,6 +14,7 @@ use super::table::Table;
 pub fn first_table(job: Tid, program: &Path) -> Table {
     let limits = tessellate_sys::child::limits();
     let mut table = Table::new(job, process::getuid().as_raw(), ignored_signals(), limits);
+    [_, table.group, table.session] = relatives();
     table.process(job).name_after(program);
     table
 }
@@ -28,7 +29,7 @@ pub fn ignored_signals() -> SigSet {
 
 /// The parent, process group and session. Each is zero if it is outside our pid namespace, which
 /// `rustix` cannot represent.
-pub fn relatives() -> [Tid; 3] {
+fn relatives() -> [Tid; 3] {
     let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
     let after_name = stat.rsplit(')').next().unwrap_or_default();
     let mut ids = after_name.split_whitespace().skip(1).map(str::parse);
@@ -42,7 +43,7 @@ pub fn process_group() -> Tid {
 pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description> {
     let own = &table.processes[&caller.process];
     let is_job = caller.process == table.job;
-    let [parent, group, session] = relatives();
+    let ([parent, ..], &Table { group, session, .. }) = (relatives(), table);
     let names = rustix::system::uname();
     Box::new(Description {
         uids: [process::getuid().as_raw(), process::geteuid().as_raw()],

@@ -32,6 +32,7 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.
 fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errno> {
+    let group = table.group;
     let mut refuse = |what: &str| {
         table.warn(&format!("kill: a signal {what} is not supported"));
         Err(Errno::EPERM)
@@ -40,7 +41,7 @@ fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errn
         return refuse("with a value, for another process,");
     };
     // These would reach the launcher, and local nodes, as well as the program.
-    if [0, -1, -super::host::process_group().0].contains(&id.0) {
+    if [0, -1, -group.0, -super::host::process_group().0].contains(&id.0) {
         return refuse("for the program's own process group, or for all processes,");
     }
     match table.children.get(&Tid(id.0.saturating_abs())) {

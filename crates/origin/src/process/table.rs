@@ -34,6 +34,9 @@ pub enum Notice {
 pub struct Table {
     pub job: Tid,
     pub uid: u32,
+    /// The first launcher's, as the pid is.
+    pub group: Tid,
+    pub session: Tid,
     /// The job's process, and the children that its threads are playing.
     pub processes: BTreeMap<Tid, Process>,
     /// By the id that the guest knows, until they are waited for.
@@ -93,6 +96,8 @@ impl Table {
         Table {
             job,
             uid,
+            group: job,
+            session: job,
             processes: BTreeMap::from([(job, process)]),
             children: BTreeMap::new(),
             children_cpu: CpuTimes::default(),

@@ -10,7 +10,7 @@ use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
 use super::cpu;
 use super::machine::ticks;
 use crate::files::request::{Outcome, Request, Stop};
-use crate::process::relatives;
+use crate::process::Table;
 
 #[derive(Clone, Copy)]
 pub struct Task {
@@ -58,7 +58,7 @@ impl Task {
             // Only its own node knows. Let it have an equal share.
             Some(_) => survey.usage.cpu / self.threads(request).len().max(1) as u32,
         };
-        let [_, group, session] = relatives();
+        let Table { group, session, .. } = *request.job.table.lock();
         // Numbered as in proc(5). The rest are zero.
         let known = [
             (4, self.parent(request) as u64),
