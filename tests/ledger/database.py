@@ -1,7 +1,9 @@
+#!/usr/bin/python3
 """Commits to two SQLite databases until the file that is named appears, and checks them as it goes.
 
 One has a rollback journal, and the other a write-ahead log with its shared mapping. Each round's
-rows are fresh randomness, so a row that survives from an attempt that was rolled back shows.
+rows are fresh randomness, so a row that survives from an attempt that was rolled back shows. It
+reports as the ledger does: see output.c.
 """
 import os
 import sqlite3
@@ -9,6 +11,22 @@ import sys
 import time
 
 KEPT_ROUNDS = 40
+MODES = "delete", "wal"
+FNV_START = 0xCBF29CE484222325
+
+
+class Output:
+    def __init__(self):
+        self.journal, self.lines, self.chain = open("journal", "xb", buffering=0), 0, FNV_START
+
+    def publish(self, text):
+        body = f"{self.lines} {text}".encode()
+        for byte in body:
+            self.chain = (self.chain ^ byte) * 0x100000001B3 % 2**64
+        for fd in self.journal.fileno(), 1:
+            os.write(fd, b"%s %016x\n" % (body, self.chain))
+        os.write(2, b"ledger at %d %016x\n" % (self.lines, self.chain))
+        self.lines += 1
 
 
 def connect(mode):
@@ -26,7 +44,7 @@ def check(database, rows):
         sys.exit("ledger broken: a database is not as it was left")
 
 
-databases, rows, number = [connect("delete"), connect("wal")], {}, 0
+output, databases, rows, number = Output(), [connect(mode) for mode in MODES], {}, 0
 while not os.path.exists(sys.argv[1]):
     rows[number] = os.urandom(16 + number * 997 % 9000)
     rows.pop(number - KEPT_ROUNDS, None)
@@ -35,6 +53,13 @@ while not os.path.exists(sys.argv[1]):
             database.execute("insert into rounds values(?, ?)", (number, rows[number]))
             database.execute("delete from rounds where number <= ?", (number - KEPT_ROUNDS,))
         check(database, rows)
-    print(number, flush=True)
+    output.publish(rows[number][:8].hex())
     number += 1
     time.sleep(0.01)
+for mode, database in zip(MODES, databases):
+    database.close()
+    database = sqlite3.connect(f"{mode}.db")
+    check(database, rows)
+    database.close()
+    os.remove(f"{mode}.db")
+output.publish("end")

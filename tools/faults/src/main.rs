@@ -60,7 +60,7 @@ struct Common {
 struct Campaign {
     #[command(flatten)]
     common: Common,
-    #[arg(long, default_value = "56")]
+    #[arg(long, default_value = "77")]
     trials: u64,
     /// Run only these of them
     #[arg(long, value_name = "TRIAL,...", value_delimiter = ',')]
@@ -75,7 +75,9 @@ struct Campaign {
     kinds: Vec<Fault>,
     /// Taken in turn
     #[arg(long, value_delimiter = ',')]
-    #[arg(default_value = "ledger,ledger,standin,ledger,spinning-ledger,ledger,skesa,ledger")]
+    #[arg(
+        default_value = "ledger,ledger,standin,ledger,spinning-ledger,ledger,skesa,ledger,inventory,sqlite,inventory"
+    )]
     workloads: Vec<Workload>,
     /// Taken in turn
     #[arg(long, value_delimiter = ',', default_value = "spread,auto,restless")]

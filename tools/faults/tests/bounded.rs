@@ -56,3 +56,8 @@ fn the_stand_in_gives_its_native_answer_though_nodes_die() {
     let faults = "--faults-per-trial 2 --kinds kill-worker,empty-disk";
     passes(&format!("{PLAIN} --workloads standin --trials 1 {faults}"));
 }
+
+#[test]
+fn state_of_every_kind_and_sqlite_survive() {
+    passes(&format!("{PLAIN} --workloads inventory,sqlite --trials 2 --faults-per-trial 2"));
+}

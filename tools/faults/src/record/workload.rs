@@ -24,13 +24,18 @@ pub enum Workload {
     SpinningLedger,
     /// The same, with a thread on each node that is nearly always in a system call
     CallingLedger,
+    /// Holds state of every kind, at its limits, and checks that it looks the same
+    Inventory,
+    /// Commits to SQLite databases, and checks them
+    Sqlite,
     Standin,
     Skesa,
 }
 
 impl Workload {
+    /// Whether it checks itself, reports as the ledger does, and runs until it is told to stop.
     pub fn is_ledger(self) -> bool {
-        matches!(self, Workload::Ledger | Workload::SpinningLedger | Workload::CallingLedger)
+        !matches!(self, Workload::Standin | Workload::Skesa)
     }
 
     pub fn command(self, programs: &Path, nodes: usize) -> Vec<String> {
@@ -39,6 +44,8 @@ impl Workload {
             Workload::Ledger => format!("{programs}/ledger -u ../{STOP} -p {nodes}"),
             Workload::SpinningLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -s"),
             Workload::CallingLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -c"),
+            Workload::Inventory => format!("{programs}/inventory ../{STOP}"),
+            Workload::Sqlite => format!("{programs}/database.py ../{STOP}"),
             Workload::Standin => format!("{programs}/standin -d 64 -t 8 ../g_1.fq ../g_2.fq"),
             Workload::Skesa => "skesa --reads ../g_1.fq,../g_2.fq --cores 4 --memory 24 --steps 3 \
                  --contigs_out o.fa"

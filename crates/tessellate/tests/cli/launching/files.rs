@@ -1,5 +1,7 @@
 //! Programs that care which file is which, through a recovery, a stop and a resume.
 
+use std::path::Path;
+
 use rustix::process::Signal;
 use tessellate_harness::{lacks, repository};
 
@@ -7,7 +9,7 @@ use super::Desk;
 use crate::live::{WORKER, signal};
 use crate::support::{eventually, guest};
 
-/// The program must print a line now and then, until `stop` appears.
+/// The program must print numbered lines until `stop` appears.
 fn survives(prefix: &str, program: &str) {
     let desk = Desk::new();
     let line =
@@ -26,7 +28,9 @@ fn survives(prefix: &str, program: &str) {
     desk.await_progress(2);
     desk.write("stop", "");
     desk.assert_ends(launcher, 0);
-    assert_eq!(desk.read("log"), String::from_iter((0..desk.audits()).map(|it| format!("{it}\n"))));
+    for (number, line) in desk.read("log").lines().enumerate() {
+        assert_eq!(line.split(' ').next(), Some(&*number.to_string()));
+    }
 }
 
 #[test]
@@ -41,4 +45,12 @@ fn sqlite_keeps_its_databases() {
     }
     let script = repository().join("tests/ledger/database.py");
     survives("", &format!("/usr/bin/python3 {} stop", script.display()));
+}
+
+#[test]
+fn state_of_every_kind_looks_the_same_after_a_restore() {
+    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("inventory").display().to_string();
+    let sources = repository().join("tests/ledger");
+    Desk::new().succeed(&format!("make -sC {} OUT={out} {out}/inventory", sources.display()));
+    survives("", &format!("{out}/inventory stop"));
 }
