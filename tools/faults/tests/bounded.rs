@@ -19,7 +19,8 @@ static PROGRAMS: LazyLock<PathBuf> = LazyLock::new(|| {
 const PLAIN: &str = "--placements spread --trees flat";
 
 fn passes(arguments: &str) {
-    if lacks(&["make"]) {
+    // Some trials keep their record in etcd.
+    if lacks(&["make", "etcd"]) {
         return;
     }
     // The files of a trial that fails are left there.

@@ -251,6 +251,9 @@ fn a_directory_from_an_old_disk_is_not_gone_on_from() {
 
 #[test]
 fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
     let (machines, etcd) = (Machines::start(2), EtcdCluster::start(1));
     let record = format!("--record {}", etcd.url("job"));
     let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));

@@ -70,6 +70,9 @@ fn any_bad_run_fails_the_benchmark_and_gives_no_figures() {
 
 #[test]
 fn a_kept_native_run_is_not_made_again_and_still_judges_answers() {
+    if lacks(&["make", "python3", "time"]) {
+        return;
+    }
     let script = "bench --reuse kept && SPOIL=1 bench --reuse kept";
     let outcome = benchmark_with("[ -z $SPOIL ] || sed -i '2s/A/C/' o.fa", script);
     assert_eq!(outcome.stderr.matches(": native-").count(), 1, "{outcome}");
