@@ -59,6 +59,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [placement](placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
 - [programs-that-gain](programs-that-gain.md): what stops real programs from gaining
+- [flye-is-slow-not-stuck](flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 
 ## Scale
 
