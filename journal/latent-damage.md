@@ -64,3 +64,8 @@ all fail on that line. The test of this feature makes a real worker panic, throu
 that its own fixture objects.
 
 A rollback does not help if the broken invariant had already spoilt the checkpoint. That was as true of the `resume` that followed a halt.
+
+## The campaign afterwards
+
+Two campaigns with every kind of fault (seeds 11 and 12) ran 56 trials with 258 faults, on half of a shared host. One trial failed. The
+host's C library was upgraded while it ran, so its `resume` halted and named the library as a changed input, which is what it should do.
