@@ -52,7 +52,8 @@ fn a_paused_inner_node_is_waited_for_and_then_blamed_in_place_of_its_branch() {
     signal_both(Signal::STOP);
     bank.await_recoveries(1);
     assert_eq!((blamed(&bank), bank.nodes().len()), (vec!["node 1".into()], 3));
-    signal_both(Signal::CONT);
+    // The worker goes first, since its daemon ends it on waking.
+    pids.into_iter().rev().for_each(|pid| signal(pid, Signal::CONT));
     bank.close();
 }
 
