@@ -88,8 +88,9 @@ impl Case {
         if self.instruction.is_string_instruction() {
             let longest = *[3, 600, 9000].choose(rng).unwrap();
             self.registers.rcx = rng.random_range(0..longest);
-            (self.registers.rsi, self.registers.rdi) =
-                (pointer(rng, self.data), pointer(rng, self.data));
+            self.registers.rsi = pointer(rng, self.data);
+            let overlapping = self.registers.rsi + rng.random_range(0..32) - 8;
+            self.registers.rdi = if rng.random() { overlapping } else { pointer(rng, self.data) };
         }
     }
 
@@ -131,6 +132,9 @@ fn draw_bytes(rng: &mut StdRng) -> Vec<u8> {
     bytes.extend(match rng.random_range(0..16) {
         0..3 => rex.to_vec(),
         3 => [rex, &[*[0xff, 0xc3, 0xc2, 0xc9, 0xe8, 0xa5, 0xaa].choose(rng).unwrap()]].concat(),
+        4 if rng.random_ratio(1, 4) => {
+            [&[0xf3], rex, &[*[0xa4, 0xa5, 0xaa, 0xab].choose(rng).unwrap()]].concat()
+        }
         4..6 => [rex, &[0x0f]].concat(),
         6 => [rex, &[0x0f, *[0x38, 0x3a].choose(rng).unwrap()]].concat(),
         7..10 => vec![0xc4, a & 0xe0 | map, b],
