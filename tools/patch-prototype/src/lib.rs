@@ -53,6 +53,7 @@ fn give_thread_slots() {
     // SAFETY: slots are valid as zeroes, and the program makes no use of GS.
     unsafe {
         let slots: *mut Slots = Box::into_raw(Box::new(mem::zeroed()));
+        (*slots).fs_base = libc::pthread_self().into();
         std::arch::asm!("wrgsbase {}", in(reg) slots);
     }
 }
