@@ -13,7 +13,7 @@ use crate::assembler::{Assembler, JUMP, Link, distance};
 use crate::form::decoder;
 use crate::instruction::{Translation, go_native};
 use crate::layout::slot;
-use crate::{CODE_LEN, Layout, Point, branch, prototype};
+use crate::{CODE_LEN, Layout, Point, branch};
 
 /// In bytes of guest code. A run is translated again for each instruction in it that gets a check.
 const LONGEST_RUN: usize = 1024;
@@ -180,9 +180,6 @@ impl<M: CodeMemory> Cache<M> {
             }
             entries.push((rip, Entry { offset: a.offset(), run }));
             let (bytes, is_checked) = (&bytes[start..decoder.position()], self.is_checked(rip));
-            let is_checked = is_checked
-                || prototype::CACHE_CHECKS_SAMPLE.load(std::sync::atomic::Ordering::Relaxed)
-                    && prototype::is_sampled(&instruction, &mut info);
             if !(Translation { a: &mut a, info: &mut info, instruction, bytes, is_checked }).emit()
             {
                 break;

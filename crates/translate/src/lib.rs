@@ -27,7 +27,6 @@ mod check;
 mod form;
 mod instruction;
 mod layout;
-pub mod prototype;
 
 pub use assembler::Point;
 pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};

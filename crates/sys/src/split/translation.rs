@@ -40,10 +40,6 @@ impl SplitPages {
         let how = match std::env::var("TESSELLATE_TRANSLATE").as_deref() {
             Ok("checked") => Translate::Checked,
             Ok("unchecked") => Translate::Unchecked,
-            Ok("seventh") => {
-                tessellate_translate::prototype::CACHE_CHECKS_SAMPLE.store(true, Ordering::SeqCst);
-                Translate::Unchecked
-            }
             Ok(_) => return Err("TESSELLATE_TRANSLATE must be checked or unchecked".into()),
             Err(_) => return Ok(()),
         };
