@@ -24,6 +24,11 @@ impl Mapped {
         Ok(mapped)
     }
 
+    pub fn prefer_huge_pages(&self) {
+        // SAFETY: it changes no contents. A kernel without huge pages refuses.
+        unsafe { libc::madvise(self.start as _, self.len as usize, libc::MADV_HUGEPAGE) };
+    }
+
     /// The address of `len` bytes that start `offset` bytes in.
     pub fn at(&self, offset: u64, len: u64) -> *mut u8 {
         assert!(offset + len <= self.len, "{offset:#x}+{len:#x} is beyond the mapping");

@@ -8,8 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use common::{PAGE, pages, window};
-use tessellate_sys::{Cause, PageFault, Trap, Vcpu, cpu};
+use tessellate_sys::{Cause, PageFault, Trap, Vcpu, cpu, vdso};
 use tessellate_types::{Access, Addr, Prot, Registers, Span};
+
+const PATIENCE: Duration = Duration::from_secs(30);
 
 fn split_page() -> Span {
     let span = pages(1, Prot::READ_WRITE);
@@ -29,6 +31,12 @@ fn run(vcpu: &mut Vcpu, registers: &mut Registers) -> Trap {
     std::iter::repeat_with(|| vcpu.run_with(window(), registers))
         .find(|&it| it != Trap::Kicked)
         .unwrap()
+}
+
+fn run_aside(mut registers: Registers) -> mpsc::Receiver<Trap> {
+    let (report, reports) = mpsc::channel();
+    thread::spawn(move || report.send(run(&mut Vcpu::new(&cpu::detect()), &mut registers)));
+    reports
 }
 
 fn cause_of(trap: Trap) -> Cause {
@@ -154,24 +162,23 @@ fn indirect_targets_with_the_same_low_bits_are_told_apart() {
     }
     let start = guest!("2:", "call r8", "call r9", "call r10", "dec ebx", "jnz 2b", "syscall");
     let (word, [r8, r9, r10]) = (split_page().start, [0, 1, 2].map(|nth| far.0 + (nth << 16)));
-    let mut registers = Registers { rdi: word.0, rbx: 3, r8, r9, r10, ..start };
+    let mut registers = Registers { rdi: word.0, rbx: 100_000, r8, r9, r10, ..start };
     assert_eq!(run(&mut Vcpu::new(&cpu::detect()), &mut registers), Trap::Syscall);
-    assert_eq!(word_at(word), 3 * (1 + 4 + 16));
+    assert_eq!(word_at(word), 100_000 * (1 + 4 + 16));
 }
 
 /// Does `change` to the code of a thread that is running it, and returns what stops the thread.
 fn stop_after(change: impl FnOnce(Span)) -> Option<Trap> {
     let word = split_page().start;
-    let mut registers = adder(word);
+    let registers = adder(word);
     let code = Addr(registers.rip).page().span();
-    let (report, reports) = mpsc::channel();
-    thread::spawn(move || report.send(run(&mut Vcpu::new(&cpu::detect()), &mut registers)));
+    let reports = run_aside(registers);
     while word_at(word) < 100_000 {
         thread::yield_now();
     }
     change(code);
     let count = word_at(word);
-    let trap = reports.recv_timeout(Duration::from_secs(10)).ok();
+    let trap = reports.recv_timeout(PATIENCE).ok();
     assert_eq!(word_at(word), count, "it ran on");
     trap
 }
@@ -215,25 +222,52 @@ fn a_single_step_can_use_a_split_page() {
     assert_eq!((registers.rip, registers.rbx, word_at(word)), (start.rip + 4, 0, 1));
 }
 
-#[test]
-fn a_review_sends_a_thread_back_to_native_code() {
+/// Adds to a split word so many times. Then it waits until it is in native code, and `flag` is set.
+fn finds_itself_native(word: Addr, adds: u64, flag: Addr) -> mpsc::Receiver<Trap> {
     // The x87 unit notes where its last instruction was.
     let start = guest!(
-        "add qword ptr [rdi], 1",
         "2:",
+        "add qword ptr [rdi], 1",
+        "loop 2b",
+        "3:",
         "fld1",
         "fstp st(0)",
         "fxsave64 [rsp - 512]",
         "cmp [rsp - 504], rbx",
-        "ja 2b",
+        "ja 3b",
+        "cmp byte ptr [rsi], 0",
+        "je 3b",
         "syscall",
     );
-    let word = split_page().start;
-    let mut registers = Registers { rdi: word.0, rbx: start.rip + PAGE as u64, ..start };
-    let guest = thread::spawn(move || run(&mut Vcpu::new(&cpu::detect()), &mut registers));
-    while word_at(word) == 0 {
+    let rbx = start.rip + PAGE as u64;
+    run_aside(Registers { rdi: word.0, rcx: adds, rsi: flag.0, rbx, ..start })
+}
+
+#[test]
+fn a_thread_goes_back_to_native_code_at_once_or_else_at_a_review() {
+    let (page, flags) = (split_page(), pages(1, Prot::READ_WRITE));
+    window().install_zeroes(flags, true);
+    window().try_write(flags.start, &[1]).unwrap();
+    let seldom = finds_itself_native(page.start, 3, flags.start);
+    assert_eq!(seldom.recv_timeout(PATIENCE), Ok(Trap::Syscall));
+
+    let (word, flag) = (page.start + 8, flags.start + 1);
+    let often = finds_itself_native(word, 100_000, flag);
+    while word_at(word) < 100_000 {
         thread::yield_now();
     }
     assert!(window().split().review().contains(&word));
-    assert_eq!(guest.join().unwrap(), Trap::Syscall);
+    window().try_write(flag, &[1]).unwrap();
+    assert_eq!(often.recv_timeout(PATIENCE), Ok(Trap::Syscall));
+}
+
+#[test]
+fn reading_the_clock_on_a_split_stack_needs_no_whole_page() {
+    vdso::open_gate(Default::default(), Duration::ZERO).unwrap();
+    let start =
+        guest!("lea rax, [rip + 2f]", "movq xmm0, rax", "xor eax, eax", "jmp rdi", "2:", "syscall");
+    let gate = vdso::CALL_ENTRANCE.page_floor().0;
+    let mut registers = Registers { rdi: gate, rsp: split_page().end.0, ..start };
+    assert_eq!(run(&mut Vcpu::new(&cpu::detect()), &mut registers), Trap::Syscall);
+    assert_ne!(registers.rax, 0);
 }

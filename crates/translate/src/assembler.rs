@@ -16,7 +16,7 @@ pub const JUMP_IF_RCX_IS_ZERO: u8 = 0xe3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Point {
     pub(crate) offset: u32,
-    /// `None` if it is in [`Slots::target`].
+    /// `None` on the way from an indirect branch, when it is in `r11`.
     rip: Option<u64>,
     /// A bit for each register whose value is in its slot.
     spilled: u16,
@@ -27,12 +27,12 @@ pub struct Point {
 impl Point {
     /// Turns the registers of a thread that stopped here into the guest's own.
     pub fn recover(&self, registers: &mut Registers, slots: &Slots) {
+        registers.rip = self.rip.unwrap_or(registers.r11);
         for (number, register) in registers.general_mut().into_iter().enumerate() {
             if self.spilled >> number & 1 == 1 {
                 *register = slots.spilled[number].load(Relaxed);
             }
         }
-        registers.rip = self.rip.unwrap_or_else(|| slots.target.load(Relaxed));
     }
 
     /// The thread was on its way from an indirect branch.
@@ -80,15 +80,14 @@ impl Assembler {
         self.rip = Some(rip);
     }
 
-    /// From here on it is about to run the one that [`Slots::target`] names, with these spilled.
-    pub fn reach_target(&mut self, spilled: &[Register]) {
+    /// From here on it is about to run the one that `r11` names.
+    pub fn reach_target(&mut self) {
         self.rip = None;
-        self.spilled = spilled.iter().fold(0, |all, register| all | 1 << register.number());
     }
 
-    /// Whatever follows is reached only by jumps, with nothing spilled.
-    pub fn end_path(&mut self) {
-        self.spilled = 0;
+    /// What follows is reached only by jumps, with these spilled.
+    pub fn assume_spilled(&mut self, spilled: &[Register]) {
+        self.spilled = spilled.iter().fold(0, |all, register| all | 1 << register.number());
     }
 
     pub fn spill(&mut self, register: Register) {

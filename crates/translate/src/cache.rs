@@ -18,14 +18,14 @@ use crate::{CODE_LEN, Layout, Point, branch};
 /// In bytes of guest code. A run is translated again for each instruction in it that gets a check.
 const LONGEST_RUN: usize = 1024;
 
-/// The cache's memory, which starts as zeroes. Offsets are from [`Layout::code`].
+/// The cache's memory. Offsets are from [`Layout::code`].
 pub trait CodeMemory {
     /// Nothing leads to these bytes yet.
     fn write(&mut self, offset: u32, bytes: &[u8]);
     /// Changes bytes of one aligned word, all at once.
     fn patch(&mut self, offset: u32, bytes: [u8; 4]);
-    /// Replaces an entry of the table that lies below the code.
-    fn set_bucket(&mut self, bucket: u16, offset: u32);
+    /// Replaces a word of [`Layout::table`].
+    fn set_bucket(&mut self, bucket: u16, address: u64);
 }
 
 pub trait GuestCode {
@@ -52,6 +52,8 @@ pub enum Entrance {
     Indirect(u64),
     /// Only this instruction, with its operand in [`Slots::bounce`](crate::Slots).
     Bounce(u64),
+    /// Only this instruction, checked, and then native code. After a branch it stays in the cache.
+    Once(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -74,12 +76,12 @@ pub struct Cache<M> {
     padded: FxHashSet<u64>,
     /// The first pad of each chain.
     chains: FxHashMap<u16, u32>,
-    bounces: FxHashMap<u64, u32>,
+    singles: FxHashMap<Entrance, u32>,
 }
 
 impl<M: CodeMemory> Cache<M> {
     pub fn new(layout: Layout, memory: M, checks_all: bool) -> Cache<M> {
-        let (points, entries, links, checked, padded, chains, bounces) = Default::default();
+        let (points, entries, links, checked, padded, chains, singles) = Default::default();
         let mut cache = Cache {
             layout,
             memory,
@@ -91,18 +93,19 @@ impl<M: CodeMemory> Cache<M> {
             checks_all,
             padded,
             chains,
-            bounces,
+            singles,
         };
         let mut a = cache.assembler();
         branch::last_resort(&mut a);
         cache.append(a, &[]).expect("the cache is empty");
+        (0..=u16::MAX).for_each(|bucket| cache.memory.set_bucket(bucket, layout.code));
         cache
     }
 
     /// The host address, if nothing needs to be translated for it.
     pub fn find(&self, entrance: Entrance) -> Option<u64> {
         let offset = match entrance {
-            Entrance::Bounce(rip) => *self.bounces.get(&rip)?,
+            Entrance::Bounce(_) | Entrance::Once(_) => *self.singles.get(&entrance)?,
             Entrance::Checked(rip) if !self.is_checked(rip) => return None,
             Entrance::Indirect(rip) if !self.padded.contains(&rip) => return None,
             Entrance::Plain(rip) | Entrance::Checked(rip) | Entrance::Indirect(rip) => {
@@ -121,7 +124,7 @@ impl<M: CodeMemory> Cache<M> {
             return Ok(address);
         }
         match entrance {
-            Entrance::Bounce(rip) => self.add_bounce(rip, code)?,
+            Entrance::Bounce(rip) | Entrance::Once(rip) => self.add_single(entrance, rip, code)?,
             Entrance::Plain(rip) => self.ensure(rip, code)?,
             Entrance::Checked(rip) => {
                 self.checked.insert(rip);
@@ -193,12 +196,17 @@ impl<M: CodeMemory> Cache<M> {
         branch::pad(&mut a, target, self.chains.get(&bucket).copied().unwrap_or(0));
         self.append(a, &[])?;
         self.chains.insert(bucket, offset);
-        self.memory.set_bucket(bucket, offset);
+        self.memory.set_bucket(bucket, self.layout.code + u64::from(offset));
         self.padded.insert(target);
         Ok(())
     }
 
-    fn add_bounce(&mut self, rip: u64, code: &impl GuestCode) -> Result<(), Untranslated> {
+    fn add_single(
+        &mut self,
+        entrance: Entrance,
+        rip: u64,
+        code: &impl GuestCode,
+    ) -> Result<(), Untranslated> {
         let (mut a, mut bytes, offset) = (self.assembler(), [0; 15], self.len);
         let len = code.fetch(Addr(rip), &mut bytes);
         let instruction = decoder(&bytes[..len], rip).decode();
@@ -206,12 +214,16 @@ impl<M: CodeMemory> Cache<M> {
             return Err(Untranslated::NoCode);
         }
         a.reach(rip);
-        let info = &mut InstructionInfoFactory::new();
-        Translation { a: &mut a, info, instruction, bytes: &[], is_checked: false }
-            .with_operand(slot::bounce());
-        a.exit();
+        let (info, bytes) = (&mut InstructionInfoFactory::new(), &bytes[..instruction.len()]);
+        let mut translation = Translation { a: &mut a, info, instruction, bytes, is_checked: true };
+        if entrance == Entrance::Bounce(rip) {
+            translation.with_operand(slot::bounce());
+            a.exit();
+        } else if translation.emit() {
+            go_native(&mut a, instruction.next_ip());
+        }
         self.append(a, &[])?;
-        self.bounces.insert(rip, offset);
+        self.singles.insert(entrance, offset);
         Ok(())
     }
 

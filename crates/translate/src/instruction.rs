@@ -1,6 +1,6 @@
 //! Translates one instruction.
 
-use iced_x86::Register::{self, R11, RBP, RCX, RSP};
+use iced_x86::Register::{self, R10, R11, RBP, RCX, RSP};
 use iced_x86::{Code, Instruction, InstructionInfoFactory, MemoryOperand, OpKind};
 use tessellate_types::Access;
 
@@ -101,12 +101,13 @@ impl Translation<'_> {
         let instruction = self.instruction;
         let scratch = self.unused_register();
         if instruction.op0_kind() == OpKind::Memory {
-            self.load_operand(scratch);
+            self.load_word(memory_operand(&instruction), scratch);
+            self.a.store(slot::loaded(), scratch);
         }
         check(self.a, at(RSP, -8), WORD, Access::Write, scratch);
         let mut source = RCX;
         match instruction.op0_kind() {
-            OpKind::Memory => self.a.load(RCX, slot::target()),
+            OpKind::Memory => self.a.load(RCX, slot::loaded()),
             OpKind::Register => {
                 self.a.restore(RCX);
                 source = instruction.op0_register();
@@ -173,7 +174,7 @@ impl Translation<'_> {
         match self.direct_target() {
             Some(target) => self.a.link(&[JUMP], target),
             None => {
-                self.load_operand(R11);
+                self.load_target();
                 branch::look_up(self.a);
             }
         }
@@ -183,25 +184,24 @@ impl Translation<'_> {
         const PUSH_RELATIVE: [u8; 2] = [0xff, 0x35];
         let (target, return_address) = (self.direct_target(), self.instruction.next_ip());
         if target.is_none() {
-            self.load_operand(R11);
+            self.load_target();
         }
         let mut constant = None;
         if self.is_checked {
-            check(self.a, at(RSP, -8), WORD, Access::Write, R11);
+            check(self.a, at(RSP, -8), WORD, Access::Write, R10);
             self.a.set(RCX, return_address);
             self.move_stack(at(RSP, -8));
-            self.a.store(at(R11, 0), RCX);
+            self.a.store(at(R10, 0), RCX);
         } else {
             constant = Some(self.a.refer_forward(&PUSH_RELATIVE));
         }
         if let Some(target) = target {
-            self.finish(target, R11);
+            self.finish(target, R10);
             self.a.link(&[JUMP], target);
         } else {
-            if self.is_checked {
-                self.a.reach_target(&branch::SCRATCH);
-                self.a.load(RCX, slot::target());
-            }
+            self.a.reach_target();
+            self.a.keep(RSP);
+            self.a.restore(R10);
             branch::look_up(self.a);
         }
         if let Some(reference) = constant {
@@ -210,35 +210,35 @@ impl Translation<'_> {
     }
 
     fn return_(&mut self) {
-        self.load_word(at(RSP, 0), R11);
-        self.a.store(slot::target(), RCX);
-        self.a.lea(RSP, at(RSP, self.instruction.stack_pointer_increment().into()));
+        let popped = self.instruction.stack_pointer_increment();
+        branch::prepare(self.a);
+        if popped == WORD as i32 && !self.is_checked {
+            self.a.emit(Instruction::with1(Code::Pop_r64, branch::TARGET));
+        } else {
+            self.load_word(at(RSP, 0), branch::TARGET);
+            self.a.lea(RSP, at(RSP, popped.into()));
+        }
         branch::look_up(self.a);
     }
 
-    /// Puts the first operand in `rcx` and the target's slot. That and `scratch` are left spilled.
-    fn load_operand(&mut self, scratch: Register) {
-        if self.instruction.op0_kind() == OpKind::Memory {
-            self.load_word(memory_operand(&self.instruction), scratch);
-        } else {
-            self.a.spill(RCX);
-            self.a.spill(scratch);
-            self.a.lea(RCX, at(self.instruction.op0_register(), 0));
+    fn load_target(&mut self) {
+        branch::prepare(self.a);
+        match self.instruction.op0_kind() {
+            OpKind::Memory => self.load_word(memory_operand(&self.instruction), branch::TARGET),
+            _ => self.a.lea(branch::TARGET, at(self.instruction.op0_register(), 0)),
         }
-        self.a.store(slot::target(), RCX);
     }
 
-    fn load_word(&mut self, mut operand: MemoryOperand, scratch: Register) {
-        self.a.spill(RCX);
-        self.a.spill(scratch);
+    /// `to` must be spilled, unless the instruction is checked.
+    fn load_word(&mut self, mut operand: MemoryOperand, to: Register) {
         if self.is_checked {
-            check(self.a, operand, WORD, Access::Read, scratch);
-            operand = at(scratch, 0);
+            check(self.a, operand, WORD, Access::Read, to);
+            operand = at(to, 0);
         } else if is_absolute(operand) {
-            address(self.a, RCX, operand);
-            operand = MemoryOperand { segment_prefix: operand.segment_prefix, ..at(RCX, 0) };
+            address(self.a, to, operand);
+            operand = MemoryOperand { segment_prefix: operand.segment_prefix, ..at(to, 0) };
         }
-        self.a.load(RCX, operand);
+        self.a.load(to, operand);
     }
 }
 
@@ -246,6 +246,7 @@ impl Translation<'_> {
 pub fn go_native(a: &mut Assembler, rip: u64) {
     const JUMP_THROUGH_RELATIVE: [u8; 2] = [0xff, 0x25];
     a.reach(rip);
+    a.emit(Instruction::with2(Code::Mov_rm8_imm8, slot::is_inside(), 0));
     let reference = a.refer_forward(&JUMP_THROUGH_RELATIVE);
     a.place_constant(reference, rip);
 }

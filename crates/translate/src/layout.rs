@@ -1,13 +1,13 @@
 //! What translated code expects to find in memory.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 /// The index of shadows has a word for each aligned *granule* of this many address bits.
 pub const GRANULE_BITS: u32 = 16;
 /// No checked access is longer.
 pub const LONGEST_ACCESS: u64 = 64;
-/// The table of indirect branches' targets, which lies just below the code.
-pub const TABLE_LEN: u32 = 4 << u16::BITS;
+/// Of the table of indirect branches' targets, which must be aligned to it.
+pub const TABLE_LEN: u32 = 8 << u16::BITS;
 pub const CODE_LEN: u32 = 256 << 20;
 
 /// One thread's scratch memory, which must be at the base of GS.
@@ -19,15 +19,18 @@ pub struct Slots {
     pub spilled: [AtomicU64; 16],
     /// The address of the latest checked access, which is stored before its permission is read.
     pub hazard: AtomicU64,
-    /// Where an indirect branch is going.
-    pub target: AtomicU64,
+    /// What an instruction with two accesses has loaded.
+    pub loaded: AtomicU64,
     pub fs_base: AtomicU64,
+    /// The thread is in translated code, or about to be. A jump to native code clears it.
+    pub is_inside: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     /// Where the code starts.
     pub code: u64,
+    pub table: u64,
     /// The address of the index. Each word is zero, or the distance from a granule to its shadow.
     pub index: u64,
     /// From a byte of a shadow to a byte that is `0xff` if it may be read, and zero if not.
@@ -56,12 +59,16 @@ pub(crate) mod slot {
         at(offset_of!(Slots, hazard))
     }
 
-    pub fn target() -> MemoryOperand {
-        at(offset_of!(Slots, target))
+    pub fn loaded() -> MemoryOperand {
+        at(offset_of!(Slots, loaded))
     }
 
     pub fn fs_base() -> MemoryOperand {
         at(offset_of!(Slots, fs_base))
+    }
+
+    pub fn is_inside() -> MemoryOperand {
+        at(offset_of!(Slots, is_inside))
     }
 
     fn at(offset: usize) -> MemoryOperand {

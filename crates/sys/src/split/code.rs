@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tessellate_translate::{
@@ -14,6 +14,7 @@ use tessellate_translate::{
 use tessellate_types::{Addr, Page, Span};
 
 use super::runners;
+use crate::HUGE_PAGE_SIZE;
 use crate::mapped::Mapped;
 
 #[derive(Default)]
@@ -65,11 +66,11 @@ impl Code {
 
 impl Translations {
     fn new(layout: Layout, checks_all: bool) -> Translations {
-        let prot = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
-        let memory = Mapped::new((TABLE_LEN + CODE_LEN).into(), prot)
+        let memory = Memory::new()
             .unwrap_or_else(|error| panic!("cannot map memory for translated code: {error}"));
-        let layout = Layout { code: memory.at(TABLE_LEN.into(), 0) as u64, ..layout };
-        let cache = RwLock::new(Cache::new(layout, Memory(memory), checks_all));
+        let layout =
+            Layout { code: memory.code(0, 0) as u64, table: memory.table(0) as u64, ..layout };
+        let cache = RwLock::new(Cache::new(layout, memory, checks_all));
         Translations { cache, pages: Mutex::default(), is_stale: AtomicBool::new(false) }
     }
 
@@ -133,17 +134,38 @@ pub fn fetch_by_pages(
     done
 }
 
-struct Memory(Mapped);
+/// The table of indirect branches' targets, and then the code.
+struct Memory {
+    mapped: Mapped,
+    start: u64,
+}
+
+impl Memory {
+    fn new() -> std::io::Result<Memory> {
+        let prot = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
+        let mapped = Mapped::new(HUGE_PAGE_SIZE + u64::from(TABLE_LEN + CODE_LEN), prot)?;
+        mapped.prefer_huge_pages();
+        Ok(Memory { start: mapped.at(0, 0).align_offset(HUGE_PAGE_SIZE as usize) as u64, mapped })
+    }
+
+    fn table(&self, bucket: u16) -> *mut u8 {
+        self.mapped.at(self.start + u64::from(bucket) * 8, 8)
+    }
+
+    fn code(&self, offset: u32, len: usize) -> *mut u8 {
+        self.mapped.at(self.start + u64::from(TABLE_LEN + offset), len as u64)
+    }
+}
 
 impl CodeMemory for Memory {
     fn write(&mut self, offset: u32, bytes: &[u8]) {
-        let to = self.0.at((TABLE_LEN + offset).into(), bytes.len() as u64);
+        let to = self.code(offset, bytes.len());
         // SAFETY: the range is in our mapping, and nothing else uses it yet.
         unsafe { to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
     }
 
     fn patch(&mut self, offset: u32, bytes: [u8; 4]) {
-        let word = self.0.at((TABLE_LEN + offset / 8 * 8).into(), 8);
+        let word = self.code(offset / 8 * 8, 8);
         // SAFETY: the word is aligned and in our mapping, and others only read it.
         let word = unsafe { AtomicU64::from_ptr(word.cast()) };
         let mut all = word.load(Ordering::Relaxed).to_le_bytes();
@@ -151,9 +173,8 @@ impl CodeMemory for Memory {
         word.store(u64::from_le_bytes(all), Ordering::Release);
     }
 
-    fn set_bucket(&mut self, bucket: u16, offset: u32) {
-        let entry = self.0.at(u64::from(bucket) * 4, 4);
+    fn set_bucket(&mut self, bucket: u16, address: u64) {
         // SAFETY: as in `patch`.
-        unsafe { AtomicU32::from_ptr(entry.cast()) }.store(offset, Ordering::Release);
+        unsafe { AtomicU64::from_ptr(self.table(bucket).cast()) }.store(address, Ordering::Release);
     }
 }

@@ -6,7 +6,7 @@
 
 use std::ptr::NonNull;
 use std::sync::LazyLock;
-use std::sync::atomic::{self, AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{self, AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 use tessellate_translate::{LONGEST_ACCESS, Slots};
@@ -21,8 +21,6 @@ static RUNNERS: RwLock<Vec<Listed>> = RwLock::new(Vec::new());
 #[repr(C)]
 pub struct Runner {
     pub slots: Slots,
-    /// It is in translated code, or about to be, or has jumped from there to native code.
-    pub is_inside: AtomicBool,
     /// Where it last faulted on a split page.
     pub last_fault: AtomicU64,
 }
@@ -44,7 +42,7 @@ impl Listed {
     }
 
     fn is_inside(&self) -> bool {
-        self.runner().is_inside.load(Ordering::SeqCst)
+        self.runner().slots.is_inside.load(Ordering::SeqCst)
     }
 
     fn hazard(&self) -> Addr {

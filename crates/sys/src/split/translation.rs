@@ -25,7 +25,7 @@ pub fn is_fixed_code(prot: Prot) -> bool {
 }
 
 impl SplitPages {
-    /// Sends threads back to native code, until they next touch a split page, and returns a sample of
+    /// Sends threads back to native code, until they next touch split pages often, and returns a sample of
     /// the addresses in split pages that they have used since the last review.
     pub fn review(&self) -> Vec<Addr> {
         self.reviews.fetch_add(1, Ordering::SeqCst);
@@ -55,8 +55,8 @@ impl SplitPages {
         self.reviews.load(Ordering::SeqCst)
     }
 
-    pub(crate) fn is_translating(&self, last_split_fault: Option<u64>) -> bool {
-        last_split_fault == Some(self.reviews()) || self.always.get().is_some()
+    pub(crate) fn translates_always(&self) -> bool {
+        self.always.get().is_some()
     }
 
     /// Finds or makes a translation. If the cache is full, it will be empty for the next attempt.
@@ -102,6 +102,7 @@ impl SplitPages {
     fn layout(&self) -> Layout {
         Layout {
             code: 0,
+            table: 0,
             index: self.table.read().shadows.as_ref().expect("a page was split").index_address(),
             readable: permission_offset(Access::Read) as u32,
             writable: permission_offset(Access::Write) as u32,

@@ -8,6 +8,7 @@ mod frame;
 #[cfg(test)]
 mod fuzz;
 mod kicker;
+mod pace;
 pub(crate) mod switch;
 mod translated;
 mod xsave;
@@ -22,6 +23,7 @@ pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::{Arrival, Frame};
 pub use kicker::Kicker;
+use pace::Pace;
 pub use xsave::InvalidVectorState;
 use xsave::Layout;
 
@@ -55,8 +57,9 @@ pub struct Vcpu {
     kicker: Kicker,
     /// What `CPUID` is answered from, if it is trapped.
     model: Option<CpuModel>,
-    /// How many [reviews](crate::SplitPages::review) there had been.
-    last_split_fault: Option<u64>,
+    pace: Pace,
+    /// The last signal came while the guest read the clock, which has since been done for it.
+    was_in_gate: bool,
 }
 
 impl Vcpu {
@@ -73,7 +76,8 @@ impl Vcpu {
             frame,
             kicker,
             model: model.can_mask.then(|| model.clone()),
-            last_split_fault: None,
+            pace: Pace::default(),
+            was_in_gate: false,
         };
         vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
         if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {
@@ -99,7 +103,7 @@ impl Vcpu {
     /// For another guest: earlier kickers reach it no more, and its CPU time starts from zero.
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
-        self.last_split_fault = None;
+        self.pace = Pace::default();
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.
@@ -164,16 +168,16 @@ impl Vcpu {
         self.interpret(arrival, registers)
     }
 
-    fn interpret(&self, arrival: Arrival, registers: &mut Registers) -> Option<Trap> {
+    fn interpret(&mut self, arrival: Arrival, registers: &mut Registers) -> Option<Trap> {
         let trap = match arrival {
             Arrival::Signal => self.classify(registers),
             Arrival::DirectCall => return Some(Trap::Syscall),
             Arrival::OwedKick => return Some(Trap::Kicked),
         };
-        let was_in_gate = vdso::leave_gate(registers, self.frame.xsave_area());
+        self.was_in_gate = vdso::leave_gate(registers, self.frame.xsave_area());
         match trap {
             // The host's vDSO cannot read this machine's clock.
-            Trap::Syscall if was_in_gate => None,
+            Trap::Syscall if self.was_in_gate => None,
             Trap::Exception(exception) if exception.trap_number == GENERAL_PROTECTION_VECTOR => {
                 self.answer_cpuid(registers, exception)
             }

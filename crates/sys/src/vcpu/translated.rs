@@ -1,6 +1,7 @@
 //! Runs a guest in translated code for as long as it uses split pages.
 
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
 use tessellate_types::{Addr, Registers};
@@ -65,7 +66,8 @@ impl Vcpu {
             if watcher.as_mut().is_some_and(|watcher| !watcher(self, registers)) {
                 return Trap::Stepped;
             }
-            let stay = match window.split().is_translating(self.last_split_fault) {
+            let is_wanted = matches!(entrance, Entrance::Once(_)) || self.is_translating(window);
+            let stay = match is_wanted {
                 true => self.stay(window, registers, entrance, watcher.as_deref_mut()),
                 false => Stay::Refused,
             };
@@ -98,8 +100,11 @@ impl Vcpu {
             Trap::Fault(it) if it.cause == Cause::Absent && split.contains(it.addr.page()) => it,
             _ => return Next::Report(trap),
         };
-        self.last_split_fault = Some(split.reviews());
+        self.pace.note_fault(Instant::now(), split.reviews());
         self.frame.runner().last_fault.store(fault.addr.0, Ordering::Relaxed);
+        if std::mem::take(&mut self.was_in_gate) {
+            return Next::Enter(Entrance::Plain(registers.rip));
+        }
         let whole = Trap::Fault(PageFault { cause: Cause::NeedsWholePage, ..fault });
         if fault.fetch || !self.can_translate(registers) {
             return Next::Report(whole);
@@ -117,8 +122,11 @@ impl Vcpu {
                     .any(|touch| touch.span.contains(fault.addr) && touch.access >= fault.access);
                 return match miss {
                     Some(miss) => Next::Report(Trap::Fault(miss)),
-                    None if is_explained => Next::Enter(Entrance::Checked(registers.rip)),
-                    None => Next::Report(whole),
+                    None if !is_explained => Next::Report(whole),
+                    None if self.is_translating(window) => {
+                        Next::Enter(Entrance::Checked(registers.rip))
+                    }
+                    None => Next::Enter(Entrance::Once(registers.rip)),
                 };
             }
             Remedy::Bounce { touch, reads, next_rip } => {
@@ -129,6 +137,10 @@ impl Vcpu {
             }
         };
         outcome.map_or_else(Next::Report, |()| Next::Enter(Entrance::Plain(registers.rip)))
+    }
+
+    fn is_translating(&self, window: &Window) -> bool {
+        self.pace.is_fast(window.split().reviews()) || window.split().translates_always()
     }
 
     /// Translated code needs GS, and would show itself to a guest that steps or checks alignment.
@@ -156,12 +168,12 @@ impl Vcpu {
         };
         let runner = self.frame.runner();
         runner.slots.fs_base.store(registers.fs_base, Ordering::Relaxed);
-        runner.is_inside.store(true, Ordering::SeqCst);
+        runner.slots.is_inside.store(true, Ordering::SeqCst);
         let stay = match code.is_stale() {
             true => Stay::Exit(entrance),
             false => self.run_in(&code, address, registers, watcher),
         };
-        self.frame.runner().is_inside.store(false, Ordering::Release);
+        self.frame.runner().slots.is_inside.store(false, Ordering::Release);
         stay
     }
 

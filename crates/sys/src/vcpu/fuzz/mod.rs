@@ -9,6 +9,7 @@ mod case;
 mod memory;
 
 use std::collections::{BTreeMap, HashSet};
+use std::time::Instant;
 
 use iced_x86::FlowControl;
 use rand::rngs::StdRng;
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use tessellate_translate::Entrance;
 use tessellate_types::{Prot, Registers, Span};
 
+use super::pace::{BURST, Pace};
 use super::translated::Next;
 use super::{RESUME_FLAG, Trap, Vcpu};
 use crate::{Cause, PageFault, Window, cpu};
@@ -82,9 +84,11 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
         (Data::whole(window, case.data, &case.data_bytes), case.registers);
     data.split_at_random(rng);
     vcpu.set_vector_state(&case.vectors).unwrap();
-    vcpu.last_split_fault = Some(window.split().reviews());
+    // With the pace fixed, the clock cannot change what a seed does.
+    vcpu.pace = Pace::default();
+    let now = Instant::now();
+    (0..BURST).for_each(|_| vcpu.pace.note_fault(now, window.split().reviews()));
     let (mut outcome, mut is_done) = ("held", false);
-    let mut is_checked = rng.random();
     let trap = loop {
         let mut watcher = |vcpu: &Vcpu, registers: &Registers| {
             is_done |= registers.rip != before.registers.rip;
@@ -96,7 +100,7 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
             }
             true
         };
-        let entrance = if is_checked { Entrance::Checked } else { Entrance::Plain };
+        let entrance = [Entrance::Plain, Entrance::Checked, Entrance::Once][rng.random_range(0..3)];
         let next = Next::Enter(entrance(registers.rip));
         let trap = vcpu.go_on(window, &mut registers, next, Some(&mut watcher));
         // What follows the instruction is an `int3`, or no code at all.
@@ -115,7 +119,6 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
             }
             Cause::Absent | Cause::Denied => break trap,
         }
-        is_checked = rng.random();
     };
 
     match (expected, trap) {
