@@ -67,7 +67,7 @@ mod tests {
     /// If a file call could hold another, repeating its first bytes would overflow the stack.
     #[test]
     fn calls_cannot_nest_without_limit() {
-        const FILE_CALL: &[u8] = &[2, 0, 0, 0, 0];
+        const FILE_CALL: &[u8] = &[3, 0, 0, 0, 0];
         for (tag, zeroes) in (0..128).flat_map(|tag| (0..8).map(move |zeroes| (tag, zeroes))) {
             let nested = [vec![tag], vec![0; zeroes]].concat().repeat(100_000);
             assert!(decode::<ToLauncher>(&[FILE_CALL, &nested].concat()).is_err());
