@@ -127,10 +127,6 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::FinishMapping(asker) => {
             mappings.with_authority(|zones, effects| zones.on_finish(asker, effects));
         }
-        Peer::LeaseReturn(lease) => {
-            mappings.with_authority(|zones, effects| zones.on_lease_return(lease, effects));
-        }
-        Peer::RecallLease(asker) => mappings.return_leases(Some(asker)),
         Peer::Revoke(asker, span) => mappings.on_revoke(asker, span),
 
         Peer::Directory(message) => node.directory.on_message(message),
@@ -150,7 +146,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Reply(ticket, reply) if Queries::issued(ticket) => {
             node.queries.on_reply(ticket, reply)
         }
-        Peer::Reply(ticket, PeerReply::Mapping(reply)) => mappings.on_reply(from, ticket, reply),
+        Peer::Reply(ticket, PeerReply::Mapping(reply)) => mappings.on_reply(ticket, reply),
         Peer::Reply(ticket, reply) => node.mailboxes.deliver(ticket, Mail::Peer(reply)),
     }
 }

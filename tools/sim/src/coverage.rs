@@ -68,9 +68,6 @@ pub enum Mark {
     AccessRefused,
     MappingRequestHeldUp,
     ChangeAtTwoAuthorities,
-    LeaseholderAnswered,
-    LeaseRecalled,
-    LeaseReturnedForCut,
 
     StoppedInFault,
     StoppedInWait,

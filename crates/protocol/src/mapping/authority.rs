@@ -7,13 +7,10 @@ use tessellate_types::{Addr, Extent, Mapping, NodeId, PAGE_SIZE, Prot, Region, S
 
 use super::regions::{Regions, range, span};
 use super::zones::{COMMONS_SPAN, zones};
-use super::{Area, Asker, LeaseReturn, Reply, Request};
+use super::{Area, Asker, Reply, Request};
 
 /// Mappings in the commons start here, which leaves the `brk` heap 16 TiB to grow in.
 const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
-
-/// Threads that open up one large reservation at different places can each have a part.
-const LARGEST_LEASE: u64 = 64 << 20;
 
 /// The true mappings of one node's zones.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,10 +42,6 @@ enum Then {
     Nothing,
     Vacate,
     Map(Mapping),
-    /// It ends with a return, and not with `Finish`.
-    RangeLease {
-        recalled: bool,
-    },
 }
 
 /// A message that the authority wants sent. They must be sent in the order given.
@@ -61,8 +54,6 @@ pub enum Effect {
         span: Span,
         asker: Asker,
     },
-    /// The asker's node must return what was leased to it.
-    RecallLease(Asker),
 }
 
 impl Authority {
@@ -103,10 +94,6 @@ impl Authority {
 
     pub fn on_request(&mut self, asker: Asker, request: Request, effects: &mut Vec<Effect>) {
         if self.changes.iter().any(|change| change.span.overlaps(subject(request))) {
-            if let Request::RangeLease(_) = request {
-                return effects.push(Effect::Reply(asker, Reply::Refused));
-            }
-            self.recall_leases(subject(request), effects);
             return self.held_up.push((asker, request));
         }
         let reply = match request {
@@ -120,9 +107,6 @@ impl Authority {
             Request::Replace(span, mapping) => self.replace(asker, span, mapping, effects),
             Request::Protect(span, prot) => self.protect(asker, span, prot, effects),
             Request::Exposed(span) => Reply::Spans(parts(&self.exposed, span)),
-            Request::RangeLease(addr) => {
-                self.lease(asker, addr).map_or(Reply::Refused, Reply::RangeLease)
-            }
             Request::Heap => Reply::Spans(vec![self.heap]),
             Request::SetHeap(heap) => {
                 self.heap = heap;
@@ -136,41 +120,12 @@ impl Authority {
         let index = self.changes.iter().position(|change| change.asker == asker);
         let Change { span, then, .. } = self.changes.remove(index.expect("no change was begun"));
         match then {
-            Then::Nothing | Then::RangeLease { .. } => {}
+            Then::Nothing => {}
             Then::Vacate => self.vacant.extend(parts(&self.mine, span).into_iter().map(range)),
             Then::Map(mapping) => self.insert(Region { span, mapping }),
         }
         for (asker, request) in std::mem::take(&mut self.held_up) {
             self.on_request(asker, request, effects);
-        }
-    }
-
-    pub fn on_lease_return(&mut self, lease_return: LeaseReturn, effects: &mut Vec<Effect>) {
-        for region in lease_return.regions {
-            self.regions.insert(region);
-            // The leaseholder may have given itself these rights.
-            self.note_lent(lease_return.asker.node, region);
-        }
-        self.on_finish(lease_return.asker, effects);
-    }
-
-    fn lease(&mut self, asker: Asker, from: Addr) -> Option<Region> {
-        let region = self.regions.at(from)?.clip(Span::at(from, LARGEST_LEASE));
-        let is_busy = self.changes.iter().any(|change| change.span.overlaps(region.span));
-        if region.mapping.prot != Prot::NONE || is_busy {
-            return None;
-        }
-        let then = Then::RangeLease { recalled: false };
-        self.changes.push(Change { asker, span: region.span, then });
-        Some(region)
-    }
-
-    fn recall_leases(&mut self, span: Span, effects: &mut Vec<Effect>) {
-        for change in self.changes.iter_mut().filter(|change| change.span.overlaps(span)) {
-            if let Then::RangeLease { recalled: recalled @ false } = &mut change.then {
-                *recalled = true;
-                effects.push(Effect::RecallLease(change.asker));
-            }
         }
     }
 
@@ -270,9 +225,9 @@ impl Authority {
 }
 
 /// The addresses that a request must not see half changed.
-pub(super) fn subject(request: Request) -> Span {
+fn subject(request: Request) -> Span {
     match request {
-        Request::Rights(addr) | Request::RangeLease(addr) => Span::at(addr, 1),
+        Request::Rights(addr) => Span::at(addr, 1),
         Request::MapVacant(Region { span, .. })
         | Request::Regions(span)
         | Request::Replace(span, _)

@@ -20,12 +20,10 @@
 //! must arrive in order, so that a revocation cannot overtake the rights that it revokes.
 
 mod authority;
-mod leaseholder;
 mod regions;
 mod zones;
 
 pub use authority::{Authority, Effect};
-pub use leaseholder::{LeaseReturn, Leaseholder};
 pub use regions::Regions;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span};
@@ -67,8 +65,6 @@ pub enum Request {
     Protect(Span, Prot),
     /// Which parts of the span can have content.
     Exposed(Span),
-    /// Leave to the asker the region without rights that goes on from here. This never has to wait.
-    RangeLease(Addr),
     Heap,
     SetHeap(Span),
 }
@@ -79,7 +75,6 @@ pub enum Reply {
     Rights(Option<Region>),
     Regions(Vec<Region>),
     Mapped(Addr),
-    RangeLease(Region),
     Spans(Vec<Span>),
     /// The asker must wait for this many `Revoked`, discard these spans, and send `Finish`.
     Begun {

@@ -71,7 +71,6 @@ impl Checkpointer {
             Step::Settle { arrivals } => {
                 threads.await_arrivals(arrivals);
                 memory.refuse_offers(true);
-                mappings.return_leases(None);
                 while !(memory.awaits_nothing() && mappings.authority.lock().is_settled()) {
                     thread::sleep(SETTLE_POLL);
                 }

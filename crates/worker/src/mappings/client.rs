@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::mpsc::TrySendError;
 
 use tessellate_linux::{Errno, Place};
-use tessellate_protocol::mapping::{Area, Asker, COMMONS, Reply, Request, authorities};
+use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 
 use super::{Mappings, Sweep};
@@ -153,12 +153,9 @@ impl MappingClient {
 
     /// If the request begins a change, this also sees it through.
     fn ask(&self, authority: NodeId, request: Request) -> Reply {
-        if let Some(reply) = self.answer_as_leaseholder(authority, request) {
-            return reply;
-        }
         let _stalled = self.mailbox.status.stall();
         let asker = self.mailbox.asker();
-        self.send_request(authority, asker, request);
+        self.link.tell(authority, Peer::Mapping(asker, request));
 
         // Revocations can be confirmed before the authority has said how many there are.
         let mut revoked = 0;
@@ -191,37 +188,5 @@ impl MappingClient {
         let (TrySendError::Full(sweep) | TrySendError::Disconnected(sweep)) =
             sweeps.try_send(sweep).err()?;
         Some(sweep)
-    }
-
-    fn answer_as_leaseholder(&self, authority: NodeId, request: Request) -> Option<Reply> {
-        let mut leaseholder =
-            (authority != self.link.id).then(|| self.mappings.leaseholder.lock())?;
-        let reply = leaseholder.answer(request)?;
-        if let Reply::Rights(Some(region)) = reply {
-            self.memory.cached_mappings.grant(region);
-        }
-        Some(reply)
-    }
-
-    /// Memory that is opened up is about to be used, so the same round trip brings its rights. If it
-    /// is a heap that is growing, it also brings the room to grow further.
-    fn send_request(&self, authority: NodeId, asker: Asker, request: Request) {
-        let Mappings { link, memory, mailboxes, .. } = self.mappings;
-        let send = |asker, request| link.tell(authority, Peer::Mapping(asker, request));
-        // The node acts on the answer, and no thread is told.
-        let nobody = || mailboxes.open().asker();
-        match request {
-            Request::Protect(span, Prot::READ_WRITE)
-                if authority != link.id && link.plan.shortcuts.pipelined_mappings =>
-            {
-                // First, so that it is answered before this thread can stop for a checkpoint.
-                if memory.cached_mappings.region(span.start - 1).is_some() {
-                    send(nobody(), Request::RangeLease(span.end));
-                }
-                send(asker, request);
-                send(nobody(), Request::Rights(span.start));
-            }
-            _ => send(asker, request),
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! This node's part in the guest's mappings: see [`tessellate_protocol::mapping`].
 //!
-//! It is the authority for some zones, and may hold range leases in others. Each thread makes its
-//! own requests through a [`client`].
+//! It is the authority for some zones. Each thread makes its own
+//! requests through a [`client`].
 
 mod client;
 
@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 pub use client::MappingClient;
 use parking_lot::Mutex;
 use tessellate_protocol::Ticket;
-use tessellate_protocol::mapping::{Asker, Authority, Effect, Leaseholder, Reply};
+use tessellate_protocol::mapping::{Asker, Authority, Effect, Reply};
 use tessellate_types::{NodeId, Span};
 
 use crate::directory::Directory;
@@ -39,7 +39,6 @@ pub struct Mappings {
     directory: &'static Directory,
     discarder: &'static Discarder,
     pub authority: Mutex<Authority>,
-    leaseholder: Mutex<Leaseholder>,
     sweeps: SyncSender<Sweep>,
 }
 
@@ -48,19 +47,8 @@ impl Mappings {
         let &Discarder { link, queries, memory, directory } = discarder;
         let (sweeps, to_sweep) = mpsc::sync_channel(MOST_SWEEPS);
         link.spawn("sweeper", move || sweep(link, discarder, mailboxes.open(), to_sweep));
-        let (authority, leaseholder) =
-            (Mutex::new(Authority::new(link.id, link.plan.nodes)), Mutex::default());
-        Mappings {
-            link,
-            mailboxes,
-            queries,
-            memory,
-            directory,
-            discarder,
-            authority,
-            leaseholder,
-            sweeps,
-        }
+        let authority = Mutex::new(Authority::new(link.id, link.plan.nodes));
+        Mappings { link, mailboxes, queries, memory, directory, discarder, authority, sweeps }
     }
 
     pub fn on_revoke(&self, asker: Asker, span: Span) {
@@ -68,22 +56,12 @@ impl Mappings {
         self.link.reply(asker, PeerReply::Ack);
     }
 
-    pub fn on_reply(&self, from: NodeId, ticket: Ticket, reply: Reply) {
-        match reply {
-            Reply::RangeLease(region) => {
-                return self.leaseholder.lock().on_lease(from, self.link.asker(ticket), region);
-            }
-            // Here and not in the thread that asked, or a revocation could come between.
-            Reply::Rights(Some(region)) => self.memory.cached_mappings.grant(region),
-            _ => {}
+    pub fn on_reply(&self, ticket: Ticket, reply: Reply) {
+        // Here and not in the thread that asked, or a revocation could come between.
+        if let Reply::Rights(Some(region)) = reply {
+            self.memory.cached_mappings.grant(region);
         }
         self.mailboxes.deliver(ticket, Mail::Peer(PeerReply::Mapping(reply)));
-    }
-
-    /// See [`tessellate_protocol::mapping::Leaseholder::return_leases`].
-    pub fn return_leases(&self, which: Option<Asker>) {
-        let lease_returns = self.leaseholder.lock().return_leases(which);
-        lease_returns.into_iter().for_each(|(to, it)| self.link.tell(to, Peer::LeaseReturn(it)));
     }
 
     /// The effects are sent under the lock, which keeps them in order.
@@ -93,7 +71,6 @@ impl Mappings {
         for effect in effects {
             match effect {
                 Effect::Reply(asker, reply) => self.link.reply(asker, PeerReply::Mapping(reply)),
-                Effect::RecallLease(asker) => self.link.tell(asker.node, Peer::RecallLease(asker)),
                 Effect::Revoke { node, span, asker } => {
                     self.link.tell(node, Peer::Revoke(asker, span))
                 }

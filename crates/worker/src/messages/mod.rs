@@ -25,9 +25,6 @@ pub enum Peer {
     FinishMapping(Asker),
     /// From a zone's authority. Answered by `Ack`.
     Revoke(Asker, Span),
-    /// From a zone's authority to its leaseholder, and back.
-    RecallLease(Asker),
-    LeaseReturn(mapping::LeaseReturn),
 
     Directory(DirectoryMessage),
     /// Please adopt these pages, as far as there is room.

@@ -87,11 +87,6 @@ impl Scenario {
         Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }
     }
 
-    pub(super) fn leasing(mut self) -> Scenario {
-        self.plan.leases = true;
-        self
-    }
-
     pub(super) fn without_rights(self) -> Scenario {
         Scenario { rights_lent: false, ..self }
     }

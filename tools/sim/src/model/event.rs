@@ -1,6 +1,6 @@
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, HomeEntries, Message};
-use tessellate_protocol::mapping::{Asker, LeaseReturn, Reply, Request};
+use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use super::page::Content;
@@ -74,8 +74,6 @@ pub enum Note {
     IsTouched(Asker, Extent, PageSet),
     Touched(Ticket, Extent, PageSet, bool),
     Finish(Asker),
-    RecallLease(Asker),
-    LeaseReturn(LeaseReturn),
 }
 
 /// Whatever drives the cluster: it is told what can happen next, and makes the policy's choices.

@@ -1,6 +1,5 @@
 //! Fetching rights, and changing mappings.
 
-use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, towards};
 use tessellate_protocol::mapping::{Asker, Effect, Reply, Request, authorities};
 use tessellate_types::{Access, Addr, Extent, Mapping, NodeId, PageSet, Prot, Region, Span};
@@ -9,9 +8,6 @@ use super::thread::{State, owner_of, ticket};
 use super::{Cluster, Event, Note, Step, ThreadId};
 use crate::coverage::Mark;
 use crate::oracle::require;
-
-/// Tickets above this are no thread's.
-const LEASE_TICKETS: u64 = 1 << 63;
 
 /// A thread's progress through one change.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -92,30 +88,7 @@ impl Step<'_> {
     }
 
     fn ask(&mut self, id: ThreadId, authority: NodeId, request: Request) {
-        let (me, count) = (self.threads[id].node, self.node_count());
-        if let Some(reply) = self.nodes[me.index()].leaseholder.answer(request) {
-            self.driver.note(Mark::LeaseholderAnswered);
-            self.oracle.on_reply((authority, count), request, &reply);
-            return self.on_note(me, Note::Reply(ticket(id, 0), reply));
-        }
-        // The worker asks only for what follows a heap that it is growing.
-        if let Request::Protect(span, _) = request
-            && authority != me
-            && self.plan.leases
-        {
-            let node = &mut self.nodes[me.index()];
-            node.leases_asked += 1;
-            let asker = Asker { node: me, ticket: Ticket(LEASE_TICKETS + node.leases_asked) };
-            self.tell(me, authority, Note::Request(asker, Request::RangeLease(span.end)));
-        }
         self.tell_for(id, authority, |asker| Note::Request(asker, request));
-    }
-
-    pub(super) fn return_leases(&mut self, me: NodeId, which: Option<Asker>) {
-        for (to, lease_return) in self.nodes[me.index()].leaseholder.return_leases(which) {
-            self.driver.note(which.map_or(Mark::LeaseReturnedForCut, |_| Mark::LeaseRecalled));
-            self.tell(me, to, Note::LeaseReturn(lease_return));
-        }
     }
 
     pub(super) fn on_note(&mut self, me: NodeId, note: Note) {
@@ -127,13 +100,6 @@ impl Step<'_> {
                 self.driver.note_if(effects.is_empty(), Mark::MappingRequestHeldUp);
             }
             Note::Finish(asker) => node.authority(me, count).on_finish(asker, &mut effects),
-            Note::RecallLease(asker) => self.return_leases(me, Some(asker)),
-            Note::LeaseReturn(it) => node.authority(me, count).on_lease_return(it, &mut effects),
-            Note::Reply(ticket, Reply::RangeLease(region)) => {
-                let authority = authorities(region.span, count)[0];
-                node.leaseholder.on_lease(authority, Asker { node: me, ticket }, region);
-            }
-            Note::Reply(ticket, _) if ticket.0 > LEASE_TICKETS => {}
             Note::Reply(ticket, Reply::Rights(region)) => self.on_rights(owner_of(ticket), region),
             Note::Reply(ticket, reply) => self.on_reply(owner_of(ticket), reply),
             Note::Revoke(asker, span) => {
@@ -162,10 +128,6 @@ impl Step<'_> {
     fn carry_out(&mut self, me: NodeId, effect: Effect) {
         match effect {
             Effect::Revoke { node, span, asker } => self.tell(me, node, Note::Revoke(asker, span)),
-            Effect::RecallLease(asker) => self.tell(me, asker.node, Note::RecallLease(asker)),
-            Effect::Reply(asker, reply) if asker.ticket.0 > LEASE_TICKETS => {
-                self.tell(me, asker.node, Note::Reply(asker.ticket, reply));
-            }
             Effect::Reply(asker, reply) => {
                 let id = owner_of(asker.ticket);
                 let request = match self.threads[id].state {

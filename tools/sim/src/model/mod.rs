@@ -44,8 +44,6 @@ pub struct Plan {
     /// What some words must hold at the end.
     pub totals: BTreeMap<Addr, u32>,
     pub fan_out: FanOut,
-    /// Whether a thread that protects a span asks to be leased what follows it.
-    pub leases: bool,
     /// Checkpoint rounds, one after another.
     pub rounds: Vec<Fate>,
     /// The budgets of the nodes that carry on after each crash. Crashes begin with the first commit.

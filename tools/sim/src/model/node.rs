@@ -7,7 +7,7 @@ use tessellate_protocol::coherence::{
     Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
 };
 use tessellate_protocol::futex::{Answer, Queue};
-use tessellate_protocol::mapping::{Authority, Leaseholder, Regions};
+use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
@@ -24,8 +24,6 @@ pub struct Node {
     pub claims: BTreeMap<Ticket, Claim>,
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
-    pub leaseholder: Leaseholder,
-    pub leases_asked: u64,
     pub checkpointer: Checkpointer,
 }
 
@@ -37,8 +35,6 @@ impl Node {
             memory: Memory { budget, ..Memory::default() },
             claims: BTreeMap::new(),
             authority: None,
-            leaseholder: Leaseholder::default(),
-            leases_asked: 0,
             checkpointer: Checkpointer::default(),
         });
         nodes.map(Memo::new).collect()

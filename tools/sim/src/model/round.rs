@@ -103,9 +103,7 @@ impl Step<'_> {
         checkpointer.refusing_offers = matches!(order, Order::Settle | Order::Cut);
         match order {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
-            Order::Settle => {
-                self.return_leases(me, None);
-            }
+            Order::Settle => {}
             Order::Cut => self.cut(me),
             Order::Resume => self.threads_on(me).into_iter().for_each(|id| self.unpark(id)),
         }

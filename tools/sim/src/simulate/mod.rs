@@ -37,7 +37,6 @@ pub fn run(seed: u64, trace: bool) -> Result<Coverage, Failure> {
         499 => workload::crowd(&mut random),
         _ => workload::mixed(&mut random),
     };
-    let plan = Plan { leases: !seed.is_multiple_of(4), ..plan };
     if trace {
         println!("{plan:?}");
     }

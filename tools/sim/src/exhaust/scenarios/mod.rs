@@ -190,11 +190,10 @@ fn mappings() -> Vec<Scenario> {
             .reaching([RightsRevoked, AccessRefused]),
         Scenario::new("growing-heap", 3, &[P, Q])
             .without_rights()
-            .leasing()
             .first(1, [Change(Protect(span(P, Q), Prot::NONE))])
             .thread(0, [open(P), open(Q), Increment(Q), Increment(Q)])
             .thread(2, [Load(Q), Change(Replace(span(Q, Q), None))])
-            .reaching([LeaseholderAnswered, LeaseRecalled, RightsRevoked, AccessRefused]),
+            .reaching([RightsRevoked, AccessRefused]),
         Scenario::new("map-over", 3, &[P])
             .without_rights()
             .thread(0, [Change(Replace(span(P, P), file)), Load(P)])
