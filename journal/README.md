@@ -11,6 +11,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [futex-queues](futex-queues.md): why a queue of waiters travels with its page
 - [mappings](mappings.md): `mmap` and `mprotect` that seldom need a message
 - [eviction](eviction.md): which pages to give up, when their use cannot be seen
+- [why-misses-are-slow](why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 
 ## Linux
 
