@@ -35,9 +35,6 @@ pub struct Shortcuts {
     /// Pack mappings that mremap has moved with the rest
     #[arg(long = "no-room-to-grow", action = SetFalse)]
     pub room_to_grow: bool,
-    /// Change the host's protection each time that a heap grows
-    #[arg(long = "no-open-ahead", action = SetFalse)]
-    pub open_ahead: bool,
     /// Leave glibc's code as it is, so that each of its system calls is a signal
     #[arg(long = "no-direct-calls", action = SetFalse)]
     pub direct_calls: bool,

@@ -3,13 +3,11 @@
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
-use tessellate_types::{Addr, Mapping, Page, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Addr, Page, Prot, Region, Sharing, Span, WINDOW};
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
-/// Everything else in the window is inaccessible or *pre-opened*, so the first touch of a region traps.
-/// A span that is pre-opened is open to loads and stores as far as the host's protection goes, but has no
-/// page present. So a heap can grow into it without the host's lock on mappings.
+/// Everything else in the window is inaccessible, so the first touch of a region traps.
 ///
 /// Its lock comes after a shard's.
 pub struct CachedMappings {
@@ -22,18 +20,8 @@ pub struct CachedMappings {
 #[derive(Default)]
 struct State {
     regions: Regions,
-    preopened: Regions,
     /// Private memory is kept read-only, so that the first store to each page traps.
     watching_stores: bool,
-}
-
-impl State {
-    /// Whether the host already allows loads and stores, and no more, in all of `span`.
-    fn is_open(&self, span: Span) -> bool {
-        let parts = self.regions.within(span).chain(self.preopened.within(span));
-        let open = parts.filter(|part| part.mapping.prot == Prot::READ_WRITE);
-        !self.watching_stores && open.map(|part| part.span.len()).sum::<u64>() == span.len()
-    }
 }
 
 impl CachedMappings {
@@ -65,34 +53,8 @@ impl CachedMappings {
         if state.watching_stores && region.mapping.sharing == Sharing::Private {
             prot = Prot(prot.0 & !Prot::WRITE.0 | Prot::READ.0);
         }
-        if prot == Prot::READ_WRITE && state.is_open(region.span) {
-            state.preopened.remove(region.span);
-        } else if !self.set_prot(&mut state, region.span, prot) {
-            return;
-        }
-        state.regions.insert(region);
-    }
-
-    /// No page of `span` is present, and the caller has its shard locked.
-    pub fn preopen(&self, span: Span) {
-        let mut state = self.state.write();
-        let has_rights = state.regions.within(span).next().is_some();
-        if !has_rights
-            && !state.is_open(span)
-            && !state.watching_stores
-            && self.set_prot(&mut state, span, Prot::READ_WRITE)
-        {
-            state.preopened.insert(Region { span, mapping: Mapping::anonymous(Prot::READ_WRITE) });
-        }
-    }
-
-    /// Pages can come without their rights, so this must precede their installation.
-    pub fn close_if_preopened(&self, span: Span) {
-        if self.state.read().preopened.within(span).next().is_some() {
-            let mut state = self.state.write();
-            for part in state.preopened.within(span).collect::<Vec<_>>() {
-                self.set_prot(&mut state, part.span, Prot::NONE);
-            }
+        if self.set_prot(&mut state, region.span, prot) {
+            state.regions.insert(region);
         }
     }
 
@@ -119,17 +81,15 @@ impl CachedMappings {
 
     /// If the host has run out of mappings, starts again from nothing and returns false.
     fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
-        state.preopened.remove(span);
         let Err(error) = self.window.set_prot(span, prot) else { return true };
-        let can_free =
-            state.regions.within(WINDOW).chain(state.preopened.within(WINDOW)).count() > 0;
+        let can_free = state.regions.within(WINDOW).next().is_some();
         assert!(can_free || prot == Prot::NONE, "{error}");
         self.forget_all(state);
         false
     }
 
     fn forget_all(&self, state: &mut State) {
-        (state.regions, state.preopened) = Default::default();
+        state.regions = Regions::default();
         self.window.set_prot(WINDOW, Prot::NONE).expect("one range needs no new mapping");
     }
 }

@@ -86,7 +86,6 @@ impl Host for Driver<'_> {
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
         }
-        spans(extent, pages).for_each(|span| self.memory.cached_mappings.close_if_preopened(span));
         content.install(self.memory.window, extent, pages, access);
         if access == Access::Write {
             self.note_writable(extent, pages);

@@ -35,7 +35,7 @@ use tessellate_policy::locks::FREE;
 use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
-use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, PageSet, Region, Span, WINDOW};
+use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, PageSet, Region, WINDOW};
 use tessellate_wire::{Placement, Plan};
 use unsettled::Unsettled;
 pub use unsettled::block_of;
@@ -174,17 +174,6 @@ impl Memory {
     /// False if its page is not here.
     pub fn is_locked(&self, word: Addr) -> bool {
         self.window.try_load_u32(word).is_ok_and(|value| value != FREE)
-    }
-
-    /// Prepares for a heap to grow over `span`, and on to the end of its extent.
-    pub fn open_ahead(&'static self, span: Span) {
-        for extent in Extent::covering(span) {
-            let ahead = Span { start: span.start.max(extent.span().start), ..extent.span() };
-            let shard = self.shard(extent);
-            if (shard.holdings(extent).resident & extent.pages_in(ahead)).is_empty() {
-                self.cached_mappings.preopen(ahead);
-            }
-        }
     }
 
     /// For pages that no thread here asked for. Returns `None` while a cut is being made.

@@ -131,9 +131,6 @@ impl Prefetcher {
             && prot == Prot::READ_WRITE
             && span.len() <= Extent::SIZE
             && self.memory.cached_mappings.region(span.start - 1).is_some();
-        if may_be_growth && self.link.plan.shortcuts.open_ahead {
-            self.memory.open_ahead(span);
-        }
         if may_be_growth
             && self.directory.is_here()
             && self.mappings.ask_rights(span.start).is_some_and(|region| is_growth(&region))
