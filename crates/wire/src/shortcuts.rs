@@ -44,9 +44,6 @@ pub struct Shortcuts {
     /// Leave the directory on all nodes while threads are gathered
     #[arg(long = "no-directory-migration", action = SetFalse)]
     pub directory_migration: bool,
-    /// Wait for each step of munmap and mprotect in turn
-    #[arg(long = "no-pipelined-mappings", action = SetFalse)]
-    pub pipelined_mappings: bool,
     /// Try spreading with all threads at once
     #[arg(long = "no-scouts", action = SetFalse)]
     pub scouts: bool,

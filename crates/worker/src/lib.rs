@@ -14,7 +14,7 @@
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
 //! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
 //!
-//! Only guest threads, the evictor, the sweeper and loaders ever wait for another node. Whatever
+//! Only guest threads, the evictor and loaders ever wait for another node. Whatever
 //! handles a message finishes without waiting.
 //!
 //! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table, mailboxes.

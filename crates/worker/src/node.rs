@@ -82,7 +82,7 @@ impl Node {
         let directory = forever(Directory::new(link, memory));
         let discarder = forever(Discarder { link, queries, memory, directory });
         let huge = forever(HugeFrames::new(link, memory, directory, stats));
-        let mappings = forever(Mappings::start(mailboxes, discarder));
+        let mappings = forever(Mappings::new(mailboxes, discarder));
         let threads = forever(ThreadTable::new(link));
         let forks = forever(Forks::new(link));
         let accounting = forever(Accounting::new(memory, threads));

@@ -13,9 +13,6 @@
 //! caller --Finish--> authority
 //! ```
 //!
-//! An unmapping has taken effect once the rights are revoked, so its caller may leave the rest to
-//! another thread.
-//!
 //! Until `Finish`, other requests about those addresses wait. An authority's messages to a node
 //! must arrive in order, so that a revocation cannot overtake the rights that it revokes.
 

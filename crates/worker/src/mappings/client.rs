@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::mpsc::TrySendError;
 
 use tessellate_linux::{Errno, Place};
 use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
 use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
 
-use super::{Mappings, Sweep};
+use super::Mappings;
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
@@ -169,24 +168,8 @@ impl MappingClient {
         for _ in revoked..revocations {
             unpack!(self.mailbox.peer_reply(), PeerReply::Ack => ());
         }
-        let sweep = Sweep { authority, asker, spans: discard };
-        if let Some(Sweep { spans, .. }) = self.leave_to_sweeper(request, sweep) {
-            self.mappings.discarder.discard(&self.mailbox, &spans);
-            self.link.tell(authority, Peer::FinishMapping(asker));
-        }
+        self.mappings.discarder.discard(&self.mailbox, &discard);
+        self.link.tell(authority, Peer::FinishMapping(asker));
         Reply::Done
-    }
-
-    /// Nobody can reach unmapped pages, so their end need not be waited for. Returns the sweep if the
-    /// caller must do it after all.
-    fn leave_to_sweeper(&self, request: Request, sweep: Sweep) -> Option<Sweep> {
-        let Mappings { link, directory, sweeps, .. } = self.mappings;
-        let is_unmap = matches!(request, Request::Replace(_, None)) && !sweep.spans.is_empty();
-        if !is_unmap || !link.plan.shortcuts.pipelined_mappings || directory.is_here() {
-            return Some(sweep);
-        }
-        let (TrySendError::Full(sweep) | TrySendError::Disconnected(sweep)) =
-            sweeps.try_send(sweep).err()?;
-        Some(sweep)
     }
 }
