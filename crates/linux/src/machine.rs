@@ -47,8 +47,6 @@ pub enum WaitEnd {
 #[derive(Clone, Copy, Debug)]
 pub enum Place {
     Anywhere,
-    /// Anywhere, but it is likely to grow.
-    Roomy,
     /// Exactly here; `EEXIST` if anything is in the way.
     Vacant(Addr),
     /// Exactly here, replacing what was there.

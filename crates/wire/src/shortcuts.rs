@@ -32,9 +32,6 @@ pub struct Shortcuts {
     /// Wake a hot mutex's waiters strictly one at a time
     #[arg(long = "no-wake-all", action = SetFalse)]
     pub wake_all: bool,
-    /// Pack mappings that mremap has moved with the rest
-    #[arg(long = "no-room-to-grow", action = SetFalse)]
-    pub room_to_grow: bool,
     /// Leave glibc's code as it is, so that each of its system calls is a signal
     #[arg(long = "no-direct-calls", action = SetFalse)]
     pub direct_calls: bool,

@@ -103,8 +103,7 @@ fn relocate(
     let prot = if is_copied { Prot(mapping.prot.0 | Prot::READ_WRITE.0) } else { mapping.prot };
     let start = match target {
         Some(span) => map::map_over(cx, span, Mapping { prot, ..mapping })?,
-        // A move copies, so it had better be the last.
-        None => cx.machine.map(Place::Roomy, new_len, Mapping { prot, ..mapping })?,
+        None => cx.machine.map(Place::Anywhere, new_len, Mapping { prot, ..mapping })?,
     };
 
     if is_copied {

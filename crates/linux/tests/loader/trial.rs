@@ -134,7 +134,7 @@ impl Machine for Strict<'_> {
 
     fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let start = match place {
-            Place::Anywhere | Place::Roomy => Addr(WINDOW.end.0 / 2),
+            Place::Anywhere => Addr(WINDOW.end.0 / 2),
             Place::Vacant(start) | Place::Over(start) => start,
         };
         let span = whole_pages(Span::at(start, len));

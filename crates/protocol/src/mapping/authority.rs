@@ -144,14 +144,12 @@ impl Authority {
     fn find_room(&self, len: u64, area: Area) -> Option<Span> {
         let bounds = match area {
             Area::Commons => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
-            Area::Own | Area::Roomy => Span { start: COMMONS_SPAN.end, ..WINDOW },
+            Area::Own => Span { start: COMMONS_SPAN.end, ..WINDOW },
         };
-        let gaps = || self.vacant.overlapping(range(bounds)).map(|gap| span(gap).intersect(bounds));
-        // First fit fills a gap from below, so it is long in reaching the middle of the largest.
-        let largest = (area == Area::Roomy).then(|| gaps().max_by_key(|gap| gap.len())).flatten();
-        let upper_half = largest.map(|gap| Span { start: gap.start + gap.len() / 2, ..gap });
+        let mut gaps =
+            self.vacant.overlapping(range(bounds)).map(|gap| span(gap).intersect(bounds));
         let align = if len >= Extent::SIZE { Extent::SIZE } else { PAGE_SIZE };
-        upper_half.into_iter().chain(gaps()).find_map(|gap| {
+        gaps.find_map(|gap| {
             let room = Span::at(Addr(gap.start.0.next_multiple_of(align)), len);
             gap.covers(room).then_some(room)
         })
@@ -242,31 +240,4 @@ fn subject(request: Request) -> Span {
 /// The parts of `within` that are in `set`.
 fn parts(set: &RangeSet<Addr>, within: Span) -> Vec<Span> {
     set.overlapping(range(within)).map(|part| span(part).intersect(within)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_roomy_mapping_can_still_grow_after_others_are_made() {
-        const LEN: u64 = 1 << 20;
-        let mapping = Mapping::anonymous(Prot::READ_WRITE);
-        for nodes in [1, 4, 1024] {
-            let mut authority = Authority::new(NodeId(0), nodes);
-            let mut map = |area| {
-                let span = authority.find_room(LEN, area).unwrap();
-                assert_eq!(
-                    authority.map_vacant(Region { span, mapping }),
-                    Reply::Mapped(span.start)
-                );
-                span
-            };
-            let spans = [Area::Roomy, Area::Own, Area::Roomy, Area::Own].map(&mut map);
-            for roomy in [spans[0], spans[2]] {
-                let more = Region { span: Span::at(roomy.end, 1000 * LEN), mapping };
-                assert_eq!(authority.map_vacant(more), Reply::Mapped(roomy.end));
-            }
-        }
-    }
 }

@@ -40,8 +40,6 @@ pub struct Asker {
 pub enum Area {
     /// Its own zones.
     Own,
-    /// The same, but far from whatever comes next, if it can.
-    Roomy,
     Commons,
 }
 

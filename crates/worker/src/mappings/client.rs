@@ -44,10 +44,7 @@ impl MappingClient {
     pub fn map_region(&self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let span_at = |start| Some(Span::at(start, len)).filter(|span| WINDOW.covers(*span));
         match place {
-            Place::Roomy if self.link.plan.shortcuts.room_to_grow => {
-                self.map_anywhere(Area::Roomy, len, mapping)
-            }
-            Place::Anywhere | Place::Roomy => self.map_anywhere(Area::Own, len, mapping),
+            Place::Anywhere => self.map_anywhere(len, mapping),
             Place::Vacant(start) => {
                 self.map_vacant(Region { span: span_at(start).ok_or(Errno::ENOMEM)?, mapping })?;
                 Ok(start)
@@ -59,13 +56,13 @@ impl MappingClient {
         }
     }
 
-    fn map_anywhere(&self, area: Area, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
+    fn map_anywhere(&self, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let try_in =
             |(node, area)| match self.ask(node, Request::MapAnywhere { len, mapping, area }) {
                 Reply::Mapped(start) => Some(start),
                 _ => None,
             };
-        [(self.link.id, area), (COMMONS, Area::Commons)]
+        [(self.link.id, Area::Own), (COMMONS, Area::Commons)]
             .into_iter()
             .find_map(try_in)
             .ok_or(Errno::ENOMEM)
