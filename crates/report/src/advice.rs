@@ -14,7 +14,7 @@ pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
         return vec![format!("This run says nothing about more machines, since {why}")];
     }
     if run.timeline.is_empty() {
-        return vec!["Nothing was sampled: the run was too short, or had --no-sampling.".into()];
+        return vec!["Nothing was sampled: the run was too short.".into()];
     }
     let rules = [trust, parallelism, fights, fetches, locks, calls, checkpoints];
     verdict(run, machines).into_iter().chain(rules.iter().filter_map(|rule| rule(run))).collect()

@@ -8,15 +8,9 @@ use serde::{Deserialize, Serialize};
 /// Ways to save time. Each field is true unless its switch is given, and says what that switch does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Args)]
 pub struct Shortcuts {
-    /// Make the program trap to read the clock
-    #[arg(long = "no-vdso", action = SetFalse)]
-    pub vdso: bool,
     /// Keep all memory in 4 KiB frames
-    #[arg(long = "no-huge-pages", action = SetFalse)]
+    #[arg(long = "no-huge-pages", action = SetFalse, hide = true)]
     pub huge_pages: bool,
-    /// Give huge frames only to memory that is full already, and never at its first touch
-    #[arg(long = "no-huge-first", action = SetFalse)]
-    pub huge_first: bool,
     /// Never use idle cores to wait for messages, which is faster but costs CPU time
     #[arg(long = "no-polling", action = SetFalse)]
     pub polling: bool,
@@ -33,26 +27,14 @@ pub struct Shortcuts {
     #[arg(long = "no-wake-all", action = SetFalse)]
     pub wake_all: bool,
     /// Leave glibc's code as it is, so that each of its system calls is a signal
-    #[arg(long = "no-direct-calls", action = SetFalse)]
+    #[arg(long = "no-direct-calls", action = SetFalse, hide = true)]
     pub direct_calls: bool,
-    /// Compress neither large checkpoints nor input that waits for the network
-    #[arg(long = "no-compression", action = SetFalse)]
-    pub compression: bool,
-    /// Leave the directory on all nodes while threads are gathered
-    #[arg(long = "no-directory-migration", action = SetFalse)]
-    pub directory_migration: bool,
     /// Try spreading with all threads at once
     #[arg(long = "no-scouts", action = SetFalse)]
     pub scouts: bool,
     /// Evict the extents that have gone longest without a fault, whatever they are worth
-    #[arg(long = "no-ranked-eviction", action = SetFalse)]
+    #[arg(long = "no-ranked-eviction", action = SetFalse, hide = true)]
     pub ranked_eviction: bool,
-    /// Send calls over TCP even from a node on this machine
-    #[arg(long = "no-lines", action = SetFalse)]
-    pub lines: bool,
-    /// Start a host thread for each thread that reaches a node
-    #[arg(long = "no-spare-threads", action = SetFalse)]
-    pub spare_threads: bool,
     /// Fetch only the page that was touched
     #[arg(long = "no-read-ahead", action = SetFalse)]
     pub read_ahead: bool,
@@ -63,7 +45,7 @@ pub struct Shortcuts {
     #[arg(long = "no-copy-tables", action = SetFalse)]
     pub copy_tables: bool,
     /// Make every read, write and seek wait for the launching machine
-    #[arg(long = "no-file-loans", action = SetFalse)]
+    #[arg(long = "no-file-loans", action = SetFalse, hide = true)]
     pub file_loans: bool,
     /// Give up every page as soon as its thread has run, however often it comes back
     #[arg(long = "no-long-holds", action = SetFalse)]
@@ -74,9 +56,6 @@ pub struct Shortcuts {
     /// Leave the program with glibc's own malloc, which mixes different threads' data in a page
     #[arg(long = "no-allocator", alias = "no-padding", action = SetFalse)]
     pub allocator: bool,
-    /// Never look at what threads are doing
-    #[arg(long = "no-sampling", action = SetFalse)]
-    pub sampling: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

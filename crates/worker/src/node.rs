@@ -143,9 +143,7 @@ impl Node {
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         link.spawn("placement", || placement::watch(placer, directory, sampler));
-        if link.plan.shortcuts.sampling {
-            link.spawn("sampler", || sampler::watch(sampler, memory, threads));
-        }
+        link.spawn("sampler", || sampler::watch(sampler, memory, threads));
         link.spawn("checkpoints", || checkpoint::serve(saved, store, steps));
         node
     }

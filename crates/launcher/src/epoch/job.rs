@@ -88,9 +88,8 @@ pub struct Job {
 
 impl Job {
     pub fn new(mesh: Mesh, keeper: Arc<Keeper>, watch: Watch, events: Sender<Event>) -> Job {
-        let compresses = keeper.record().recipe.shortcuts.compression;
         Job {
-            bulk: Arc::new(BulkSender::new(mesh.clone(), compresses)),
+            bulk: Arc::new(BulkSender::new(mesh.clone())),
             usage: Mutex::new(vec![Usage::default(); mesh.nodes().into()]),
             leases: Mutex::new(Leases::new(mesh.nodes())),
             mesh,

@@ -83,7 +83,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     let job =
         Arc::new(Job::new(mesh, driver.board.keeper.clone(), driver.board.watch.clone(), events));
     listen(&job, driver.recipe.shortcuts.polling)?;
-    let _switchboard = driver.recipe.shortcuts.lines.then(|| origin::lines::take_lines(&job));
+    let _switchboard = origin::lines::take_lines(&job);
     show(driver, &members, &fleet);
 
     let mut supervisor = Supervisor::new(&job, &mut fleet, event_queue, driver.can_recover());

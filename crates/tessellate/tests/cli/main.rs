@@ -22,6 +22,7 @@ mod recovery;
 mod resume;
 mod strangers;
 mod support;
+mod switches;
 mod trace;
 mod tree;
 mod watching;

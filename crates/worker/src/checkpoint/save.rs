@@ -88,7 +88,7 @@ impl Saving {
         let changed: Vec<_> = snapshots.iter().filter(|snapshot| !snapshot.unchanged).collect();
         let pages: u64 = changed.iter().map(|snapshot| u64::from(snapshot.pages.count())).sum();
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
-        self.packs.get_or_init(|| link.plan.shortcuts.compression && is_large);
+        self.packs.get_or_init(|| is_large);
 
         // Each extent is last copied before its own turn here ends, so none is left waiting.
         in_parallel(link.cores.len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {

@@ -91,7 +91,7 @@ impl HostThreads {
         let mut host = Guest::carry_on(self.services, HostThread::new(self.services.link), first);
         loop {
             let mut spares = self.spares.lock();
-            if spares.len() == MOST_SPARES || !self.services.link.plan.shortcuts.spare_threads {
+            if spares.len() == MOST_SPARES {
                 return;
             }
             spares.push(sender.clone());

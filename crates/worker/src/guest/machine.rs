@@ -121,7 +121,7 @@ impl Machine for Guest {
     }
 
     fn vdso(&self) -> Option<&'static [u8]> {
-        self.link.plan.shortcuts.vdso.then(tessellate_sys::vdso::image)
+        Some(tessellate_sys::vdso::image())
     }
 
     fn sleep_until(&mut self, deadline: Option<JobTime>) -> Result<(), Interrupted> {

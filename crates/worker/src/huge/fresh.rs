@@ -49,7 +49,7 @@ impl HugeFrames {
         let (block, memory) = (block_of(touched), self.memory);
         let extents = || Extent::covering(block);
         let is_untouched = |extent| self.memory.holdings(extent).resident.is_empty();
-        let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages && self.link.plan.shortcuts.huge_first
+        let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages
             && region.span.covers(block)
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             // Otherwise the block may well be meant for threads on several nodes.

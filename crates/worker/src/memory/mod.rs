@@ -72,7 +72,7 @@ pub struct Memory {
 
 /// Whether a job starts with the whole directory on the central node.
 pub fn starts_centralized(plan: &Plan) -> bool {
-    plan.shortcuts.directory_migration && plan.placement != Placement::Spread
+    plan.placement != Placement::Spread
 }
 
 impl Memory {

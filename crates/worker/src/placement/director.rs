@@ -88,7 +88,7 @@ impl Director {
         let has_begun = nodes.iter().any(|node| node.movable > 0);
         // Taking it needs a connection to every node.
         let is_few = plan.nodes <= self.link.mesh.limits().connections;
-        if plan.shortcuts.directory_migration && is_few && has_begun {
+        if is_few && has_begun {
             self.directory.keep_here(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
         }
     }
