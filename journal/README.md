@@ -56,6 +56,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [keeping-blocks-apart](keeping-blocks-apart.md): a table that all read must share no page with a writer
 - [lock-convoys](lock-convoys.md): one mutex among 32 machines
 - [delegation](delegation.md): bringing the access to the page, and owning a page in parts
+- [subtraction](subtraction.md): every off switch timed on real programs, and what was kept
 - [deleted-mechanisms](deleted-mechanisms.md): what was taken out because it did not pay
 - [placement](placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
