@@ -114,11 +114,11 @@ impl Tables<'_> {
     fn by_page(&mut self) -> io::Result<()> {
         writeln!(
             self.out,
-            "\nBy page. \"True\" is the share of its misses that were for a word which one node"
+            "\nBy page. \"True\" is the share of its misses that were for a word which another node"
         )?;
         writeln!(
             self.out,
-            "writes and another uses. Below it are its words, with each node's reads and writes."
+            "had just used, one of them writing. Below it are its words, with each node's reads and writes."
         )?;
         writeln!(self.out, "{HEADINGS}  true")?;
         let pages = heaviest(self.misses, usize::MAX, |miss| miss.addr.page());
