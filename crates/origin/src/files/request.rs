@@ -73,6 +73,15 @@ impl Request<'_> {
         use FileCall::*;
         let mapped = &self.files.mapped;
         self.will_serve(call)?;
+        if let Open { .. }
+        | Pipe { .. }
+        | SocketPair { .. }
+        | EventCounter { .. }
+        | MemoryFile { .. }
+        | Epoll { .. } = call
+        {
+            self.will_open()?;
+        }
         match *call {
             Open { ref path, flags, mode } => self.open(path, flags, mode),
             Pipe { flags } => self.pipe(flags),

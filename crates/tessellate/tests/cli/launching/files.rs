@@ -54,3 +54,8 @@ fn state_of_every_kind_looks_the_same_after_a_restore() {
     Desk::new().succeed(&format!("make -sC {} OUT={out} {out}/inventory", sources.display()));
     survives("", &format!("{out}/inventory stop"));
 }
+
+#[test]
+fn a_program_that_takes_every_descriptor_leaves_the_launcher_enough() {
+    survives("prlimit --nofile=1024:1024", guest("all_descriptors").to_str().unwrap());
+}
