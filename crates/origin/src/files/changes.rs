@@ -17,6 +17,7 @@ use super::guard::{Extent, Intent};
 use super::look::locate;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{MOST_LINKS, Name, Target};
+use super::unreadable::set_mode;
 use super::write::appends;
 use super::{Description, Files};
 
@@ -153,7 +154,7 @@ impl Request<'_> {
                 self.files.on_names([(self.entry(path)?, Intent::Remove)], remove)
             }
             Change::Mode { ref subject, mode } => {
-                self.alter(subject, |it| fs::chmod(it.absolute(), Mode::from_raw_mode(mode)))
+                self.alter(subject, |it| set_mode(it.absolute(), Mode::from_raw_mode(mode)))
             }
             Change::Owner { ref subject, user, group } => {
                 let (user, group) = (user.map(Uid::from_raw), group.map(Gid::from_raw));

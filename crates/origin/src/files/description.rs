@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, Mode, OFlags, Stat};
+use rustix::fs::{FileType, Mode, OFlags, Stat, Statx, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -89,6 +89,13 @@ impl Inode {
     pub fn of(status: &Stat) -> Inode {
         Inode { device: status.st_dev, number: status.st_ino }
     }
+
+    pub fn of_statx(status: &Statx) -> Inode {
+        Inode {
+            device: makedev(status.stx_dev_major, status.stx_dev_minor),
+            number: status.stx_ino,
+        }
+    }
 }
 
 impl Kind {
@@ -169,7 +176,7 @@ impl Description {
     }
 
     pub fn is_memory_device(&self, minor: u32) -> bool {
-        let number = rustix::fs::makedev(MEMORY_DEVICES, minor);
+        let number = makedev(MEMORY_DEVICES, minor);
         self.file_type.is_char_device()
             && rustix::fs::fstat(self).is_ok_and(|it| it.st_rdev == number)
     }
@@ -201,17 +208,4 @@ pub fn magic_link(fd: impl AsFd) -> String {
 /// The same file, with an offset, flags and `flock` of its own.
 pub fn reopen(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
     rustix::fs::open(magic_link(fd.as_fd()), access | OFlags::CLOEXEC, Mode::empty())
-}
-
-/// The same, even if the guest has since taken away its own right to open the file.
-pub fn reopen_as_owner(fd: impl AsFd, access: OFlags) -> rustix::io::Result<OwnedFd> {
-    reopen(&fd, access).or_else(|errno| {
-        let mode = Mode::from_raw_mode(rustix::fs::fstat(&fd)?.st_mode);
-        if errno != rustix::io::Errno::ACCESS {
-            return Err(errno);
-        }
-        rustix::fs::chmod(magic_link(&fd), mode | Mode::RUSR | Mode::WUSR).map_err(|_| errno)?;
-        let opened = reopen(&fd, access);
-        rustix::fs::chmod(magic_link(&fd), mode).and(opened)
-    })
 }

@@ -12,6 +12,7 @@ use super::Description;
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
+use super::unreadable::examine_at;
 use crate::undo::FileIdentity;
 
 impl Request<'_> {
@@ -21,7 +22,7 @@ impl Request<'_> {
             if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
         let Name { from, path, flags } = self.lookalike(target)?;
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-        let real = fs::statx(from, path, flags | AtFlags::NO_AUTOMOUNT, wanted)?;
+        let real = examine_at(from, path, flags | AtFlags::NO_AUTOMOUNT)?;
         let stamp = |(seconds, nanoseconds)| Timestamp { seconds, nanoseconds };
         let time = |time: StatxTimestamp| stamp((time.tv_sec, time.tv_nsec.into()));
         let identity = FileIdentity::of(&real);

@@ -21,6 +21,7 @@ mod request;
 mod resolve;
 mod saved;
 mod table;
+mod unreadable;
 mod wait;
 mod write;
 
@@ -29,7 +30,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub(crate) use description::{Description, Inode, Kind, magic_link, reopen, reopen_as_owner};
+pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
@@ -38,6 +39,7 @@ pub(crate) use saved::SavedDescriptors;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
+pub(crate) use unreadable::{examine, reopen_as_owner};
 
 use self::loans::Loans;
 use self::mapped::MappedFiles;

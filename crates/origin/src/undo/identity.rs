@@ -9,21 +9,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::os::fd::AsFd;
 use std::{fs, io};
 
-use rustix::fs::{AtFlags, Statx, StatxFlags, StatxTimestamp, makedev, statx};
+use rustix::fs::{Statx, StatxTimestamp, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::files::Inode;
+use crate::files::{Inode, examine};
 
 /// In seconds and nanoseconds.
 pub type Time = (i64, i64);
 
 pub fn time(stamp: StatxTimestamp) -> Time {
     (stamp.tv_sec, stamp.tv_nsec.into())
-}
-
-pub fn examine(file: impl AsFd) -> rustix::io::Result<Statx> {
-    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS | StatxFlags::BTIME)
 }
 
 /// The part of a file's status that no call can set.
@@ -36,8 +32,7 @@ pub struct FileIdentity {
 
 impl FileIdentity {
     pub fn of(status: &Statx) -> FileIdentity {
-        let device = makedev(status.stx_dev_major, status.stx_dev_minor);
-        let inode = Inode { device, number: status.stx_ino };
+        let inode = Inode::of_statx(status);
         FileIdentity { inode, born: time(status.stx_btime), changed: time(status.stx_ctime) }
     }
 }

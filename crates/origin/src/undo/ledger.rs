@@ -11,12 +11,12 @@ use tessellate_types::Segment;
 
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
-use super::identity::{FileIdentity, Translation, examine};
+use super::identity::Translation;
 use super::inputs::Identity;
 use super::kept::{Form, Kept};
 use super::log::{Log, Record};
 use super::saved::{Attributes, Entry, Key, Location, Mark};
-use crate::files::Inode;
+use crate::files::{Inode, examine};
 
 pub struct Ledger {
     pub log: Log,
@@ -106,7 +106,7 @@ impl Ledger {
     }
 
     fn track_examined(&mut self, status: &Statx, name: Option<&Location>) -> Arc<Tracked> {
-        let inode = FileIdentity::of(status).inode;
+        let inode = Inode::of_statx(status);
         let file = self.known(inode, name).unwrap_or_else(|| {
             self.serial += 1;
             let key = Key { epoch: self.log.mark.epoch, serial: self.serial };

@@ -25,7 +25,7 @@ use anyhow::{Result, bail};
 pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
-pub use identity::{FileIdentity, Translation, examine};
+pub use identity::{FileIdentity, Translation};
 pub use ledger::{Ledger, Renaming};
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex};

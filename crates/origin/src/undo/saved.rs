@@ -14,9 +14,9 @@ use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
-use super::identity::{FileIdentity, Mounts, Time, Translation, examine, time};
+use super::identity::{FileIdentity, Mounts, Time, Translation, time};
 use super::inputs::Identity;
-use crate::files::{Inode, magic_link};
+use crate::files::{Inode, examine, magic_link};
 
 /// Names a cut, and the generation of changes that follows it. An epoch starts with cut 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

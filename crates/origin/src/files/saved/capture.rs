@@ -15,9 +15,9 @@ use super::kernel::Info;
 use super::{Index, Object, SavedDescription, SavedDescriptors};
 use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
-use crate::files::{Description, Files, magic_link};
+use crate::files::{Description, Files, examine, magic_link};
 use crate::given::Role;
-use crate::undo::{Attributes, Location, OpenFiles, Translation, examine};
+use crate::undo::{Attributes, Location, OpenFiles, Translation};
 
 /// Gives each description an index, however many descriptors share it.
 #[derive(Default)]

@@ -6,6 +6,7 @@ mod descriptors;
 mod inputs;
 mod model;
 mod output;
+mod rights;
 mod tree;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,50 @@
+//! Files and directories that their modes close to the launcher.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+use super::*;
+
+/// Makes modes bind root too, in this thread and those that it starts.
+fn obey_modes() {
+    let mut sets = capabilities(None).unwrap();
+    sets.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+    set_capabilities(None, sets).unwrap();
+}
+
+#[test]
+fn a_file_that_nobody_may_read_is_saved_without_a_trace() {
+    obey_modes();
+    let mut job = Job::start(Vec::new());
+    let fd = job.make("secret", b"content");
+    job.number(FileCall::Change(Change::Mode { subject: named("secret"), mode: 0 })).unwrap();
+    let status = |job: &Job| {
+        format!("{:?}", {
+            let FileReply::Status(it) = job.call(FileCall::Status(named("secret"))) else {
+                panic!()
+            };
+            (it.mode, it.inode, it.changed)
+        })
+    };
+    let before = status(&job);
+    // Longer than a tick of the clock that stamps files.
+    std::thread::sleep(Duration::from_millis(20));
+    job.checkpoint();
+    assert_eq!(status(&job), before);
+    job.resume(Vec::new()).unwrap();
+    assert_eq!(status(&job), before);
+    assert_eq!(job.bytes(FileCall::Read { fd, at: Position::At(0), len: 100 }), b"content");
+}
+
+#[test]
+fn a_file_that_could_not_be_put_back_fails_the_checkpoint() {
+    obey_modes();
+    let mut job = Job::start(Vec::new());
+    job.put(job.create("log", b""), b"line");
+    fs::set_permissions(job.at(""), Permissions::from_mode(0o500)).unwrap();
+    assert!(job.origin.cut().is_err_and(|why| why.0.contains("could not be put back")));
+    fs::set_permissions(job.at(""), Permissions::from_mode(0o700)).unwrap();
+    job.checkpoint();
+}
