@@ -2,6 +2,9 @@
 #include <signal.h>
 #include <sys/resource.h>
 
+static const char USAGE[] = "usage: inventory FILE [-kMIB], in an empty directory\n"
+                            "It ends once FILE exists. -k is as for the ledger.\n";
+
 // Crowded items take seconds to observe, so each has a thread of its own.
 enum { ITEMS = 30, SMALL_ITEMS = 28, CROWD = 2000, REST_US = 1000 };
 
@@ -97,7 +100,11 @@ static void prepare(void) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 2) return fputs("usage: inventory FILE\nIt ends once FILE exists.\n", stderr), 2;
+    size_t kept_size = 0;
+    if (argc != 2 && (argc != 3 || sscanf(argv[2], "-k%zu", &kept_size) != 1))
+        return fputs(USAGE, stderr), 2;
+    char *kept = map((kept_size <<= 20) + PAGE);
+    fill(kept, kept_size, 1);
     pthread_t tenders[ITEMS];
     prepare();
     int home = MUST(open(".", O_PATH));
@@ -124,5 +131,6 @@ int main(int argc, char **argv) {
                 publish("waiting"), usleep(100 * REST_US);
         MUST(unlinkat(home, name_of(entry), AT_REMOVEDIR));
     }
+    EXPECT(is_filled(kept, kept_size, 1));
     publish("end");
 }

@@ -3,7 +3,7 @@
 
 One has a rollback journal, and the other a write-ahead log with its shared mapping. Each round's
 rows are fresh randomness, so a row that survives from an attempt that was rolled back shows. It
-reports as the ledger does: see output.c.
+reports as the ledger does (see output.c), and takes its -kMIB after the file.
 """
 import os
 import sqlite3
@@ -44,6 +44,7 @@ def check(database, rows):
         sys.exit("ledger broken: a database is not as it was left")
 
 
+kept = b"k" * (int(sys.argv[2][2:]) << 20 if sys.argv[2:] else 0)
 output, databases, rows, number = Output(), [connect(mode) for mode in MODES], {}, 0
 while not os.path.exists(sys.argv[1]):
     rows[number] = os.urandom(16 + number * 997 % 9000)
@@ -62,4 +63,6 @@ for mode, database in zip(MODES, databases):
     check(database, rows)
     database.close()
     os.remove(f"{mode}.db")
+if kept.strip(b"k"):
+    sys.exit("ledger broken: the kept memory has changed")
 output.publish("end")

@@ -60,5 +60,8 @@ fn the_stand_in_gives_its_native_answer_though_nodes_die() {
 
 #[test]
 fn state_of_every_kind_and_sqlite_survive() {
+    if lacks(&["python3"]) {
+        return;
+    }
     passes(&format!("{PLAIN} --workloads inventory,sqlite --trials 2 --faults-per-trial 2"));
 }
