@@ -39,6 +39,8 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [stops-and-old-directories](stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
 - [latent-damage](latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
 - [file-rollback](file-rollback.md): returning files to the checkpoint along with memory
+- [file-identity](file-identity.md): new inodes that look like the old ones, and a million files without a descriptor each
+- [restorable-checkpoints](restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
 
 ## Speed on one node
 

@@ -32,12 +32,12 @@ crate::table::syscall_table! {
     full dup2 => descriptors::dup2;
     full dup3 => descriptors::dup3;
     full pipe => descriptors::pipe;
-    full pipe2 => descriptors::pipe2;
+    full pipe2 => descriptors::pipe2, "No checkpoint is taken while a packet (`O_DIRECT`) waits.";
     full eventfd => descriptors::eventfd;
     full eventfd2 => descriptors::eventfd2;
     full memfd_create => descriptors::memfd_create;
     partial socket => descriptors::socket, "Always fails. It is named, unless it is the C library looking for `nscd`.";
-    partial socketpair => descriptors::socketpair, "Only `AF_UNIX`. Descriptors cannot be sent.";
+    partial socketpair => descriptors::socketpair, "Only `AF_UNIX`. Descriptors cannot be sent. No checkpoint is taken while a datagram waits.";
     partial getpeername => descriptors::getpeername, "Only to learn that a descriptor is not a socket.";
     full shutdown => descriptors::shutdown;
 
@@ -74,11 +74,11 @@ crate::table::syscall_table! {
     full epoll_create => wait::epoll_create;
     full epoll_create1 => wait::epoll_create1;
     partial epoll_ctl => wait::epoll_ctl, "A descriptor and its duplicate cannot both be in one set.";
-    full epoll_wait => wait::epoll_wait;
+    full epoll_wait => wait::epoll_wait, "After a recovery, an edge-triggered watch may fire once more.";
     full epoll_pwait => wait::epoll_pwait;
     full epoll_pwait2 => wait::epoll_pwait2;
 
-    full stat => look::stat;
+    full stat => look::stat, "A file keeps its device and inode number through a recovery, so other processes may see different ones.";
     full lstat => look::lstat;
     full fstat => look::fstat;
     full newfstatat => look::fstatat;
