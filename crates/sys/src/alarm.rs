@@ -1,16 +1,16 @@
 //! Making a thread give up a blocking system call.
 
 use std::sync::Once;
+use std::time::Duration;
 use std::{io, mem, ptr};
 
-use crate::checked;
+use crate::timer::Timer;
+use crate::{checked, signals};
 
 /// Once rung, it makes the blocking calls of the thread that made it fail with `EINTR`.
 ///
 /// One signal could arrive just before the call and be missed, so it keeps ringing until dropped.
-pub struct Alarm {
-    timer: libc::c_int,
-}
+pub struct Alarm(Timer);
 
 impl Alarm {
     /// The signal that alarms use, for the whole process.
@@ -21,35 +21,12 @@ impl Alarm {
     pub fn for_this_thread() -> io::Result<Alarm> {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
-        let mut timer: libc::c_int = 0;
-        // SAFETY: zeroes are valid for both structs, and every pointer is to a live local.
-        unsafe {
-            let mut only: libc::sigset_t = mem::zeroed();
-            libc::sigaddset(&mut only, Alarm::signal());
-            libc::pthread_sigmask(libc::SIG_UNBLOCK, &only, ptr::null_mut());
-            let mut event: libc::sigevent = mem::zeroed();
-            event.sigev_notify = libc::SIGEV_THREAD_ID;
-            event.sigev_signo = Alarm::signal();
-            event.sigev_notify_thread_id = libc::gettid();
-            let clock = libc::CLOCK_MONOTONIC;
-            checked(libc::syscall(libc::SYS_timer_create, clock, &event, &mut timer))?;
-        }
-        Ok(Alarm { timer })
+        signals::set_blocked(Alarm::signal(), false);
+        Timer::for_this_thread(libc::CLOCK_MONOTONIC, Alarm::signal()).map(Alarm)
     }
 
     pub fn ring(&self) {
-        let after = |tv_nsec| libc::timespec { tv_sec: 0, tv_nsec };
-        let times = libc::itimerspec { it_value: after(1), it_interval: after(1_000_000) };
-        // SAFETY: the kernel only reads `times`.
-        let result = unsafe { libc::syscall(libc::SYS_timer_settime, self.timer, 0, &times, 0) };
-        checked(result).expect("a live timer can be set");
-    }
-}
-
-impl Drop for Alarm {
-    fn drop(&mut self) {
-        // SAFETY: the timer is ours, and no memory is involved.
-        unsafe { libc::syscall(libc::SYS_timer_delete, self.timer) };
+        self.0.set(0, Duration::from_nanos(1), Duration::from_millis(1));
     }
 }
 

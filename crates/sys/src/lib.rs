@@ -3,13 +3,14 @@
 //!
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
+//! - An [`interrupt`] borrows such a thread for messages and timers.
 //! - [`vdso`] lets it read the clock without trapping.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
 //!
-//! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS` and `SIGURG` for the
-//! whole process, and no thread may block the first two.
+//! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG` and `SIGIO` for
+//! the whole process, and no thread may block the first two.
 //!
 //! It is no sandbox: a guest that sets out to find the worker's own memory can write to it.
 
@@ -21,6 +22,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 pub mod idle;
+pub mod interrupt;
 pub mod limits;
 mod mapped;
 pub mod memory;
@@ -31,6 +33,7 @@ mod signals;
 mod slate;
 mod split;
 pub mod thread;
+mod timer;
 pub mod trace;
 mod vcpu;
 pub mod vdso;

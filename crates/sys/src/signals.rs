@@ -13,6 +13,8 @@ use crate::{checked, cpu, fault};
 
 /// Not a real-time signal, so that kicks merge and no queue can overflow.
 pub const KICK: c_int = libc::SIGURG;
+/// See [`interrupt`](crate::interrupt). It stops a guest as a kick does.
+pub const INTERRUPT: c_int = libc::SIGIO;
 
 /// What an instruction can raise. To raise one while it is blocked kills the process.
 const TRAPS: [c_int; 6] =
@@ -25,7 +27,7 @@ pub fn runtime_mask() -> u64 {
 
 /// Blocked while guest code runs: nobody else's handler could cope with the guest's stack and TLS.
 pub fn guest_mask() -> u64 {
-    runtime_mask() & !bit(KICK)
+    runtime_mask() & !bit(KICK) & !bit(INTERRUPT)
 }
 
 fn bit(signal: c_int) -> u64 {
@@ -34,24 +36,27 @@ fn bit(signal: c_int) -> u64 {
 
 /// Sets the calling thread's mask, and returns the old one.
 pub fn replace_mask(mask: u64) -> u64 {
+    change_mask(libc::SIG_SETMASK, mask)
+}
+
+/// For the calling thread. Returns whether it was blocked.
+pub fn set_blocked(signal: c_int, blocked: bool) -> bool {
+    let how = if blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
+    change_mask(how, bit(signal)) & bit(signal) != 0
+}
+
+fn change_mask(how: c_int, mask: u64) -> u64 {
     let mut old = 0_u64;
     // SAFETY: both pointers are to live words of the size that we name.
-    let result = unsafe {
-        libc::syscall(
-            libc::SYS_rt_sigprocmask,
-            libc::SIG_SETMASK,
-            &mask,
-            &mut old,
-            size_of::<u64>(),
-        )
-    };
+    let result =
+        unsafe { libc::syscall(libc::SYS_rt_sigprocmask, how, &mask, &mut old, size_of::<u64>()) };
     checked(result).expect("any signal mask is valid");
     old
 }
 
 pub fn install_handlers() {
     static INSTALLED: Once = Once::new();
-    INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK]).for_each(install));
+    INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK, INTERRUPT]).for_each(install));
 }
 
 fn install(signal: c_int) {
@@ -62,6 +67,7 @@ fn install(signal: c_int) {
         // To the kernel the runtime is inside a handler, where it must still be able to fault.
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | libc::SA_RESTART;
         libc::sigaddset(&mut action.sa_mask, KICK);
+        libc::sigaddset(&mut action.sa_mask, INTERRUPT);
         libc::sigaction(signal, &action, std::ptr::null_mut())
     };
     checked(result).expect("these signals can be caught");
@@ -70,7 +76,10 @@ fn install(signal: c_int) {
 /// An ordinary signal handler: it may not allocate, lock or change `errno`.
 pub extern "C" fn on_host_signal(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     let context = &mut context.uc_mcontext;
-    if signal == KICK || access::recover(info, context) || cpu::answer_host(info, context) {
+    if matches!(signal, KICK | INTERRUPT)
+        || access::recover(info, context)
+        || cpu::answer_host(info, context)
+    {
         return;
     }
     crash(info, context.gregs[libc::REG_RIP as usize] as u64)

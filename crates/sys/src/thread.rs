@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::checked;
 
+/// Enough for any kernel's set of cores.
+const MASK_WORDS: usize = 128;
+
 /// How late Linux lets an ordinary thread's timers be. Programs that poll with the shortest
 /// possible sleep depend on it not to spin.
 pub const TIMER_SLACK: Duration = Duration::from_micros(50);
@@ -47,18 +50,42 @@ fn set_policy(policy: i32, slice: Duration) {
     }
 }
 
-/// Confines the thread to these cores.
-pub fn pin(cores: &[usize]) -> io::Result<()> {
-    let mut mask = vec![0_u64; cores.iter().max().map_or(0, |last| last / 64 + 1)];
-    cores.iter().for_each(|core| mask[core / 64] |= 1 << (core % 64));
-    // SAFETY: the mask is as long as we say.
-    checked(unsafe { libc::sched_setaffinity(0, size_of_val(&*mask), mask.as_ptr().cast()) })
+/// The kernel's name for a thread of this process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostThread(libc::pid_t);
+
+impl HostThread {
+    pub fn current() -> HostThread {
+        // SAFETY: the call takes no argument and cannot fail.
+        HostThread(unsafe { libc::gettid() })
+    }
+
+    /// Confines it to these cores. It must not have ended.
+    pub fn pin(self, cores: &[usize]) -> io::Result<()> {
+        let mut mask = [0_u64; MASK_WORDS];
+        cores.iter().for_each(|core| mask[core / 64] |= 1 << (core % 64));
+        // SAFETY: the mask is as long as we say.
+        checked(unsafe {
+            libc::sched_setaffinity(self.0, size_of_val(&mask), mask.as_ptr().cast())
+        })
         .map(drop)
+    }
+}
+
+/// Where the calling thread was running a moment ago.
+pub fn current_core() -> usize {
+    // SAFETY: the call takes no argument.
+    unsafe { libc::sched_getcpu() as usize }
+}
+
+/// Confines the calling thread to these cores.
+pub fn pin(cores: &[usize]) -> io::Result<()> {
+    HostThread::current().pin(cores)
 }
 
 /// The cores that the thread may run on, in ascending order.
 pub fn allowed_cores() -> io::Result<Vec<usize>> {
-    let mut mask = [0_u64; 128];
+    let mut mask = [0_u64; MASK_WORDS];
     // SAFETY: the mask is as long as we say.
     checked(unsafe { libc::sched_getaffinity(0, size_of_val(&mask), mask.as_mut_ptr().cast()) })?;
     Ok((0..mask.len() * 64).filter(|core| mask[core / 64] >> (core % 64) & 1 == 1).collect())

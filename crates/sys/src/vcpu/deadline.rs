@@ -1,7 +1,8 @@
+use std::io;
 use std::time::Duration;
-use std::{io, mem};
 
-use crate::{checked, signals};
+use crate::signals::KICK;
+use crate::timer::Timer;
 
 /// The time since boot. Unlike `Instant`, it goes on while the machine is suspended.
 pub fn uptime() -> Duration {
@@ -17,7 +18,7 @@ pub struct Deadline(Timer);
 impl Deadline {
     /// The thread must have a [`Vcpu`](crate::Vcpu).
     pub fn for_this_thread() -> io::Result<Deadline> {
-        Timer::new(libc::CLOCK_BOOTTIME).map(Deadline)
+        Timer::for_this_thread(libc::CLOCK_BOOTTIME, KICK).map(Deadline)
     }
 
     pub fn set(&self, uptime: Duration) {
@@ -33,46 +34,8 @@ pub struct CpuTicker {
 impl CpuTicker {
     /// The thread must have a [`Vcpu`](crate::Vcpu).
     pub fn for_this_thread(period: Duration) -> io::Result<CpuTicker> {
-        let timer = Timer::new(libc::CLOCK_THREAD_CPUTIME_ID)?;
+        let timer = Timer::for_this_thread(libc::CLOCK_THREAD_CPUTIME_ID, KICK)?;
         timer.set(0, period, period);
         Ok(CpuTicker { _timer: timer })
-    }
-}
-
-struct Timer {
-    timer: libc::c_int,
-}
-
-impl Timer {
-    fn new(clock: libc::clockid_t) -> io::Result<Timer> {
-        let mut timer: libc::c_int = 0;
-        // SAFETY: zeroes are a valid `sigevent`, and every pointer is to a live local.
-        checked(unsafe {
-            let mut event: libc::sigevent = mem::zeroed();
-            event.sigev_notify = libc::SIGEV_THREAD_ID;
-            event.sigev_signo = signals::KICK;
-            event.sigev_notify_thread_id = libc::gettid();
-            libc::syscall(libc::SYS_timer_create, clock, &event, &mut timer)
-        })?;
-        Ok(Timer { timer })
-    }
-
-    fn set(&self, flags: libc::c_int, first: Duration, period: Duration) {
-        let time = |time: Duration| libc::timespec {
-            tv_sec: time.as_secs() as i64,
-            tv_nsec: time.subsec_nanos().into(),
-        };
-        let times = libc::itimerspec { it_value: time(first), it_interval: time(period) };
-        // SAFETY: the kernel only reads `times`.
-        let result =
-            unsafe { libc::syscall(libc::SYS_timer_settime, self.timer, flags, &times, 0) };
-        checked(result).expect("a live timer can be set");
-    }
-}
-
-impl Drop for Timer {
-    fn drop(&mut self) {
-        // SAFETY: the timer is ours, and no memory is involved.
-        unsafe { libc::syscall(libc::SYS_timer_delete, self.timer) };
     }
 }

@@ -45,6 +45,8 @@ pub enum Trap {
     /// This includes `SIGSYS` for a 32-bit system call and `SIGILL` for leaving 64-bit mode.
     Exception(Exception),
     Kicked,
+    /// See [`interrupt`](crate::interrupt). One that comes during a direct call counts as a kick.
+    Interrupted,
     /// Only from [`Vcpu::step`].
     Stepped,
 }
@@ -190,7 +192,9 @@ impl Vcpu {
         let (signal, code) = (info.si_signo, info.si_code);
         let is_bad_memory =
             signal == libc::SIGBUS && matches!(code, libc::BUS_MCEERR_AR | libc::BUS_MCEERR_AO);
-        if signal != signals::KICK && (code <= libc::SI_USER || is_bad_memory) {
+        if !matches!(signal, signals::KICK | signals::INTERRUPT)
+            && (code <= libc::SI_USER || is_bad_memory)
+        {
             // It was sent by someone, or the machine is failing: the guest is not to blame.
             signals::crash(info, registers.rip);
         }
@@ -205,6 +209,7 @@ impl Vcpu {
         }
         match signal {
             signals::KICK => Trap::Kicked,
+            signals::INTERRUPT => Trap::Interrupted,
             libc::SIGSYS => syscall(info, registers),
             _ => PageFault::from_signal(info, context).map(Trap::Fault).unwrap_or_else(|| {
                 Trap::Exception(Exception {

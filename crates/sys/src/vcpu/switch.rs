@@ -18,7 +18,7 @@ use linux_raw_sys::prctl::{SYSCALL_DISPATCH_FILTER_ALLOW, SYSCALL_DISPATCH_FILTE
 
 use super::direct::OwnFrame;
 use crate::split::runners::Runner;
-use crate::{arch, signals};
+use crate::{arch, interrupt, signals};
 
 /// An alternate stack, with the state that the assembly needs at its far end.
 #[repr(C)]
@@ -87,6 +87,10 @@ global_asm!(
     "    ud2",
 
     "tessellate_on_signal:",
+    "    cmp edi, {interrupt}",
+    "    jne 6f",
+    "    mov dword ptr [rip + {raised}], 1",
+    "6:",
     "    test dword ptr [rdx + {stack_flags}], {armed}",
     "    jz {on_host_signal}",
     "    mov rbx, [rdx + {stack_base}]",
@@ -110,13 +114,17 @@ global_asm!(
     "    .endr",
     "    ret",
     // The runtime was serving a direct call.
-    "5:  cmp edi, {kick}",
+    "5:  cmp edi, {interrupt}",
+    "    je 7f",
+    "    cmp edi, {kick}",
     "    jne {on_host_signal}",
-    "    lea rax, [rip + tessellate_owed_kick]",
+    "7:  lea rax, [rip + tessellate_owed_kick]",
     "    mov [rbx + {way_out}], rax",
     "    ret",
 
     kick = const signals::KICK,
+    interrupt = const signals::INTERRUPT,
+    raised = sym interrupt::RAISED,
     way_out = const offset_of!(Switch, way_out),
     host_rsp = const offset_of!(Switch, host_rsp),
     host_fs = const offset_of!(Switch, host_fs),

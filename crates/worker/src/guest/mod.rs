@@ -165,7 +165,7 @@ impl Guest {
                 self.check_lease();
                 Flow::Resume
             }
-            Trap::Stepped => Flow::Resume,
+            Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
                 self.profile.iter_mut().for_each(|it| it.sample_fault(&thread.registers));
                 match self.faults.on_fault(&thread.registers, fault) {
