@@ -10,6 +10,7 @@ mod heat;
 mod holding;
 mod huge;
 pub mod placement;
+pub mod scheduler;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};

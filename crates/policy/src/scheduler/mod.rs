@@ -1,0 +1,234 @@
+//! Which of a node's threads have its cores.
+//!
+//! No more threads run than there are cores, so that each keeps its cache for a long time slice.
+//! Those that wait are in two queues:
+//!
+//! - A thread whose page has come goes first, since other nodes may be waiting for that page.
+//! - The rest are ordered by *virtual runtime*, as in Linux's CFS. It grows while a thread runs, and
+//!   stays within a slice or two of the least, so that neither sleeping nor running is saved up.
+//!
+//! A thread is never stopped here: it is named as a victim, and then calls [`Scheduler::preempt`].
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessellate_types::JobTime;
+
+/// Refilling a core's caches takes up to a millisecond.
+const SLICE: Duration = Duration::from_millis(20);
+/// A switch costs about 10 us, and a thread must get past the instruction that it missed on.
+const SHORTEST_RUN: Duration = Duration::from_micros(100);
+
+/// Why a thread wants a core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wake {
+    /// Another node has answered it.
+    Reply,
+    /// The program or the runtime has woken it.
+    Signal,
+    /// It is new here.
+    Start,
+}
+
+/// What the scheduler knows of a thread that is neither running nor queued.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct History {
+    runtime: Duration,
+    pub last_core: usize,
+}
+
+/// A thread has been given a core.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Grant<T> {
+    pub thread: T,
+    pub core: usize,
+    /// Whether it last ran on another.
+    pub has_moved: bool,
+}
+
+/// What to do for the threads that wait.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Review<T> {
+    /// Have this thread give way, and review again.
+    Preempt(T),
+    Again(JobTime),
+    Nothing,
+}
+
+struct Running<T> {
+    thread: T,
+    /// As it was at `since`.
+    runtime: Duration,
+    since: JobTime,
+    is_victim: bool,
+}
+
+impl<T> Running<T> {
+    fn runtime_at(&self, now: JobTime) -> Duration {
+        self.runtime + now.since(self.since)
+    }
+}
+
+pub struct Scheduler<T> {
+    cores: Vec<Option<Running<T>>>,
+    replied: VecDeque<(T, History)>,
+    /// By virtual runtime, and then in order of arrival. Each with its last core.
+    fair: BTreeMap<(Duration, u64), (T, usize)>,
+    arrivals: u64,
+    /// The least virtual runtime of any thread that wants a core. It never falls.
+    floor: Duration,
+    /// When the fair queue last had a turn, or was empty.
+    fair_turn: JobTime,
+}
+
+impl<T: Clone + PartialEq> Scheduler<T> {
+    pub fn new(cores: usize) -> Scheduler<T> {
+        Scheduler {
+            cores: (0..cores).map(|_| None).collect(),
+            replied: VecDeque::new(),
+            fair: BTreeMap::new(),
+            arrivals: 0,
+            // So that a sleeper can be a slice behind it.
+            floor: SLICE,
+            fair_turn: JobTime(0),
+        }
+    }
+
+    /// For each core, whether a thread has it.
+    pub fn taken(&self) -> impl Iterator<Item = bool> {
+        self.cores.iter().map(Option::is_some)
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.replied.len() + self.fair.len()
+    }
+
+    /// Gives the thread a core, or else queues it.
+    pub fn request(
+        &mut self,
+        thread: T,
+        past: History,
+        why: Wake,
+        now: JobTime,
+    ) -> Option<Grant<T>> {
+        self.raise_floor(now);
+        let least = if why == Wake::Start { self.floor } else { self.floor - SLICE };
+        let past = History { runtime: past.runtime.max(least), ..past };
+        let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
+        match choices.find(|&core| self.cores[core].is_none()) {
+            Some(core) => return Some(self.seat(thread, past, core, now)),
+            None if why == Wake::Reply => self.replied.push_back((thread, past)),
+            None => self.enqueue(thread, past, now),
+        }
+        None
+    }
+
+    /// The thread, which is running, stops. `found_on` is the core that the host really had it on.
+    pub fn release(
+        &mut self,
+        thread: &T,
+        found_on: Option<usize>,
+        now: JobTime,
+    ) -> (History, Option<Grant<T>>) {
+        self.raise_floor(now);
+        let is_it =
+            |core: &Option<Running<T>>| core.as_ref().is_some_and(|it| it.thread == *thread);
+        let given = self.cores.iter().position(is_it).expect("only a running thread stops");
+        let core = found_on.unwrap_or(given);
+        self.cores.swap(given, core);
+        let ran = self.cores[core].take().expect("it was just found");
+        let runtime = ran.runtime_at(now).min(self.floor + 2 * SLICE);
+        let next = self.next(now).map(|(thread, past)| self.seat(thread, past, core, now));
+        (History { runtime, last_core: core }, next)
+    }
+
+    /// The thread lets another run, if any is waiting. One that is `idle` goes behind them all.
+    pub fn preempt(
+        &mut self,
+        thread: &T,
+        found_on: Option<usize>,
+        idle: bool,
+        now: JobTime,
+    ) -> Option<Grant<T>> {
+        if self.waiting() == 0 {
+            let running = self.cores.iter_mut().flatten();
+            running.filter(|it| it.thread == *thread).for_each(|it| it.is_victim = false);
+            return None;
+        }
+        let (mut past, next) = self.release(thread, found_on, now);
+        if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
+            past.runtime = past.runtime.max(last);
+        }
+        self.enqueue(thread.clone(), past, now);
+        next
+    }
+
+    /// If the thread is queued, moves it to the front: it has a signal, or must stop or move.
+    pub fn hurry(&mut self, thread: &T) {
+        let found = self.fair.extract_if(.., |_, (queued, _)| queued == thread).next();
+        if let Some(((runtime, _), (thread, last_core))) = found {
+            self.replied.push_back((thread, History { runtime, last_core }));
+        }
+    }
+
+    /// `near` is the caller's core, whose thread is the cheapest to stop.
+    pub fn review(&mut self, near: Option<usize>, now: JobTime) -> Review<T> {
+        let victims = self.cores.iter().flatten().filter(|it| it.is_victim).count();
+        let replied = self.replied.iter().map(|_| None);
+        let fair = self.fair.keys().map(|&(runtime, _)| Some(runtime));
+        let Some(rival) = replied.chain(fair).nth(victims) else { return Review::Nothing };
+
+        let due = |it: &Running<T>| {
+            let lead =
+                rival.map_or(Duration::ZERO, |rival| (rival + SLICE).saturating_sub(it.runtime));
+            it.since + lead.max(SHORTEST_RUN)
+        };
+        let running = self.cores.iter_mut().enumerate();
+        let candidates = running.filter_map(|(core, it)| Some((core, it.as_mut()?)));
+        let best = (candidates.filter(|(_, it)| !it.is_victim))
+            .min_by_key(|(core, it)| (due(it).max(now), near != Some(*core), it.since));
+        match best {
+            Some((_, it)) if due(it) > now => Review::Again(due(it)),
+            Some((_, it)) => {
+                it.is_victim = true;
+                Review::Preempt(it.thread.clone())
+            }
+            None => Review::Nothing,
+        }
+    }
+
+    fn next(&mut self, now: JobTime) -> Option<(T, History)> {
+        // Or a stream of replies could starve the thread that they are all waiting for.
+        let is_starving = !self.fair.is_empty() && now.since(self.fair_turn) >= SLICE;
+        if !is_starving && !self.replied.is_empty() {
+            return self.replied.pop_front();
+        }
+        self.fair_turn = now;
+        let ((runtime, _), (thread, last_core)) = self.fair.pop_first()?;
+        Some((thread, History { runtime, last_core }))
+    }
+
+    fn enqueue(&mut self, thread: T, past: History, now: JobTime) {
+        if self.fair.is_empty() {
+            self.fair_turn = now;
+        }
+        self.arrivals += 1;
+        self.fair.insert((past.runtime, self.arrivals), (thread, past.last_core));
+    }
+
+    fn seat(&mut self, thread: T, past: History, core: usize, since: JobTime) -> Grant<T> {
+        let running =
+            Running { thread: thread.clone(), runtime: past.runtime, since, is_victim: false };
+        self.cores[core] = Some(running);
+        Grant { thread, core, has_moved: core != past.last_core }
+    }
+
+    fn raise_floor(&mut self, now: JobTime) {
+        let running = self.cores.iter().flatten().map(|it| it.runtime_at(now));
+        let least = running.chain(self.fair.keys().next().map(|&(runtime, _)| runtime)).min();
+        self.floor = self.floor.max(least.unwrap_or_default());
+    }
+}

@@ -1,0 +1,89 @@
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+fn at(time: Duration) -> JobTime {
+    JobTime(0) + time
+}
+
+fn started(cores: usize, threads: usize) -> Scheduler<usize> {
+    let mut scheduler = Scheduler::new(cores);
+    for thread in 0..threads {
+        let grant = scheduler.request(thread, History::default(), Wake::Start, JobTime(0));
+        assert_eq!(grant.is_some(), thread < cores);
+    }
+    scheduler
+}
+
+#[test]
+fn computing_threads_share_the_cores_evenly_in_long_slices() {
+    let (mut scheduler, mut now) = (started(4, 10), JobTime(0));
+    let (mut used, mut switches) = ([Duration::ZERO; 10], 0);
+    while now < at(10_000 * MS) {
+        match scheduler.review(None, now) {
+            Review::Preempt(thread) => {
+                scheduler.preempt(&thread, None, false, now).unwrap();
+                switches += 1;
+            }
+            Review::Again(then) => {
+                scheduler.cores.iter().flatten().for_each(|it| used[it.thread] += then.since(now));
+                now = then;
+            }
+            Review::Nothing => panic!("six threads are waiting"),
+        }
+    }
+    assert!(used.iter().all(|used| used.abs_diff(4000 * MS) <= 2 * SLICE), "{used:?}");
+    assert!(switches <= 4 * 500 + 4, "{switches}");
+}
+
+#[test]
+fn a_reply_takes_the_nearest_core_ahead_of_all_that_wait() {
+    let mut scheduler = started(2, 5);
+    assert_eq!(scheduler.request(9, History::default(), Wake::Reply, at(MS)), None);
+    assert_eq!(scheduler.review(Some(1), at(MS)), Review::Preempt(1));
+    assert_eq!(scheduler.review(Some(1), at(MS)), Review::Again(at(SLICE)));
+    assert_eq!(scheduler.preempt(&1, None, false, at(MS)).unwrap().thread, 9);
+}
+
+#[test]
+fn a_thread_that_has_slept_does_not_wait_for_a_slice_to_end() {
+    let mut scheduler = started(1, 1);
+    scheduler.request(9, History::default(), Wake::Signal, at(MS));
+    assert_eq!(scheduler.review(None, at(MS)), Review::Preempt(0));
+}
+
+#[test]
+fn a_thread_that_has_just_got_its_core_gets_to_run() {
+    let mut scheduler = started(1, 1);
+    scheduler.request(9, History::default(), Wake::Reply, JobTime(1));
+    assert_eq!(scheduler.review(None, JobTime(1)), Review::Again(at(SHORTEST_RUN)));
+}
+
+#[test]
+fn replies_cannot_starve_the_rest() {
+    let (mut scheduler, mut running) = (started(1, 2), 0);
+    scheduler.request(2, History::default(), Wake::Reply, JobTime(0));
+    let turns = (1..).map(|turn| at(turn * MS)).take_while(|&now| now <= at(SLICE));
+    for now in turns {
+        let (past, next) = scheduler.release(&running, None, now);
+        scheduler.request(running, past, Wake::Reply, now);
+        running = next.unwrap().thread;
+    }
+    assert_eq!(running, 1);
+}
+
+#[test]
+fn a_spinning_thread_goes_behind_all_that_wait_and_a_signalled_one_ahead() {
+    let mut scheduler = started(1, 4);
+    scheduler.hurry(&3);
+    let next = |running: &usize| Some(scheduler.preempt(running, None, true, JobTime(1))?.thread);
+    assert_eq!(Vec::from_iter(std::iter::successors(Some(0), next).take(5)), [0, 3, 1, 2, 0]);
+}
+
+#[test]
+fn the_core_that_is_handed_on_is_the_one_that_the_host_frees() {
+    let mut scheduler = started(2, 3);
+    let (_, next) = scheduler.release(&0, Some(1), at(MS));
+    assert_eq!(next, Some(Grant { thread: 2, core: 1, has_moved: true }));
+    assert_eq!(scheduler.release(&1, None, at(MS)).0.last_core, 0);
+}
