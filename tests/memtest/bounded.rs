@@ -87,13 +87,8 @@ fn cluster_with_no_tree_and_no_suppliers() {
 }
 
 #[test]
-fn cluster_so_crowded_that_couriers_send() {
+fn cluster_so_crowded_that_threads_queue_for_cores() {
     passes_on_cluster("--nodes 2 --cores-per-node 1 --placement spread");
-}
-
-#[test]
-fn cluster_with_no_batches_and_no_porters() {
-    passes_on_cluster("--nodes 4 --placement spread --no-batching --no-porters");
 }
 
 #[test]

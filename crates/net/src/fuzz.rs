@@ -84,7 +84,9 @@ fn receive(inbox: &mut Inbox, tally: &Tally, stream: &[u8], read_size: usize) ->
         let _ = bytes.chunks(read_size).try_for_each(|piece| {
             (&*near).write_all(piece).unwrap();
             while far.peek(&mut [0; 256]).unwrap() < piece.len() {}
-            inbox.read(tally, &mut spare, |_, _, bytes| messages.push(decode(bytes).unwrap()))
+            inbox
+                .read(tally, &mut spare, |_, _, bytes| messages.push(decode(bytes).unwrap()))
+                .map(drop)
         });
         messages
     })

@@ -20,7 +20,7 @@ pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
     Batch, Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership,
-    Mesh, Seat, SlowLink, Switchboard, monotonic_now,
+    Mesh, Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};

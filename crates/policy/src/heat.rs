@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_types::{Access, EXTENT_PAGES, JobTime, PageSet};
 
-use crate::{Bouncing, Visit};
+use crate::Visit;
 
 /// A page counts as in use for this long after a fault in its extent.
 const WARM: Duration = Duration::from_millis(2);
@@ -13,9 +13,6 @@ const TOO_SOON: Duration = Duration::from_millis(20);
 const BACK_OFF: Duration = Duration::from_millis(250);
 /// Faults this many pages apart may belong to one object.
 const ADJACENT: u32 = 4;
-/// A prime, because an extent's words share the count: if two are woken in turn, an even number
-/// would give every fair wake to the same one.
-const FAVOURS_IN_A_ROW: u8 = 127;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Heat {
@@ -27,8 +24,9 @@ pub struct Heat {
     written: PageSet,
     /// When another node last took any but the bouncing page.
     disturbed_at: Option<JobTime>,
-    favours: u8,
-    bouncing: Bouncing,
+    /// The last page to be taken on its own, and the last to be so twice in a row.
+    bouncing: PageSet,
+    hot: PageSet,
     /// Given up to another node's guess, at `lent_at`.
     lent: PageSet,
     lent_at: JobTime,
@@ -36,8 +34,7 @@ pub struct Heat {
 }
 
 impl Heat {
-    pub fn on_fault(&mut self, pages: PageSet, access: Access, is_spinning: bool, now: JobTime) {
-        self.bouncing.on_fault(pages, is_spinning, now);
+    pub fn on_fault(&mut self, pages: PageSet, access: Access, now: JobTime) {
         self.warm = self.warm(now) | pages;
         self.last_fault = now;
         self.demanded |= pages;
@@ -52,24 +49,15 @@ impl Heat {
     /// Another node has taken these pages, or the right to write them.
     pub fn on_taken(&mut self, pages: PageSet, now: JobTime) {
         // One page that keeps bouncing says nothing about its neighbours.
-        if pages == self.bouncing.page() {
-            self.demanded -= pages;
+        if pages == self.bouncing {
+            (self.demanded, self.hot) = (self.demanded - pages, pages);
         } else {
             (self.demanded, self.disturbed_at) = (PageSet::EMPTY, Some(now));
         }
         self.written &= self.demanded;
-        self.bouncing.on_taken(pages, now);
-    }
-
-    /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
-    /// they cannot starve.
-    pub fn may_favour_neighbours(&mut self) -> bool {
-        self.favours = (self.favours + 1) % FAVOURS_IN_A_ROW;
-        self.favours != 0
-    }
-
-    pub fn bouncing(&self) -> Bouncing {
-        self.bouncing
+        if pages.count() == 1 {
+            self.bouncing = pages;
+        }
     }
 
     /// The neighbours to fetch with a page. Each undisturbed fault after the second doubles them,
@@ -80,7 +68,7 @@ impl Heat {
         let doublings = faults.saturating_sub(2);
         let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
         let start = slot / size * size;
-        PageSet::run(start..start + size) - self.bouncing.page()
+        PageSet::run(start..start + size) - self.bouncing
     }
 
     /// What an access that is about to fault says about its instruction.
@@ -88,7 +76,7 @@ impl Heat {
         let near =
             PageSet::run(slot.saturating_sub(ADJACENT)..EXTENT_PAGES.min(slot + ADJACENT + 1));
         let earlier = self.earlier(access);
-        if self.bouncing.hot_page().contains(slot) {
+        if self.hot.contains(slot) {
             Visit::Inconclusive
         } else if self.disturbed_at.is_some_and(|at| now.since(at) < BACK_OFF) {
             Visit::Disturbed
@@ -106,7 +94,7 @@ impl Heat {
         if now.since(self.lent_at) > BACK_OFF {
             self.regretted = PageSet::EMPTY;
         }
-        let kept = wanted & (self.warm(now) | self.regretted | self.bouncing.hot_page());
+        let kept = wanted & (self.warm(now) | self.regretted | self.hot);
         if kept != wanted {
             (self.lent, self.lent_at) = (wanted - kept, now);
         }
@@ -132,25 +120,13 @@ impl Heat {
 mod tests {
     use super::*;
 
-    #[test]
-    fn each_of_several_words_that_are_woken_in_turn_gets_fair_wakes() {
-        for words in 1..=16 {
-            let mut heat = Heat::default();
-            let mut was_fair = vec![false; words];
-            for word in (0..words).cycle().take(words * usize::from(FAVOURS_IN_A_ROW)) {
-                was_fair[word] |= !heat.may_favour_neighbours();
-            }
-            assert!(!was_fair.contains(&false), "one of {words} words would starve its waiters");
-        }
-    }
-
     /// Touches every page in a scattered order, and counts the faults.
     fn faults_to_read_all(mut disturb: impl FnMut(&mut Heat, u32)) -> u32 {
         let (mut heat, mut held, mut faults) = (Heat::default(), PageSet::EMPTY, 0);
         for slot in (0..EXTENT_PAGES).map(|n| n * 37 % EXTENT_PAGES) {
             if !held.contains(slot) {
                 held |= heat.neighbours(slot, Access::Read);
-                heat.on_fault(PageSet::single(slot), Access::Read, false, JobTime(0));
+                heat.on_fault(PageSet::single(slot), Access::Read, JobTime(0));
                 disturb(&mut heat, slot);
                 faults += 1;
             }
@@ -173,7 +149,7 @@ mod tests {
         let (mut heat, run) = (Heat::default(), PageSet::run(8..16));
         let at = |ms| JobTime(0) + Duration::from_millis(ms);
         assert_eq!(heat.withhold(run, at(1000)), PageSet::EMPTY);
-        heat.on_fault(PageSet::single(9), Access::Read, false, at(1001));
+        heat.on_fault(PageSet::single(9), Access::Read, at(1001));
         assert_eq!(heat.withhold(run, at(1100)), run);
         assert_eq!(heat.withhold(run, at(2000)), PageSet::EMPTY);
     }

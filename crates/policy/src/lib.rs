@@ -4,10 +4,10 @@
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
 //! and are simulated with random ones.
 
+pub mod contention;
 mod eviction;
 mod fetching;
 mod heat;
-mod holding;
 mod huge;
 pub mod placement;
 pub mod scheduler;
@@ -15,5 +15,4 @@ pub mod scheduler;
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
 pub use heat::Heat;
-pub use holding::{Bouncing, LONGEST_VISIT, Latency, SHORTEST_HOLD, locks};
 pub use huge::HugeSpeculation;

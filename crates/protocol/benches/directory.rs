@@ -3,9 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Body, Goal, Host, Message, NoRoom, Outcome, Shard};
-use tessellate_protocol::futex::Answer;
+use tessellate_protocol::coherence::{Action, Body, Goal, Host, Message, NoRoom, Shard};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, PageSet};
 
 const ROUNDS: usize = 50;
@@ -16,9 +14,9 @@ struct Post(VecDeque<(NodeId, NodeId, Message<()>)>, NodeId);
 #[rustfmt::skip]
 impl Host for Post {
     type Content = ();
-    fn send(&mut self, to: NodeId, message: Message<()>) { self.0.push_back((self.1, to, message)) }
-    fn resolve(&mut self, _: Ticket, _: Outcome) {}
-    fn answer(&mut self, _: Ticket, _: Answer) {}
+    fn act(&mut self, action: Action<()>) {
+        if let Action::Send(to, message) = action { self.0.push_back((self.1, to, message)) }
+    }
     fn reserve(&mut self, _: u32, most: u32) -> Result<u32, NoRoom> { Ok(most) }
     fn unreserve(&mut self, _: u32) {}
     fn install(&mut self, _: Extent, _: PageSet, _: &(), _: Access) {}
@@ -29,6 +27,7 @@ impl Host for Post {
     fn load(&mut self, _: Addr) -> u32 { 0 }
     fn preserve(&mut self, _: Extent, _: PageSet) {}
     fn withhold(&mut self, _: Extent, _: PageSet) -> PageSet { PageSet::EMPTY }
+    fn hold(&mut self, _: Extent, _: PageSet, _: Goal) -> Duration { Duration::ZERO }
 }
 
 /// These nodes ask all at once. Returns the home's time for each of them.

@@ -11,21 +11,6 @@ pub struct Shortcuts {
     /// Keep all memory in 4 KiB frames
     #[arg(long = "no-huge-pages", action = SetFalse, hide = true)]
     pub huge_pages: bool,
-    /// Never use idle cores to wait for messages, which is faster but costs CPU time
-    #[arg(long = "no-polling", action = SetFalse)]
-    pub polling: bool,
-    /// Send each message by itself, from the thread that made it
-    #[arg(long = "no-batching", action = SetFalse)]
-    pub batching: bool,
-    /// Copy long runs of pages on the threads that receive
-    #[arg(long = "no-porters", action = SetFalse)]
-    pub porters: bool,
-    /// Let a mutex's page leave in the middle of a critical section
-    #[arg(long = "no-lock-holds", action = SetFalse)]
-    pub lock_holds: bool,
-    /// Wake a hot mutex's waiters strictly one at a time
-    #[arg(long = "no-wake-all", action = SetFalse)]
-    pub wake_all: bool,
     /// Leave glibc's code as it is, so that each of its system calls is a signal
     #[arg(long = "no-direct-calls", action = SetFalse, hide = true)]
     pub direct_calls: bool,
@@ -47,9 +32,6 @@ pub struct Shortcuts {
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse, hide = true)]
     pub file_loans: bool,
-    /// Give up every page as soon as its thread has run, however often it comes back
-    #[arg(long = "no-long-holds", action = SetFalse)]
-    pub long_holds: bool,
     /// Leave the program's table of library calls beside its global variables
     #[arg(long = "no-jump-slot-move", action = SetFalse)]
     pub jump_slot_move: bool,

@@ -28,9 +28,7 @@ impl Discarder {
             for &extent in batch {
                 let pages = pages_of(extent);
                 let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
-                let mut shard = self.memory.shard(extent);
-                shard.holds().cut_holds_short(extent, pages);
-                shard.step(extent, |shard, host| shard.acquire(host, ticket, need));
+                self.memory.step(extent, |shard, host| shard.acquire(host, ticket, need));
             }
             for _ in batch {
                 unpack!(mailbox.wait(), Mail::Pages(Outcome::Discarded) => ());

@@ -1,19 +1,21 @@
 //! Where every message is handled. Nothing here waits.
 
-use std::process;
 use std::sync::OnceLock;
+use std::{io, process};
 
 use serde::de::DeserializeOwned;
-use tessellate_net::{Handler, Lane, Loss};
+use tessellate_net::{Lane, Loss, Mesh, Receiver};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
+use tessellate_sys::interrupt;
 use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
+use crate::cores::{Poller, Service};
 use crate::eviction::adopt;
 use crate::link::Queries;
 use crate::mailbox::Mail;
-use crate::memory::errands;
+use crate::memory::{Actions, Memory};
 use crate::messages::{Peer, PeerReply, Question, Search};
 use crate::node::{Node, Surroundings};
 
@@ -21,18 +23,64 @@ pub struct Inbox {
     pub surroundings: Surroundings,
     /// Set by the plan. No peer sends anything until every node has said that it is ready.
     pub node: OnceLock<&'static Node>,
+    receiver: Receiver,
 }
 
-impl Handler for Inbox {
-    fn on_message(&self, from: NodeId, bytes: &[u8]) {
-        if from != NodeId::LAUNCHER {
-            return match decode(from, bytes) {
-                Peer::Down(orders) => self.on_orders(orders),
-                Peer::Up(news) => self.surroundings.relay.on_child(news),
-                message => on_peer(self.node(), from, message),
-            };
+impl Service for Inbox {
+    fn poll(&self, caller: Poller, alarm_rang: bool) -> bool {
+        let Some(node) = self.node.get() else { return self.receive(None) };
+        let found = node.memory.with_actions(|actions| {
+            alarm_rang.then(|| node.memory.on_alarm(actions));
+            self.receive(Some(actions))
+        });
+        self.do_bulk_work(node.memory, caller) || found
+    }
+}
+
+impl Inbox {
+    pub fn start(surroundings: Surroundings) -> io::Result<Inbox> {
+        let mesh = surroundings.mesh.clone();
+        let receiver =
+            surroundings.mesh.start_interrupting(move |peer, loss| on_lost(&mesh, peer, loss))?;
+        Ok(Inbox { surroundings, node: OnceLock::new(), receiver })
+    }
+
+    /// What follows from coherence messages is added to `actions`, and so sent in one batch.
+    fn receive(&self, mut actions: Option<&mut Actions>) -> bool {
+        let polled = self.receiver.poll(&mut |from, bytes| match from {
+            NodeId::LAUNCHER => self.on_launcher(bytes),
+            _ => match (decode(from, bytes), &mut actions) {
+                (Peer::Down(orders), _) => self.on_orders(orders),
+                (Peer::Up(news), _) => self.surroundings.relay.on_child(news),
+                (Peer::Coherence(it), Some(actions)) => {
+                    self.node().memory.on_message(actions, from, it)
+                }
+                (message, _) => on_peer(self.node(), from, message),
+            },
+        });
+        self.receiver.next_due().inspect(|&time| self.surroundings.cores.set_alarm(time));
+        if polled.left_work {
+            interrupt::raise();
         }
-        match decode(from, bytes) {
+        polled.found_work
+    }
+
+    /// One extent's worth at most, so that the next misses need not wait for more.
+    fn do_bulk_work(&self, memory: &'static Memory, caller: Poller) -> bool {
+        let cores = self.surroundings.cores;
+        if !memory.bulk.has_work() || caller == Poller::Busy && cores.wake_idle_core() {
+            return false;
+        }
+        let Some((from, message)) = memory.bulk.take() else { return false };
+        if memory.bulk.has_work() {
+            cores.ask_for_help();
+        }
+        memory.with_actions(|actions| memory.handle(actions, from, message));
+        true
+    }
+
+    fn on_launcher(&self, bytes: &[u8]) {
+        match decode(NodeId::LAUNCHER, bytes) {
             ToWorker::Tree(orders) => self.on_orders(orders),
             ToWorker::Launch(program) => self.node().hosts.launch(program),
             ToWorker::Reply(call, reply) => {
@@ -42,7 +90,7 @@ impl Handler for Inbox {
             ToWorker::Packed { packing, bytes, len } => {
                 self.node().stats.input_bytes_saved.add((len - bytes.len()) as u32);
                 let bytes = tessellate_net::unpack(packing, bytes, len);
-                self.on_message(from, &bytes.expect("the same build packed it"));
+                self.on_launcher(&bytes.expect("the same build packed it"));
             }
             ToWorker::Poke(tid) => self.node().threads.poke(tid),
             ToWorker::Migrate(_, to) if to == self.node().link.id => {}
@@ -54,26 +102,6 @@ impl Handler for Inbox {
         }
     }
 
-    fn on_lull(&self) {
-        self.node.get().inspect(|node| errands::on_lull(node.memory));
-    }
-
-    fn on_lost(&self, peer: NodeId, loss: Loss) {
-        if peer == NodeId::LAUNCHER && loss.is_known_dead() {
-            // The job is over. If the launcher is only out of reach, our daemon decides.
-            process::exit(0);
-        }
-        if peer != NodeId::LAUNCHER {
-            self.surroundings.mesh.send(
-                NodeId::LAUNCHER,
-                Lane::Urgent,
-                &ToLauncher::Lost(peer, loss),
-            );
-        }
-    }
-}
-
-impl Inbox {
     fn on_orders(&self, orders: Down) {
         self.surroundings.relay.pass_down(orders).into_iter().for_each(|order| self.obey(order));
     }
@@ -110,6 +138,16 @@ impl Inbox {
     }
 }
 
+fn on_lost(mesh: &Mesh, peer: NodeId, loss: Loss) {
+    if peer == NodeId::LAUNCHER && loss.is_known_dead() {
+        // The job is over. If the launcher is only out of reach, our daemon decides.
+        process::exit(0);
+    }
+    if peer != NodeId::LAUNCHER {
+        mesh.send(NodeId::LAUNCHER, Lane::Urgent, &ToLauncher::Lost(peer, loss));
+    }
+}
+
 /// Senders are authenticated and run this same build, so garbage is a bug of ours.
 fn decode<T: DeserializeOwned>(from: NodeId, bytes: &[u8]) -> T {
     tessellate_net::decode(bytes).unwrap_or_else(|error| panic!("from {from}: {error}"))
@@ -118,7 +156,9 @@ fn decode<T: DeserializeOwned>(from: NodeId, bytes: &[u8]) -> T {
 fn on_peer(node: &Node, from: NodeId, message: Peer) {
     let Node { link, mappings, threads, .. } = node;
     match message {
-        Peer::Coherence(message) => node.coherence.on_coherence(from, message),
+        Peer::Coherence(message) => {
+            node.memory.with_actions(|actions| node.memory.on_message(actions, from, message))
+        }
         Peer::Down(_) | Peer::Up(_) => unreachable!("the inbox keeps these"),
 
         Peer::Mapping(asker, request) => {

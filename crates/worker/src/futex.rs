@@ -2,25 +2,17 @@
 
 use tessellate_figures::Doing;
 use tessellate_linux::{Errno, Interrupted, WaitEnd};
-use tessellate_policy::locks::CONTENDED;
+use tessellate_policy::contention::CONTENDED;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Addr, JobTime, Tid};
+use tessellate_types::{Access, Addr, JobTime, Tid};
 
 use crate::faults::Faults;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::memory::Memory;
 use crate::messages::unpack;
-
-/// What came of one wake.
-struct Wake {
-    woken: u32,
-    /// Those of them that are on this node.
-    woken_here: u64,
-    is_of_hot_lock: bool,
-}
 
 /// One thread's futex calls.
 pub struct Futexes<'a> {
@@ -40,13 +32,11 @@ impl Futexes<'_> {
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
         self.faults.check_readable(word)?;
-        self.faults.grips.watch_lock(word, expected);
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
             self.send_futex(ticket, word, Op::Wait { expected, bitset });
             drop(pins);
-            self.faults.let_go();
             let doing = if expected == CONTENDED { Doing::Lock } else { Doing::Threads };
             let shown = self.mailbox.status.show(doing, word);
             let span =
@@ -54,10 +44,7 @@ impl Futexes<'_> {
             let outcome = self.sleep_in_queue(ticket, deadline);
             drop((shown, span));
             match outcome {
-                (End::Woken, _) => {
-                    self.faults.grips.take_over(word);
-                    return Ok(WaitEnd::Woken);
-                }
+                (End::Woken, _) => return Ok(WaitEnd::Woken),
                 (End::Cancelled, why) => return Ok(why.expect("only a waiter cancels its wait")),
                 (End::Mismatch, _) => return Err(Errno::EAGAIN),
                 (End::Unpopulated, _) => pins = Some(self.faults.own(&[word])?),
@@ -101,50 +88,56 @@ impl Futexes<'_> {
 
     pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
         let _span = trace::span(|| Event::FutexWake { thread: self.tid, word });
-        let was_held_up = std::mem::take(&mut self.faults.grips.stalled_with_lock);
-        let wake = self.wake_some(word, count, bitset);
-        // A mutex wakes one waiter at a time. If they queued only because of a page, the page would
-        // leave long before the last had run, and they would then go one node for each trip of it.
-        let is_convoy = wake.is_of_hot_lock && (was_held_up || wake.woken_here == 0);
-        if is_convoy && wake.woken > 0 && self.link.plan.shortcuts.wake_all {
-            self.wake_some(word, u32::MAX, bitset);
-        }
-        wake.woken
-    }
-
-    fn wake_some(&self, word: Addr, count: u32, bitset: u32) -> Wake {
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
-        let (ticket, extent) = (self.mailbox.ticket(), word.page().extent());
-        let mut shard = self.memory.shard(extent);
-        let neighbours_first = self.faults.grips.may_favour_neighbours(&mut shard, extent);
-        let wake = Op::Wake { count, bitset, neighbours_first };
-        let is_of_hot_lock = count == 1 && self.faults.grips.releases_hot_lock(&mut shard, word);
-        let before = shard.wakes();
-        shard.step(extent, |shard, host| shard.futex(host, ticket, word, wake));
-        let woken_here = shard.wakes() - before;
-        self.faults.grips.hand_over(&mut shard, word, woken_here);
-        drop(shard);
-        let woken = unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken);
-        Wake { woken, woken_here, is_of_hot_lock }
+        let (memory, ticket) = (self.memory, self.mailbox.ticket());
+        let is_convoy = memory.with_actions(|actions| {
+            let mut shard = memory.shard(word.page().extent());
+            let neighbours_first = shard.contention().may_wake_locally();
+            let is_hot_mutex = count == 1 && shard.contention().on_wake(word, |it| memory.peek(it));
+            let wake = Op::Wake { count, bitset, neighbours_first };
+            shard.step(actions, |shard, host| shard.futex(host, ticket, word, wake));
+            if actions.wakes() > 0 {
+                shard.contention().on_resume(word.page(), Access::Write, self.link.now());
+            }
+            is_hot_mutex && actions.wakes() == 0
+        });
+        let woken = self.await_wake();
+        // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.
+        if is_convoy && woken > 0 {
+            let all = Op::Wake { count: u32::MAX, bitset, neighbours_first: false };
+            self.send_futex(self.mailbox.ticket(), word, all);
+            self.await_wake();
+        }
+        woken
+    }
+
+    fn await_wake(&self) -> u32 {
+        unpack!(self.mailbox.wait(), Mail::Futex(Answer::Woke(woken)) => woken)
     }
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.
     pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
         let _pins = self.faults.own(&[requeue.from, to])?;
         let (source, target) = (requeue.from.page().extent(), to.page().extent());
-        let (mut first, mut second) = self.memory.two_shards(source, target);
-
-        let begun = first.step(source, |shard, host| shard.begin_requeue(host, requeue));
-        let (woken, waiters) = begun.ok_or(Errno::EAGAIN)?;
-        let moved = waiters.len() as u32;
-        let second = second.as_mut().unwrap_or(&mut first);
-        second.step(target, |shard, host| shard.finish_requeue(host, to, waiters));
-        Ok(woken + moved)
+        self.memory.with_actions(|actions| {
+            let (mut first, mut second) = self.memory.two_shards(source, target);
+            let begun = first.step(actions, |shard, host| shard.begin_requeue(host, requeue));
+            let (woken, waiters) = begun.ok_or(Errno::EAGAIN)?;
+            let moved = waiters.len() as u32;
+            let second = second.as_mut().unwrap_or(&mut first);
+            second.step(actions, |shard, host| shard.finish_requeue(host, to, waiters));
+            Ok(woken + moved)
+        })
     }
 
     fn send_futex(&self, ticket: Ticket, word: Addr, op: Op) {
-        let extent = word.page().extent();
-        self.memory.shard(extent).step(extent, |shard, host| shard.futex(host, ticket, word, op));
+        self.memory.with_actions(|actions| {
+            let mut shard = self.memory.shard(word.page().extent());
+            if let Op::Wait { expected, .. } = op {
+                shard.contention().on_wait(word, expected, self.link.now());
+            }
+            shard.step(actions, |shard, host| shard.futex(host, ticket, word, op));
+        });
     }
 }

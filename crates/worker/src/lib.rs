@@ -3,7 +3,8 @@
 //! Each module uses only those that come before it here, and a test checks that.
 //!
 //! - [`messages`] are what workers say to each other. [`stats`] count what they did, and [`tracing`] records it.
-//! - The [`link`] sends them, and a thread waits for the answer, or for anything else, at its [`mailbox`].
+//! - [`cores`] decides which threads run, and has them handle messages.
+//! - The [`link`] sends those, and a thread waits for the answer, or for anything else, at its [`mailbox`].
 //! - The [`lease`] says whether guest code may run.
 //! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
 //!   [`eviction`], [`huge`] frames, and the guest's [`mappings`].
@@ -17,9 +18,11 @@
 //! Only guest threads, the evictor and loaders ever wait for another node. Whatever
 //! handles a message finishes without waiting.
 //!
-//! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table, mailboxes.
+//! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table,
+//! mailboxes, the scheduler.
 
 mod checkpoint;
+mod cores;
 mod directory;
 mod discard;
 mod dispatch;
@@ -46,7 +49,7 @@ mod threads;
 mod tracing;
 mod usage;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{panic, process, thread};
 
 use tessellate_net::{Handler, IoThreads, Loss, Mesh};
@@ -55,26 +58,21 @@ use tessellate_sys::{self as sys, Window};
 use tessellate_types::{NodeId, Usage};
 use tessellate_wire::{Answer, NodeReport, ToLauncher};
 
+use crate::cores::Cores;
 use crate::dispatch::Inbox;
 use crate::link::{LAST_WORDS, Relay, exit, fail};
-use crate::memory::errands;
-use crate::node::Surroundings;
+use crate::node::{Surroundings, forever};
 
-/// Takes part in a job until the launcher hangs up.
+/// Takes part in a job until the launcher hangs up. This must be the process's only thread.
 pub fn run(mesh: Mesh, store: Home) -> ! {
+    sys::interrupt::accept(false);
     report_panics(mesh.clone());
     let inbox = start(&mesh, store).unwrap_or_else(|reason| {
         // The way to the launcher may have to be opened first.
         let _ = mesh.start(Arc::new(Deaf), IoThreads::default());
         fail(&mesh, reason)
     });
-    let relay = &inbox.surroundings.relay;
-    relay.keep_beating(|| {
-        let Some(node) = inbox.node.get() else { return Usage::default() };
-        node.accounting.note_overhead();
-        relay.add_figures(node.sampler.take());
-        node.accounting.usage()
-    })
+    inbox.surroundings.cores.listen(inbox)
 }
 
 struct Deaf;
@@ -85,7 +83,7 @@ impl Handler for Deaf {
     fn on_lost(&self, _: NodeId, _: Loss) {}
 }
 
-fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
+fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
     sys::self_test()?;
     let window = Box::leak(Box::new(Window::reserve()?));
     window.split().obey_test_mode()?;
@@ -99,30 +97,31 @@ fn start(mesh: &Mesh, store: Home) -> Result<Arc<Inbox>, String> {
         cpu_model: sys::cpu::detect(),
     };
 
-    let io_threads = IoThreads {
-        urgent: cores.len().div_ceil(4).min(mesh.nodes().into()),
-        on_start: Arc::new(|_| {
-            sys::thread::mark_latency_critical();
-            errands::take_role(errands::Role::Receiver);
-        }),
-        linger: sys::idle::poll,
-    };
-    let inbox = Arc::new(Inbox {
-        surroundings: Surroundings {
-            mesh: mesh.clone(),
-            store,
-            window,
-            cores,
-            lease: Arc::default(),
-            relay: Arc::new(Relay::new(mesh.clone())),
-        },
-        node: OnceLock::new(),
-    });
-    if let Err(error) = mesh.start(inbox.clone(), io_threads) {
-        fail(mesh, format!("cannot listen: {error}"));
-    }
+    let cores =
+        forever(Cores::new(cores).map_err(|error| format!("cannot make a timer: {error}"))?);
+    let relay = Arc::new(Relay::new(mesh.clone()));
+    let surroundings =
+        Surroundings { mesh: mesh.clone(), store, window, cores, lease: Arc::default(), relay };
+    let inbox = Inbox::start(surroundings)
+        .unwrap_or_else(|error| fail(mesh, format!("cannot listen: {error}")));
+    let inbox = forever(inbox);
     inbox.surroundings.relay.answer(Answer::Hello(report));
+    if let Err(error) =
+        thread::Builder::new().name("heartbeat".into()).spawn(|| keep_beating(inbox))
+    {
+        fail(mesh, format!("cannot start a thread: {error}: raise `ulimit -u`"));
+    }
     Ok(inbox)
+}
+
+fn keep_beating(inbox: &Inbox) {
+    let relay = &inbox.surroundings.relay;
+    relay.keep_beating(|| {
+        let Some(node) = inbox.node.get() else { return Usage::default() };
+        node.accounting.note_overhead();
+        relay.add_figures(node.sampler.take());
+        node.accounting.usage()
+    })
 }
 
 /// A broken invariant ends the epoch, and the user hears why even if this node is far away.

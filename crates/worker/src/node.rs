@@ -9,6 +9,7 @@ use tessellate_sys::Window;
 use tessellate_types::NodeId;
 use tessellate_wire::{Plan, Step};
 
+use crate::cores::Cores;
 use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::eviction::evict;
@@ -18,7 +19,7 @@ use crate::lease::Lease;
 use crate::link::{Link, Queries, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
-use crate::memory::{Memory, Porters, Postponed, end_holds, errands};
+use crate::memory::Memory;
 use crate::messages::Peer;
 use crate::origin::{Lines, Loans, Origin};
 use crate::placement::Placer;
@@ -35,7 +36,7 @@ pub struct Surroundings {
     pub mesh: Mesh,
     pub store: Home,
     pub window: &'static Window,
-    pub cores: Vec<usize>,
+    pub cores: &'static Cores,
     pub lease: Arc<Lease>,
     pub relay: Arc<Relay>,
 }
@@ -47,7 +48,6 @@ pub struct Node {
     pub queries: &'static Queries,
     pub mailboxes: &'static Mailboxes,
     pub memory: &'static Memory,
-    pub coherence: &'static Postponed,
     pub directory: &'static Directory,
     pub mappings: &'static Mappings,
     pub threads: &'static ThreadTable,
@@ -60,7 +60,7 @@ pub struct Node {
     pub checkpoint_steps: Sender<Step>,
 }
 
-fn forever<T>(part: T) -> &'static T {
+pub fn forever<T>(part: T) -> &'static T {
     Box::leak(Box::new(part))
 }
 
@@ -78,7 +78,6 @@ impl Node {
         let queries = forever(Queries::new(link));
         let mailboxes = forever(Mailboxes::new(link));
         let memory = forever(Memory::new(link, mailboxes, stats, window));
-        let coherence = forever(Postponed::new(link, stats, Porters::start(memory)));
         let directory = forever(Directory::new(link, memory));
         let discarder = forever(Discarder { link, queries, memory, directory });
         let huge = forever(HugeFrames::new(link, memory, directory, stats));
@@ -123,7 +122,6 @@ impl Node {
             queries,
             mailboxes,
             memory,
-            coherence,
             directory,
             mappings,
             threads,
@@ -138,8 +136,6 @@ impl Node {
         link.loop_back(move |message| on_peer(node, link.id, message));
 
         link.plan.is_traced.then(|| link.spawn("trace", tracing::start(&link.mesh)));
-        link.spawn("courier", || errands::carry(memory));
-        link.spawn("holds", || end_holds(memory));
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         link.spawn("placement", || placement::watch(placer, directory, sampler));
@@ -154,9 +150,5 @@ fn prepare_host(link: &Link) {
     if let Err(error) = tessellate_sys::vdso::open_gate(offset_ns, realtime) {
         link.fail(format!("cannot map the program's clock: {error}"));
     }
-    if link.plan.shortcuts.polling
-        && let Err(error) = tessellate_sys::idle::allow_polling()
-    {
-        link.fail(format!("cannot watch for idle cores: {error}"));
-    }
+    link.cores.limit(link.plan.capacities[link.id.index()].cores as usize);
 }

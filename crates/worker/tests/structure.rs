@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each may use only those before it.
-const LAYERS: &str = "messages stats tracing link mailbox lease memory directory discard eviction \
+const LAYERS: &str = "messages stats tracing cores link mailbox lease memory directory discard eviction \
     huge mappings threads usage origin sampler placement prefetch faults futex guest checkpoint \
     node dispatch fuzz lib";
 

@@ -22,6 +22,7 @@ pub enum Mark {
     OwnerWithheld,
     SharerWithheld,
     RecallHeldUpByPin,
+    RecallHeldByPolicy,
     RecallOfDroppedCopy,
     RecallRelayed,
     RecallRelayedTwice,

@@ -82,7 +82,7 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
     );
     let job =
         Arc::new(Job::new(mesh, driver.board.keeper.clone(), driver.board.watch.clone(), events));
-    listen(&job, driver.recipe.shortcuts.polling)?;
+    listen(&job)?;
     let _switchboard = origin::lines::take_lines(&job);
     show(driver, &members, &fleet);
 
@@ -117,13 +117,10 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
 }
 
 /// Has the job handle what its workers send.
-fn listen(job: &Arc<Job>, polls: bool) -> Result<()> {
+fn listen(job: &Arc<Job>) -> Result<()> {
     let urgent = usize::from(job.mesh.nodes()).div_ceil(NODES_PER_IO_THREAD).min(MAX_IO_THREADS);
-    if polls {
-        idle::allow_polling()?;
-    }
-    job.mesh
-        .start(job.clone(), IoThreads { urgent, linger: idle::poll, ..IoThreads::default() })?;
+    idle::allow_polling()?;
+    job.mesh.start(job.clone(), IoThreads { urgent, linger: idle::poll })?;
     Ok(())
 }
 

@@ -7,7 +7,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::{Condvar, Mutex};
+use antidote::Mutex;
 
 /// Emptied chunks keep this much room, so that a large read or a few extents can be sent without
 /// allocating.
@@ -18,12 +18,11 @@ pub struct Backlog {
     /// Sent, and waiting to be acknowledged.
     bytes: AtomicU64,
     spare: Mutex<Vec<Vec<u8>>>,
-    drained: Condvar,
 }
 
 impl Backlog {
     pub fn new(limit: u64) -> Backlog {
-        Backlog { limit, bytes: 0.into(), spare: Mutex::default(), drained: Condvar::new() }
+        Backlog { limit, bytes: 0.into(), spare: Mutex::default() }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -39,17 +38,9 @@ impl Backlog {
         self.bytes.load(Relaxed) >= self.limit / 2
     }
 
-    pub fn await_room(&self) {
-        self.drained.wait_while(&mut self.spare.lock(), |_| self.is_full());
-    }
-
     /// One route's part has changed.
     pub fn adjust(&self, from: u64, to: u64) {
-        let before = self.bytes.fetch_add(to.wrapping_sub(from), Relaxed);
-        if to < from && before >= self.limit {
-            let _waiter_is_asleep_or_has_yet_to_look = self.spare.lock();
-            self.drained.notify_all();
-        }
+        self.bytes.fetch_add(to.wrapping_sub(from), Relaxed);
     }
 
     pub fn empty_chunk(&self) -> Vec<u8> {

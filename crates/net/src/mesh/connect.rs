@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::NodeId;
 
 use super::header::Kind;
-use super::{Handler, Lane, Loss, Route, Seat, Shared};
+use super::{Lane, Loss, OnLost, Route, Seat, Shared};
 use crate::{Error, Hatch, Purpose, Session};
 
 /// For the first attempt. Later ones get up to four times as long, in case the peer is only busy.
@@ -56,27 +56,27 @@ impl Introduction {
     }
 }
 
-pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()> {
+pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
     if shared.hatch.is_some() {
-        let (shared, handler) = (shared.clone(), handler.clone());
+        let (shared, on_lost) = (shared.clone(), on_lost.clone());
         thread::Builder::new().name("net-accept".into()).spawn(move || {
             let error = std::iter::repeat_with(|| shared.accept_one()).find_map(Result::err);
             let error = error.expect("only an error ends it");
             if !shared.is_closed() {
                 let why = format!("its daemon can hand it no connection: {error}");
-                handler.on_lost(shared.id, Loss::Deserted(why));
+                on_lost(shared.id, Loss::Deserted(why));
             }
         })?;
     }
     let queue = shared.dial_queue.lock().take().expect("a mesh is started once");
-    let (shared, handler) = (shared.clone(), handler.clone());
-    let dial_all = move || shared.dial_all(queue, &*handler);
+    let (shared, on_lost) = (shared.clone(), on_lost.clone());
+    let dial_all = move || shared.dial_all(queue, &on_lost);
     thread::Builder::new().name("net-dial".into()).spawn(dial_all).map(drop)
 }
 
 impl Shared {
     /// Gives each dial a thread, so that one slow peer does not hold up the rest.
-    fn dial_all(&self, queue: mpsc::Receiver<Option<Route>>, handler: &dyn Handler) {
+    fn dial_all(&self, queue: mpsc::Receiver<Option<Route>>, on_lost: &OnLost) {
         let (finished, free_slot) = mpsc::channel();
         thread::scope(|scope| {
             for (started, route) in queue.into_iter().map_while(|route| route).enumerate() {
@@ -86,7 +86,7 @@ impl Shared {
                 let finished = finished.clone();
                 scope.spawn(move || {
                     if let Some(loss) = self.dial(route) {
-                        handler.on_lost(route.peer, loss);
+                        on_lost(route.peer, loss);
                     }
                     finished.send(()).expect("the receiver outlives the scope");
                 });

@@ -1,4 +1,4 @@
-//! The receiving half of a route. It belongs to one I/O thread.
+//! The receiving half of a route. One thread at a time reads it.
 
 use std::mem;
 use std::net::TcpStream;
@@ -73,14 +73,16 @@ impl Inbox {
     /// Reads once, and delivers each new frame from where it was read. After an error the feed is
     /// gone, and another can take up the stream from the last whole frame.
     ///
-    /// `spare` is the I/O thread's empty buffer. A feed keeps it only while it holds part of a
+    /// Returns whether it left bytes unread, for all it knows.
+    ///
+    /// `spare` is the reader's empty buffer. A feed keeps it only while it holds part of a
     /// frame, so a quiet connection has no buffer and a large frame is never copied together.
     pub fn read(
         &mut self,
         tally: &Tally,
         spare: &mut Vec<u8>,
         deliver: impl FnMut(JobTime, Kind, &[u8]),
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let mut feed = self.feed.take().expect("only a fed inbox is read");
         let mut buffer = mem::take(if feed.partial.is_empty() { spare } else { &mut feed.partial });
         let wanted = frame::size(&buffer)?.unwrap_or(0).max(READ_BYTES);
@@ -91,6 +93,7 @@ impl Inbox {
             Err(errno) => return Err(errno.into()),
         }
 
+        let is_full = buffer.len() == buffer.capacity();
         let mut unread = &mut buffer[..];
         if self.greet(&mut feed, tally, &mut unread)? && !unread.is_empty() {
             tally.heard.fetch_add(1, Relaxed);
@@ -106,7 +109,7 @@ impl Inbox {
         buffer.drain(..buffer.len() - left);
         *(if left == 0 { spare } else { &mut feed.partial }) = buffer;
         self.feed = Some(feed);
-        Ok(())
+        Ok(is_full)
     }
 
     /// Takes the preamble, and says whether that is done.

@@ -176,8 +176,9 @@ impl Line {
         }
     }
 
-    /// There must be a message. Waits for the handler to have seen what was sent before it.
-    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, HungUp> {
+    /// There must be a message. Waits, by calling `sleep`, for the handler to have seen what was
+    /// sent before it.
+    pub fn receive<T: DeserializeOwned>(&mut self, sleep: impl Fn(Duration)) -> Result<T, HungUp> {
         let (Postmark { time, sent }, message) =
             decode(self.slate.read()).expect("the same build wrote it");
         let shared = &*self.mesh.0;
@@ -186,7 +187,7 @@ impl Line {
         let mut pause = Duration::from_micros(10);
         while !has_caught_up() && !shared.is_closed() {
             if !tessellate_sys::idle::poll(&mut || has_caught_up()) {
-                thread::sleep(pause);
+                sleep(pause);
                 pause = (pause * 2).min(Duration::from_millis(10));
             }
         }

@@ -8,7 +8,7 @@
 //! new connection takes up each [stream] where the last left it. So messages arrive once and in
 //! order, and a break is only a delay.
 //!
-//! Lock order: whatever the handler takes, then an [`Outbox`], then the pollers or the backlog.
+//! Lock order: an [`Inbox`], whatever the handler takes, then an [`Outbox`], then the pollers or the backlog.
 
 mod backlog;
 mod batch;
@@ -22,6 +22,7 @@ mod loss;
 mod membership;
 mod outbox;
 mod poller;
+mod receiver;
 mod routes;
 mod slow_link;
 mod stream;
@@ -44,13 +45,14 @@ pub use limits::Limits;
 pub use line::{HungUp, Knock, Line, Switchboard};
 pub use loss::Loss;
 pub use membership::{Membership, Seat};
+pub use receiver::{Polled, Receiver};
 pub use slow_link::SlowLink;
 
 use crate::{Credentials, Error, Hatch, encoded_size};
 use backlog::Backlog;
 use clock::Clock;
 use header::Kind;
-use inbox::Tally;
+use inbox::{Inbox, Tally};
 use outbox::Outbox;
 use poller::Pollers;
 use slow_link::Shaper;
@@ -70,13 +72,13 @@ impl Lane {
 /// Called on the mesh's own threads, several at once. While it runs, other messages wait.
 pub trait Handler: Send + Sync + 'static {
     fn on_message(&self, from: NodeId, bytes: &[u8]);
-    /// Called when this thread has handed over all that it has for now.
-    fn on_lull(&self) {}
     /// Called for each lane that is in use. If the peer is known to be dead, that is once, and
     /// what is sent on the lane is dropped from then on. If it is unreachable, that is after 8 s,
     /// and every 8 s for as long as it stays so.
     fn on_lost(&self, peer: NodeId, loss: Loss);
 }
+
+type OnLost = Arc<dyn Fn(NodeId, Loss) + Send + Sync>;
 
 pub type Linger = fn(&mut dyn FnMut() -> bool) -> bool;
 
@@ -84,8 +86,6 @@ pub type Linger = fn(&mut dyn FnMut() -> bool) -> bool;
 #[derive(Clone)]
 pub struct IoThreads {
     pub urgent: usize,
-    /// Runs first on each of them.
-    pub on_start: Arc<dyn Fn(Lane) + Send + Sync>,
     /// Runs before an urgent one sleeps, and may have it look for work as often as it likes.
     /// Returns whether it found any.
     pub linger: Linger,
@@ -93,7 +93,7 @@ pub struct IoThreads {
 
 impl Default for IoThreads {
     fn default() -> IoThreads {
-        IoThreads { urgent: 1, on_start: Arc::new(|_| ()), linger: |_| false }
+        IoThreads { urgent: 1, linger: |_| false }
     }
 }
 
@@ -130,10 +130,14 @@ struct Route {
     lane: Lane,
 }
 
-/// Both directions of one route. The inbox itself is with an I/O thread.
+/// Both directions of one route.
 struct Channel {
     route: Route,
     outbox: Mutex<Outbox>,
+    /// Locked while its messages are handled, which keeps them in order.
+    inbox: Mutex<Inbox>,
+    /// There may be more to read, and no interrupt will say so.
+    has_more: AtomicBool,
     tally: Tally,
 }
 
@@ -173,9 +177,27 @@ impl Mesh {
     /// Starts delivery, once.
     /// The mesh's threads inherit the caller's signal mask and cores.
     pub fn start(&self, handler: Arc<dyn Handler>, threads: IoThreads) -> io::Result<()> {
-        poller::start(&self.0, &handler, &threads)?;
-        upkeep::start(&self.0, &handler)?;
-        connect::start(&self.0, &handler)
+        let receivers = handler.clone();
+        let on_lost: OnLost = Arc::new(move |peer, loss| handler.on_lost(peer, loss));
+        poller::start_threads(&self.0, receivers, &on_lost, &threads)?;
+        self.start_upkeep(&on_lost)
+    }
+
+    /// In place of [`Mesh::start`]: no thread waits for messages. Each arrival raises an
+    /// [interrupt](tessellate_sys::interrupt), and whoever takes it must poll the result.
+    /// `on_lost` is as in [`Handler`].
+    pub fn start_interrupting(
+        &self,
+        on_lost: impl Fn(NodeId, Loss) + Send + Sync + 'static,
+    ) -> io::Result<Receiver> {
+        let on_lost: OnLost = Arc::new(on_lost);
+        let receiver = poller::start_interrupts(&self.0, &on_lost)?;
+        self.start_upkeep(&on_lost).map(|()| receiver)
+    }
+
+    fn start_upkeep(&self, on_lost: &OnLost) -> io::Result<()> {
+        upkeep::start(&self.0, on_lost)?;
+        connect::start(&self.0, on_lost)
     }
 
     pub fn id(&self) -> NodeId {
@@ -197,11 +219,6 @@ impl Mesh {
     /// Whether work that would send on the bulk lane should be put off.
     pub fn is_congested(&self) -> bool {
         self.0.backlog.is_full()
-    }
-
-    /// Waits until it is not congested. Never call it from the handler.
-    pub fn await_room(&self) {
-        self.0.backlog.await_room();
     }
 
     /// No earlier than any reading that was taken before a delivered message was sent.

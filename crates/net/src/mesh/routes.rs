@@ -29,7 +29,13 @@ impl Shared {
         let channels = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
-            .map(|route| Channel { route, outbox: outbox(route.lane), tally: Tally::default() })
+            .map(|route| Channel {
+                route,
+                outbox: outbox(route.lane),
+                inbox: Mutex::default(),
+                has_more: AtomicBool::new(false),
+                tally: Tally::default(),
+            })
             .collect();
         let (to_dial, dial_queue) = mpsc::channel();
         Shared {

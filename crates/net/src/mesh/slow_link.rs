@@ -5,16 +5,10 @@
 //! its own card. Holding at this end hides the real transit inside the delay, not on top of it.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use antidote::Mutex;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{JobTime, NodeId};
 
@@ -97,22 +91,15 @@ struct Held {
     landed: bool,
 }
 
-/// What one I/O thread has received and may not yet deliver.
+/// What has been received and may not yet be delivered.
+#[derive(Default)]
 pub struct DelayLine {
-    /// Readable when something is due. Unlike a time-out, a timerfd is given no slack.
-    pub timer: OwnedFd,
-    armed_for: Option<JobTime>,
     /// By when it is due, then by when it came.
     held: BTreeMap<(JobTime, u64), Held>,
     count: u64,
 }
 
 impl DelayLine {
-    pub fn new() -> io::Result<DelayLine> {
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(DelayLine { timer, armed_for: None, held: BTreeMap::new(), count: 0 })
-    }
-
     pub fn hold_message(&mut self, shaper: &Shaper, route: Route, left: JobTime, bytes: &[u8]) {
         self.hold(left + shaper.link.round_trip / 2, route, Delivery::Message(bytes.to_vec()));
     }
@@ -129,7 +116,7 @@ impl DelayLine {
         self.held.insert((arrival, self.count), Held { route, delivery, landed: false });
     }
 
-    /// The next delivery that is due. When there is none, the timer is set for the next.
+    /// The next delivery that is due.
     pub fn release(&mut self, shaper: &Shaper) -> Option<(NodeId, Delivery)> {
         while let Some(first) = self.held.first_entry().filter(|it| it.key().0 <= monotonic_now()) {
             let ((arrival, order), held) = first.remove_entry();
@@ -141,18 +128,11 @@ impl DelayLine {
             let due = shaper.land(held.route.lane, arrival, bytes);
             self.held.insert((due, order), Held { landed: true, ..held });
         }
-        self.arm(self.held.first_key_value().map(|(&(due, _), _)| due));
         None
     }
 
-    /// Setting the timer also clears it.
-    fn arm(&mut self, due: Option<JobTime>) {
-        if std::mem::replace(&mut self.armed_for, due) != due {
-            let at = Duration::from_nanos(due.map_or(0, |due| due.0));
-            let it_value = at.try_into().expect("64 bits of nanoseconds fit");
-            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)
-                .expect("the timer is valid");
-        }
+    /// By the host's clock.
+    pub fn next_due(&self) -> Option<JobTime> {
+        self.held.first_key_value().map(|(&(due, _), _)| due)
     }
 }

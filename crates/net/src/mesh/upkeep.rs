@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
-use super::{Channel, Handler, Loss, Shared};
+use super::{Channel, Loss, OnLost, Shared};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The launcher's children can neither dial it nor knock, so it tests a connection to one that is
@@ -39,8 +39,8 @@ struct Vigil {
     silent: u32,
 }
 
-pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()> {
-    let (shared, handler) = (shared.clone(), handler.clone());
+pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
+    let (shared, on_lost) = (shared.clone(), on_lost.clone());
     let keep = move || {
         // Only for the routes that are in use, by index.
         let mut vigils = FxHashMap::<usize, Vigil>::default();
@@ -50,7 +50,7 @@ pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()>
             vigils.retain(|&index, vigil| {
                 let channel = &shared.channels[index];
                 if let Some(loss) = shared.tick(channel, vigil) {
-                    handler.on_lost(channel.route.peer, loss);
+                    on_lost(channel.route.peer, loss);
                 }
                 channel.outbox.lock().stays_in_use(&channel.tally)
             });
@@ -61,7 +61,11 @@ pub fn start(shared: &Arc<Shared>, handler: &Arc<dyn Handler>) -> io::Result<()>
 }
 
 impl Shared {
-    fn tick(&self, Channel { route, outbox, tally }: &Channel, vigil: &mut Vigil) -> Option<Loss> {
+    fn tick(
+        &self,
+        Channel { route, outbox, tally, .. }: &Channel,
+        vigil: &mut Vigil,
+    ) -> Option<Loss> {
         let (mut outbox, heard) = (outbox.lock(), tally.heard.load(Relaxed));
         outbox.trim(tally);
         outbox.acknowledge(tally);

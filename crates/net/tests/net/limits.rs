@@ -90,7 +90,9 @@ fn what_is_queued_for_all_peers_counts_together_and_drains() {
     }
     let (mesh, (room, has_room)) = (meshes[0].clone(), mpsc::channel());
     thread::spawn(move || {
-        mesh.await_room();
+        while mesh.is_congested() {
+            thread::sleep(Duration::from_millis(1));
+        }
         room.send(())
     });
     assert!(has_room.recv_timeout(Duration::from_millis(300)).is_err());

@@ -26,7 +26,7 @@ fn next<T: DeserializeOwned>(line: &mut Line) -> Result<T, HungUp> {
     while !line.has_message() {
         line.sleep(None)?;
     }
-    line.receive()
+    line.receive(std::thread::sleep)
 }
 
 fn echo(mut line: Line) {

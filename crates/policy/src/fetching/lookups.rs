@@ -58,7 +58,7 @@ mod tests {
             if !held.contains(slot) {
                 let is_whole = lookups.on_fault(Addr(1), heat.visit(slot, Access::Read, now));
                 *held |= if is_whole { PageSet::ALL } else { heat.neighbours(slot, Access::Read) };
-                heat.on_fault(PageSet::single(slot), Access::Read, false, now);
+                heat.on_fault(PageSet::single(slot), Access::Read, now);
                 (faults, copied) = (faults + 1, copied + usize::from(is_whole));
             }
             if is_written {

@@ -3,6 +3,7 @@
 use tessellate_types::{Access, PageSet};
 
 use super::cut::LastCut;
+use super::holder::PendingRecall;
 use super::message::{Goal, Need, Recall};
 use super::requester::Transfer;
 use super::tree::PendingBranch;
@@ -70,8 +71,8 @@ pub(super) struct ExtentState<C> {
     pub waiting: Vec<(Ticket, Need)>,
     /// Requested, and not yet complete. No two ask for the same page.
     pub transfers: Vec<Transfer<C>>,
-    /// Held up by a pin.
-    pub recalls: Vec<Recall>,
+    /// Waiting for a pin or a hold to end.
+    pub recalls: Vec<PendingRecall>,
     /// Recalls of pages that have yet to come.
     pub forwarded_recalls: Vec<Recall>,
     pub pending_branches: Vec<PendingBranch>,

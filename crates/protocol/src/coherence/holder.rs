@@ -1,24 +1,77 @@
 //! The holder's side: a recall downgrades its pages for a read, and otherwise invalidates them.
 
+use std::time::Duration;
+
 use tessellate_types::PageSet;
 
 use super::extent_state::ExtentState;
 use super::message::{Body, Goal, Recall, Response};
-use super::{Context, Host};
+use super::{Action, Context, Host};
+
+/// Whatever policy says, a recall is held back for no longer than this in all.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(100);
+/// So that it is asked only so many times.
+const SHORTEST_TIMER: Duration = Duration::from_micros(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct PendingRecall {
+    pub recall: Recall,
+    /// A timer is running for it.
+    pub is_held: bool,
+    patience: Duration,
+}
+
+impl From<Recall> for PendingRecall {
+    fn from(recall: Recall) -> PendingRecall {
+        let patience =
+            if recall.grant.goal == Goal::Discard { Duration::ZERO } else { LONGEST_HOLD };
+        PendingRecall { recall, is_held: false, patience }
+    }
+}
+
+impl PendingRecall {
+    /// Returns whether policy holds these pages back once more.
+    fn start_hold<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> bool {
+        if pages.is_empty() || self.patience.is_zero() {
+            return false;
+        }
+        let wish = cx.host.hold(cx.extent, pages, self.recall.grant.goal);
+        self.is_held = !wish.is_zero();
+        if self.is_held {
+            let time = wish.max(SHORTEST_TIMER).min(self.patience);
+            self.patience -= time;
+            cx.host.act(Action::SetTimer(cx.extent, time));
+        }
+        self.is_held
+    }
+}
 
 impl<C> ExtentState<C> {
-    /// Answers every recall that no pin stands in the way of.
+    /// Answers every recall that no pin and no hold stands in the way of.
     pub fn serve_recalls<H: Host<Content = C>>(&mut self, cx: &mut Context<H>) {
         let mut index = 0;
-        while let Some(&recall) = self.recalls.get(index) {
+        while let Some(&PendingRecall { recall, is_held, .. }) = self.recalls.get(index) {
             let pinned = recall.pages & self.pinned_against(recall.grant.goal);
-            if pinned.overlaps(recall.grant.need) {
+            let needed = recall.pages & recall.grant.need & self.has.held;
+            let may_hold = !self.is_upgrade_waiting(needed);
+            if pinned.overlaps(recall.grant.need)
+                || may_hold && (is_held || self.recalls[index].start_hold(cx, needed))
+            {
                 index += 1;
             } else {
                 self.recalls.remove(index);
                 self.serve(cx, recall, pinned);
             }
         }
+    }
+
+    pub fn end_holds(&mut self) {
+        self.recalls.iter_mut().for_each(|pending| pending.is_held = false);
+    }
+
+    /// Such a thread gains nothing from a hold: its own request comes after the recall.
+    fn is_upgrade_waiting(&self, pages: PageSet) -> bool {
+        self.waiting.iter().any(|(_, it)| (it.pages - self.has.meeting(it.goal)).overlaps(pages))
     }
 
     fn pinned_against(&self, goal: Goal) -> PageSet {

@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use tessellate_types::{Access, Addr, Extent, NodeId, PageSet};
 
-use super::Message;
+use super::{Goal, Message};
 use crate::Ticket;
 use crate::futex::Answer;
 
@@ -12,13 +14,8 @@ pub trait Host {
     /// The bytes of some pages of one extent.
     type Content;
 
-    /// `to` may be this node.
-    fn send(&mut self, to: NodeId, message: Message<Self::Content>);
-
-    /// An `acquire` has ended.
-    fn resolve(&mut self, ticket: Ticket, outcome: Outcome);
-    /// News of a futex operation that started here.
-    fn answer(&mut self, ticket: Ticket, answer: Answer);
+    /// Only notes it. Actions are carried out once the step is over, and may overtake each other.
+    fn act(&mut self, action: Action<Self::Content>);
 
     /// Takes at least `least` and at most `most` frames from the node's budget, and says how many.
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom>;
@@ -42,13 +39,29 @@ pub trait Host {
     /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;
+    /// Policy: how much longer this node would rather keep these pages, which another node needs
+    /// for `goal`. It is asked again then, until [`LONGEST_HOLD`](super::LONGEST_HOLD) is used up.
+    fn hold(&mut self, extent: Extent, needed: PageSet, goal: Goal) -> Duration;
+}
+
+/// What follows from a step, besides changes to the page tables.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action<C> {
+    /// Perhaps to this node.
+    Send(NodeId, Message<C>),
+    /// An `acquire` has ended.
+    Resolve(Ticket, Outcome),
+    /// News of a futex operation that started here.
+    Answer(Ticket, Answer),
+    /// Call [`Shard::on_timer`](super::Shard::on_timer) after this long.
+    SetTimer(Extent, Duration),
 }
 
 /// How an `acquire` ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Outcome {
-    /// The pages are held, though perhaps unpopulated, and stay so until the ticket is released.
-    Pinned,
+    /// The pages are held, and stay so until the ticket is released. Some may have to be filled.
+    Pinned { is_populated: bool },
     /// No copy of the pages is left anywhere.
     Discarded,
     /// The node must evict something before it asks again.

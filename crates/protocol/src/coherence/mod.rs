@@ -36,7 +36,11 @@
 //!
 //! Pages are handed to a waiter *pinned*, and recalls wait for the pin's release. That cannot
 //! deadlock as long as whoever waits in an extent holds pins only in lower extents: every wait in
-//! the highest extent depends only on pins whose holders are not waiting at all.
+//! the highest extent depends only on pins whose holders are not waiting at all. A
+//! [`PinSet`] keeps that order.
+//!
+//! A page that left as soon as it was unpinned could go to and fro with no work done. So policy may
+//! *hold* a recall back on a timer. That waits for nothing else, and ends within [`LONGEST_HOLD`].
 
 mod cut;
 mod directory;
@@ -47,6 +51,7 @@ mod holders;
 mod host;
 mod message;
 mod migration;
+mod pins;
 mod requester;
 mod successors;
 mod supply;
@@ -58,10 +63,12 @@ pub use cut::ExtentSnapshot;
 use directory::Entry;
 pub use extent_state::Holdings;
 use extent_state::{ExtentState, StableState};
-pub use host::{Host, NoRoom, Outcome};
+pub use holder::LONGEST_HOLD;
+pub use host::{Action, Host, NoRoom, Outcome};
 pub use message::{Body, Goal, Message, Need, Request};
 use migration::ServedHomes;
 pub use migration::{CENTRAL, HomeEntries, towards};
+pub use pins::PinSet;
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -95,7 +102,7 @@ struct Context<'a, H> {
 
 impl<H: Host> Context<'_, H> {
     fn send(&mut self, to: NodeId, body: Body<H::Content>) {
-        self.host.send(to, Message { extent: self.extent, body });
+        self.host.act(Action::Send(to, Message { extent: self.extent, body }));
     }
 }
 
@@ -185,7 +192,7 @@ impl<C> Shard<C> {
             }
             body @ (Body::Request(_) | Body::Done(_) | Body::Route(_)) if !self.keeps(home) => {
                 let body = Body::Redirected(from, Box::new(body));
-                host.send(towards(home, self.me), Message { extent, body });
+                host.act(Action::Send(towards(home, self.me), Message { extent, body }));
             }
             Body::Request(request) => {
                 self.with_entry(host, extent, |entry| entry.on_request(from, request));
@@ -193,7 +200,7 @@ impl<C> Shard<C> {
             Body::Done(done) => self.with_entry(host, extent, |entry| entry.on_done(from, done)),
             Body::Route(request) => self.with_entry(host, extent, |entry| entry.on_route(request)),
             Body::Recall(recall) => {
-                self.with_extent(host, extent, |state, _| state.recalls.push(recall))
+                self.with_extent(host, extent, |state, _| state.recalls.push(recall.into()))
             }
             Body::ForwardedRecall(recall) => self.with_extent(host, extent, |state, _| {
                 state.forwarded_recalls.push(recall);
@@ -215,9 +222,14 @@ impl<C> Shard<C> {
                 self.with_extent(host, extent, |state, cx| state.run_futex(cx, request))
             }
             Body::Answer(tickets, answer) => {
-                tickets.into_iter().for_each(|ticket| host.answer(ticket, answer));
+                tickets.into_iter().for_each(|ticket| host.act(Action::Answer(ticket, answer)));
             }
         }
+    }
+
+    /// Follows an [`Action::SetTimer`]. An early call only shortens a hold.
+    pub fn on_timer(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
+        self.with_extent(host, extent, |state, _| state.end_holds());
     }
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
@@ -228,7 +240,7 @@ impl<C> Shard<C> {
         self.stable_states.iter().map(|(extent, stable)| (*extent, stable.has))
     }
 
-    /// Whether another node is waiting for a pin in this extent to be released.
+    /// Whether another node is waiting for a pin or a hold in this extent to end.
     pub fn is_contended(&self, extent: Extent) -> bool {
         self.active.get(&extent).is_some_and(|state| !state.recalls.is_empty())
     }

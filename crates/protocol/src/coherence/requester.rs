@@ -4,7 +4,7 @@ use tessellate_types::PageSet;
 
 use super::extent_state::{ExtentState, Pin};
 use super::message::{Body, Done, Goal, Grant, Need, Request, Response};
-use super::{Context, Host, NoRoom, Outcome};
+use super::{Action, Context, Host, NoRoom, Outcome};
 use crate::Ticket;
 use crate::futex::Queue;
 
@@ -30,8 +30,9 @@ impl<C> ExtentState<C> {
             return;
         }
         // No new pins on a page that another node is waiting for, or it might wait for ever.
-        let leaving: PageSet = self.recalls.iter().map(|recall| recall.pages).collect();
-        let mut blocked = leaving | self.asked();
+        let due = self.recalls.iter().filter(|it| !it.is_held);
+        let leaving: PageSet = due.map(|it| it.recall.pages).collect();
+        let mut blocked = self.asked() | self.recalls.iter().map(|it| it.recall.pages).collect();
 
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(ticket, need)| {
@@ -41,7 +42,8 @@ impl<C> ExtentState<C> {
                     self.stop_tracking(cx);
                 }
                 self.pins.push(Pin { ticket, goal, pages });
-                cx.host.resolve(ticket, Outcome::Pinned);
+                let is_populated = self.has.resident.covers(pages);
+                cx.host.act(Action::Resolve(ticket, Outcome::Pinned { is_populated }));
                 return false;
             }
             if blocked.overlaps(pages) {
@@ -59,7 +61,7 @@ impl<C> ExtentState<C> {
                     true
                 }
                 Err(NoRoom) => {
-                    cx.host.resolve(ticket, Outcome::NoRoom);
+                    cx.host.act(Action::Resolve(ticket, Outcome::NoRoom));
                     false
                 }
             }
@@ -152,7 +154,7 @@ impl<C> ExtentState<C> {
         };
 
         if let Some(ticket) = transfer.discarder {
-            cx.host.resolve(ticket, Outcome::Discarded);
+            cx.host.act(Action::Resolve(ticket, Outcome::Discarded));
         } else {
             let mut spare_frames = transfer.asked;
             let had = self.has.held;

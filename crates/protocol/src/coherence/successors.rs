@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, PageSet};
 
 use super::extent_state::ExtentState;
+use super::holder::PendingRecall;
 use super::message::{Body, Done, Goal, Grant, Recall, Request};
 use super::{Context, Host};
 
@@ -102,7 +103,7 @@ impl<C> ExtentState<C> {
     /// Forwarded recalls of pages that have come are now ordinary recalls.
     pub fn activate_forwarded_recalls(&mut self) {
         let owned = self.has.owned;
-        self.recalls
-            .extend(self.forwarded_recalls.extract_if(.., |recall| owned.covers(recall.pages)));
+        let due = self.forwarded_recalls.extract_if(.., |recall| owned.covers(recall.pages));
+        self.recalls.extend(due.map(PendingRecall::from));
     }
 }

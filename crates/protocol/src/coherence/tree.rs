@@ -58,7 +58,7 @@ impl<C> ExtentState<C> {
         let (awaited, still_shared) = (children.len() + 1, PageSet::EMPTY);
         self.pending_branches.push(PendingBranch { grant, parent, awaited, still_shared });
         children.for_each(|child| cx.send_branch(grant, Some(cx.me), child));
-        self.recalls.push(Recall { grant, pages, send: PageSet::EMPTY });
+        self.recalls.push(Recall { grant, pages, send: PageSet::EMPTY }.into());
     }
 
     pub fn on_ack<H: Host>(&mut self, cx: &mut Context<H>, grant: Grant, still_shared: PageSet) {

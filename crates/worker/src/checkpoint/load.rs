@@ -41,7 +41,7 @@ pub fn load(
 
     // A part that many nodes share out comes from one store, over one link. So it is begun at
     // once, beside this node's own, and few loaders are enough.
-    let loaders = link.cores.len() * LOADERS_PER_CORE;
+    let loaders = link.cores.allowed().len() * LOADERS_PER_CORE;
     let (mut own, mut shared_out, mut sharing_loaders) = (Vec::new(), Vec::new(), 0);
     for share in shares {
         let index: Index = postcard::from_bytes(&read(&share.index)?)
@@ -90,16 +90,16 @@ fn install(
     while !left.is_empty() {
         let (ticket, pages) = (mailbox.ticket(), left.take(MOST_NEEDED_PAGES));
         let need = Need { extent, goal: Goal::Write, pages, want: left };
-        memory.shard(extent).step(extent, |shard, host| shard.acquire(host, ticket, need));
+        memory.step(extent, |shard, host| shard.acquire(host, ticket, need));
         let outcome = unpack!(mailbox.wait(), Mail::Pages(outcome) => outcome);
 
-        let filled = memory.shard(extent).step(extent, |shard, host| {
+        let filled = memory.step(extent, |shard, host| {
             let has = shard.holdings(extent);
             assert!(!has.resident.overlaps(left), "two parts hold the same page");
             // Only what no other node has an unpopulated copy of.
             let want = left & has.writable;
             let filled = match outcome {
-                Outcome::Pinned => shard.fill(host, extent, pages, want, content),
+                Outcome::Pinned { .. } => shard.fill(host, extent, pages, want, content),
                 _ => Err(NoRoom),
             };
             left -= shard.holdings(extent).resident;

@@ -91,9 +91,9 @@ impl Saving {
         self.packs.get_or_init(|| is_large);
 
         // Each extent is last copied before its own turn here ends, so none is left waiting.
-        in_parallel(link.cores.len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
+        in_parallel(link.cores.allowed().len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
             let extent = snapshot.extent;
-            memory.shard(extent).step(extent, |shard, host| shard.preserve(host, extent));
+            memory.step(extent, |shard, host| shard.preserve(host, extent));
             self.write_waiting();
             self.writer.pace();
             Ok(())

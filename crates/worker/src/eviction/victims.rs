@@ -68,8 +68,10 @@ impl Iterator for Victims<'_> {
             Some(_) => has.resident,
             None => shard.worth(extent).visit(extent, self.hand.lap, has.resident, has.dirty()),
         };
-        let dropped = shard.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
-        shard.on_evicted(extent, dropped);
+        drop(shard);
+        let dropped =
+            self.memory.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
+        self.memory.shard(extent).on_evicted(extent, dropped);
         Some(Victim { extent, dropped, dirty: victims & has.dirty() })
     }
 }

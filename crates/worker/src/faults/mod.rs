@@ -1,10 +1,9 @@
 //! From a page fault to a page that the thread can use, or to the signal that Linux would send.
 //!
-//! Pages are fetched, filled and kept by [`pins`], and hot ones are kept longer by a [`grip`]. An
-//! instruction that needs several may [`stall`]. The runtime's own accesses [`copy`] by the same path.
+//! Pages are fetched, filled and kept by [`pins`]. An instruction that needs several may [`stall`].
+//! The runtime's own accesses [`copy`] by the same path.
 
 mod copy;
-mod grip;
 mod miss;
 mod pins;
 mod stall;
@@ -13,15 +12,14 @@ mod undo;
 use std::rc::Rc;
 
 pub use copy::{copy_in, copy_to, move_touched_pages};
-use grip::Grips;
 pub use miss::Miss;
 use pins::Pinner;
 pub use pins::Pins;
-use stall::{Stall, needs};
+use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
-use tessellate_policy::SHORTEST_HOLD;
 use tessellate_policy::placement::has_pause;
+use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
 use undo::UndoLog;
@@ -59,7 +57,6 @@ pub struct Faults {
     mailbox: Rc<Mailbox>,
     pinner: Pinner,
     prefetcher: Prefetcher,
-    pub grips: Grips,
     stall: Stall,
     undo: UndoLog,
 }
@@ -73,7 +70,6 @@ impl Faults {
             pinner: Pinner::new(parts, mailbox.clone(), caller),
             mailbox,
             prefetcher: Prefetcher::new(link, memory, directory, predictors, mappings),
-            grips: Grips::new(link, memory),
             stall: Stall::default(),
             undo: UndoLog::default(),
         }
@@ -81,12 +77,10 @@ impl Faults {
 
     /// Serves a fault of the guest's own code.
     pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
-        self.grips.tighten_grip(self.pinner.latency.patience());
         self.pinner.last_fault = fault.addr;
         self.pinner.is_spinning = self.looks_like_spinning(registers);
         let served = self.serve(registers, fault);
         self.pinner.is_spinning = false;
-        self.grips.loosen_grip(self.pinner.latency.patience());
         served.inspect(|()| self.stall.on_fault(registers, fault))
     }
 
@@ -94,12 +88,13 @@ impl Faults {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
+        let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
         let began = self.parts.link.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
         if let Some(meter) = self.parts.meter.filter(|_| plan.copies_table) {
             meter.on_table_copy(self.parts.link.now().since(began));
         }
-        self.grips.hold(pins, plan.need);
+        pins.resume(&[(fault.addr.page(), access)]);
         Ok(())
     }
 
@@ -163,10 +158,15 @@ impl Faults {
             self.stall.reset();
             return Trap::Kicked;
         };
-        let trap = vcpu.step(self.parts.memory.window, registers);
-        if !matches!(trap, Trap::Fault(_)) {
+        let mut trap = vcpu.step(self.parts.memory.window, registers);
+        // The pages stay pinned, or each recall's interrupt could come just ahead of the instruction.
+        while trap == Trap::Interrupted && !self.mailbox.status.is_wanted() {
+            self.mailbox.admission().take_interrupt();
+            trap = vcpu.step(self.parts.memory.window, registers);
+        }
+        pins.resume(self.stall.pages());
+        if !matches!(trap, Trap::Fault(_) | Trap::Interrupted) {
             self.stall.reset();
-            pins.hold(SHORTEST_HOLD);
         }
         trap
     }
@@ -185,13 +185,8 @@ impl Faults {
     /// Makes this node the owner of the words' pages, for as long as the result is kept.
     pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
         words.iter().try_for_each(|&word| self.check_readable(word))?;
-        let pages: Vec<_> = words.iter().map(|word| (word.page(), Access::Write)).collect();
-        self.pinner.pin_filled(&needs(&pages), Patience::UntilDone).or(Err(Errno::EFAULT))
-    }
-
-    /// The thread is going to sleep, perhaps until another node has had its page.
-    pub fn let_go(&mut self) {
-        self.grips.let_go(self.pinner.latency.patience());
+        let needs = PinSet::needs(words.iter().map(|word| (word.page(), Goal::Write)));
+        self.pinner.pin_filled(&needs, Patience::UntilDone).or(Err(Errno::EFAULT))
     }
 
     /// Whether the thread's stores are being recorded in its [`undo`] log.

@@ -1,16 +1,13 @@
 //! Getting pages to this node and keeping them here.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use smallvec::SmallVec;
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
-use tessellate_policy::{Latency, is_large_input};
-use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_policy::is_large_input;
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
 
@@ -26,37 +23,37 @@ use crate::placement::Meter;
 use crate::prefetch::may_fill_ahead;
 use crate::stats::Stats;
 
-/// Pages that stay on this node until this is dropped.
-///
-/// Other nodes may be waiting for them, so whoever has this must not wait for a change of mapping,
-/// for room, or for a page in the same or a lower extent.
+/// Pages that stay on this node until this is dropped. See [`PinSet`] for what its thread may not do.
 pub struct Pins {
     memory: &'static Memory,
-    tickets: SmallVec<[(Need, Ticket); 2]>,
+    set: PinSet,
     /// Whether any of them had to be filled.
     pub were_unpopulated: bool,
 }
 
 impl Pins {
-    /// Lets go a little later, and without the caller's help.
-    pub fn hold(mut self, time: Duration) {
-        for (Need { extent, pages, .. }, ticket) in self.tickets.drain(..) {
-            self.memory.shard(extent).holds().hold(extent, pages, ticket, time);
-        }
+    /// The thread is about to run with these pages, so their minimum residence begins.
+    pub fn resume(mut self, pages: &[(Page, Access)]) {
+        self.release(pages);
     }
 
-    pub fn first_ticket(&self) -> Ticket {
-        self.tickets[0].1
+    fn release(&mut self, used: &[(Page, Access)]) {
+        let memory = self.memory;
+        while let Some((extent, ticket)) = self.set.pop() {
+            memory.with_actions(|actions| {
+                let mut shard = memory.shard(extent);
+                for &(page, access) in used.iter().filter(|(page, _)| page.extent() == extent) {
+                    shard.contention().on_resume(page, access, memory.now());
+                }
+                shard.step(actions, |shard, host| shard.release(host, extent, ticket));
+            });
+        }
     }
 }
 
 impl Drop for Pins {
     fn drop(&mut self) {
-        for &(Need { extent, .. }, ticket) in &self.tickets {
-            self.memory
-                .shard(extent)
-                .step(extent, |shard, host| shard.release(host, extent, ticket));
-        }
+        self.release(&[]);
     }
 }
 
@@ -79,8 +76,6 @@ pub struct Pinner {
     origin: OriginClient,
     /// Names the thread to the origin.
     caller: Caller,
-    /// How long this thread's faults have lately taken.
-    pub(super) latency: Latency,
     pub(super) last_fault: Addr,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     pub(super) is_spinning: bool,
@@ -98,7 +93,6 @@ impl Pinner {
             origin: OriginClient::new(parts.origin, mailbox.clone()),
             mailbox,
             caller,
-            latency: Latency::default(),
             last_fault: Addr::NULL,
             is_spinning: false,
         }
@@ -124,27 +118,22 @@ impl Pinner {
 
     /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
     pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
-        self.pin(needs, patience, Pinner::fill_all)
+        self.pin(needs, patience, true)
     }
 
     /// The same, but pages that were never touched stay unpopulated.
     pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
-        self.pin(&[need], Patience::UntilDone, |_, _| Ok(false))
+        self.pin(&[need], Patience::UntilDone, false)
     }
 
-    fn pin(
-        &mut self,
-        needs: &[Need],
-        patience: Patience,
-        prepare: fn(&mut Pinner, Need) -> Result<bool, Setback>,
-    ) -> Result<Pins, Miss> {
-        assert!(needs.is_sorted_by(|a, b| a.extent < b.extent), "this order could deadlock");
+    fn pin(&mut self, needs: &[Need], patience: Patience, fills: bool) -> Result<Pins, Miss> {
         loop {
             let mut pins =
-                Pins { memory: self.memory, tickets: SmallVec::new(), were_unpopulated: false };
+                Pins { memory: self.memory, set: PinSet::default(), were_unpopulated: false };
             let attempt = needs.iter().try_for_each(|&need| {
-                self.acquire(need, &mut pins, patience)?;
-                pins.were_unpopulated |= prepare(self, need)?;
+                if self.acquire(need, &mut pins, patience)? && fills {
+                    pins.were_unpopulated |= self.fill_all(need)?;
+                }
                 Ok(())
             });
             let Err(setback) = attempt else { return Ok(pins) };
@@ -163,21 +152,29 @@ impl Pinner {
         }
     }
 
-    fn acquire(&mut self, need: Need, pins: &mut Pins, patience: Patience) -> Result<(), Setback> {
+    /// Returns whether any of the pages may be unpopulated.
+    fn acquire(
+        &mut self,
+        need: Need,
+        pins: &mut Pins,
+        patience: Patience,
+    ) -> Result<bool, Setback> {
         let Pinner { link, memory, stats, .. } = *self;
         let (ticket, began) = (self.mailbox.ticket(), self.link.now());
-        pins.tickets.push((need, ticket));
+        pins.set.add(need.extent, ticket);
 
-        let mut shard = memory.shard(need.extent);
         let access = if need.goal == Goal::Read { Access::Read } else { Access::Write };
-        shard.heat_mut(need.extent).on_fault(need.pages, access, self.is_spinning, began);
-        shard.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
-        let at_once = self.mailbox.take();
-        let is_fought =
-            at_once.is_none() && shard.heat(need.extent).bouncing().hot_page().overlaps(need.pages);
-        drop(shard);
+        let is_fought = memory.with_actions(|actions| {
+            let mut shard = memory.shard(need.extent);
+            shard.heat_mut(need.extent).on_fault(need.pages, access, began);
+            for page in pages(need.extent, need.pages) {
+                shard.contention().on_miss(page, self.is_spinning, began);
+            }
+            shard.step(actions, |shard, host| shard.acquire(host, ticket, need));
+            shard.contention().hot_pages(need.extent).overlaps(need.pages)
+        });
 
-        let mail = match at_once {
+        let mail = match self.mailbox.take() {
             Some(mail) => mail,
             None => {
                 let _stalled = self.mailbox.status.stall();
@@ -192,14 +189,13 @@ impl Pinner {
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 stats.remote_fault(ended.since(began));
-                self.latency.record(ended.since(began));
                 self.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
                 mail
             }
         };
         match unpack!(mail, Mail::Pages(outcome) => outcome) {
             Outcome::NoRoom => Err(Setback::NoRoom),
-            outcome => unpack!(outcome, Outcome::Pinned => Ok(())),
+            outcome => unpack!(outcome, Outcome::Pinned { is_populated } => Ok(!is_populated)),
         }
     }
 
@@ -266,14 +262,12 @@ impl Pinner {
         };
 
         // Or one mapping's content could turn up in the next one at these addresses.
-        let mut shard = memory.shard(extent);
-        let filled = memory.cached_mappings.while_mapped(region, || {
-            let need = page.as_set();
-            shard.step(extent, |shard, host| {
+        let filled = memory.step(extent, |shard, host| {
+            memory.cached_mappings.while_mapped(region, || {
                 if is_worth_refilling {
                     shard.expect_only_reads(host, extent, want);
                 }
-                shard.fill(host, extent, need, want, &content)
+                shard.fill(host, extent, page.as_set(), want, &content)
             })
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)

@@ -4,11 +4,10 @@
 //! for ever. So a thread that keeps faulting with the same registers pins every page that it has
 //! faulted on, runs that one instruction, and lets go.
 
-use std::collections::BTreeMap;
-
-use tessellate_protocol::coherence::{Goal, Need};
+use smallvec::SmallVec;
+use tessellate_protocol::coherence::{Need, PinSet};
 use tessellate_sys::PageFault;
-use tessellate_types::{Access, Page, PageSet, Registers};
+use tessellate_types::{Access, Page, Registers};
 
 /// An unlucky instruction faults this often even when nobody is fighting it for its pages.
 const TOLERATED_FAULTS: u32 = 4;
@@ -49,25 +48,16 @@ impl Stall {
         self.registers == *registers
     }
 
-    pub fn needs(&self) -> Vec<Need> {
-        needs(&self.pages)
+    pub fn needs(&self) -> SmallVec<[Need; 2]> {
+        PinSet::needs(self.pages.iter().map(|&(page, access)| (page, access.into())))
+    }
+
+    pub fn pages(&self) -> &[(Page, Access)] {
+        &self.pages
     }
 
     pub fn reset(&mut self) {
         self.faults = 0;
         self.pages.clear();
     }
-}
-
-/// One need for each extent, in the order in which they must be pinned.
-pub fn needs(pages: &[(Page, Access)]) -> Vec<Need> {
-    let mut needs = BTreeMap::new();
-    for &(page, access) in pages {
-        let (extent, none) = (page.extent(), PageSet::EMPTY);
-        let need = Need { extent, goal: Goal::Read, pages: none, want: none };
-        let need = needs.entry(extent).or_insert(need);
-        need.pages |= page.as_set();
-        need.goal = need.goal.max(access.into());
-    }
-    needs.into_values().collect()
 }

@@ -5,13 +5,11 @@ use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
 use tessellate_linux::Program;
-use tessellate_sys::{self as sys, Deadline, Vcpu};
+use tessellate_sys::{self as sys, CpuTicker, Deadline, Vcpu};
 use tessellate_wire::{Consistency, ThreadImage};
 
-use super::{Guest, Services};
+use super::{Guest, Services, spin};
 use crate::link::Link;
-use crate::memory::errands;
-use crate::memory::errands::Role;
 use crate::prefetch::fetch_stack_and_tls;
 
 const MOST_SPARES: usize = 256;
@@ -26,23 +24,26 @@ pub struct HostThreads {
 pub(super) struct HostThread {
     pub vcpu: Vcpu,
     pub lease_end: Deadline,
+    _ticker: CpuTicker,
 }
 
 impl HostThread {
     /// Sets up the calling thread.
     pub fn new(link: &Link) -> HostThread {
         sys::thread::mark_ordinary();
-        errands::take_role(Role::Guest);
-        if link.plan.consistency == Consistency::Sequential
-            && let Err(error) = sys::thread::pin(&link.cores[..1])
-        {
-            link.fail(format!("cannot confine threads to one core: {error}"));
+        let (all, consistency) = (link.cores.allowed(), link.plan.consistency);
+        // Its creator may have been confined to one for a moment.
+        let cores = if consistency == Consistency::Sequential { &all[..1] } else { all };
+        if let Err(error) = sys::thread::pin(cores) {
+            link.fail(format!("cannot choose a thread's cores: {error}"));
         }
         let vcpu = Vcpu::new(&link.plan.cluster.cpu_model);
-        let lease_end = Deadline::for_this_thread().unwrap_or_else(|error| {
+        let timers = Deadline::for_this_thread()
+            .and_then(|deadline| Ok((deadline, CpuTicker::for_this_thread(spin::PERIOD)?)));
+        let (lease_end, _ticker) = timers.unwrap_or_else(|error| {
             link.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
         });
-        HostThread { vcpu, lease_end }
+        HostThread { vcpu, lease_end, _ticker }
     }
 }
 

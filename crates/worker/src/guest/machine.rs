@@ -21,7 +21,7 @@ impl Machine for Guest {
 
     fn current_cpu(&self) -> u32 {
         let core = match self.link.plan.consistency {
-            Consistency::Native => self.tid.0 as u32 % self.link.cores.len() as u32,
+            Consistency::Native => self.tid.0 as u32 % self.link.cores.allowed().len() as u32,
             Consistency::Sequential => 0,
         };
         (self.link.plan.first_cpu + core).min(self.cluster().cpus - 1)
@@ -130,7 +130,7 @@ impl Machine for Guest {
     }
 
     fn yield_now(&mut self) {
-        self.mailbox.yield_now();
+        self.mailbox.admission().yield_now();
     }
 
     fn thread_cpu_time(&self) -> Duration {

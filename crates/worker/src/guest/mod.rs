@@ -7,6 +7,7 @@
 
 mod hosts;
 mod machine;
+mod spin;
 mod traps;
 
 use std::rc::Rc;
@@ -16,11 +17,12 @@ use std::time::Duration;
 
 use hosts::HostThread;
 pub use hosts::HostThreads;
+use spin::SpinDetector;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_sys::{self as sys, Trap};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{NodeId, Tid};
+use tessellate_types::{NodeId, Registers, Tid};
 use tessellate_wire::{ThreadImage, ToLauncher};
 
 use crate::faults::{Faults, Miss, Parts};
@@ -56,6 +58,7 @@ struct Guest {
     faults: Faults,
     mappings: MappingClient,
     origin: OriginClient,
+    spin: SpinDetector,
     profile: Option<Profile>,
     cpu_time_elsewhere: Duration,
     moves: u64,
@@ -73,10 +76,11 @@ impl Guest {
         if link.plan.shortcuts.direct_calls {
             host.vcpu.allow_direct_calls();
         }
-        let mailbox = Rc::new(services.mailboxes.open_for_guest());
+        let mailbox = Rc::new(services.mailboxes.open_for_guest(host.vcpu.kicker()));
         let (status, kicker) = (mailbox.status.clone(), host.vcpu.kicker());
         let handle = Arc::new(ThreadHandle::new(status, kicker, placed_by_hand, moves));
         services.threads.join(caller.thread, handle.clone());
+        mailbox.admission().start();
         Guest {
             link,
             services,
@@ -85,7 +89,8 @@ impl Guest {
             faults: Faults::new(faults, mailbox.clone(), caller),
             mappings: MappingClient::new(faults.mappings, mailbox.clone()),
             origin: OriginClient::new(faults.origin, mailbox.clone()),
-            profile: Profile::start(services.placer, handle.clone()),
+            spin: SpinDetector::default(),
+            profile: Profile::start(services.placer, handle.clone(), mailbox.clone()),
             mailbox,
             handle,
             cpu_time_elsewhere: Duration::ZERO,
@@ -120,6 +125,7 @@ impl Guest {
         self.check_lease();
         trace::emit(|| Event::Arrival { thread: self.tid });
         loop {
+            self.mailbox.admission().pause();
             if self.mailbox.status.is_raised(Interrupt::Stop) {
                 threads.park(&self.mailbox, self.capture(thread.clone()));
             }
@@ -155,13 +161,7 @@ impl Guest {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
             Trap::Kicked => {
-                if self
-                    .profile
-                    .as_mut()
-                    .is_some_and(|it| it.on_interruption(&let_go, &thread.registers))
-                {
-                    self.mailbox.yield_now();
-                }
+                self.on_kick([&let_go, &thread.registers]);
                 self.check_lease();
                 Flow::Resume
             }
@@ -176,6 +176,16 @@ impl Guest {
                     }
                 }
             }
+        }
+    }
+
+    /// `registers` are those that the thread was let go with, and those that it was found with.
+    fn on_kick(&mut self, registers: [&Registers; 2]) {
+        let window = self.services.faults.memory.window;
+        let verdict = self.spin.on_kick(window, registers, self.link.cores.is_crowded());
+        self.profile.iter_mut().for_each(|it| it.on_kick(registers[1], verdict.is_useful));
+        if verdict.must_yield {
+            self.mailbox.admission().yield_now();
         }
     }
 
@@ -197,7 +207,7 @@ impl Guest {
     /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.
     fn check_lease(&self) {
         let end = self.services.lease.await_valid(&self.mailbox);
-        let next_look = self.profile.as_ref().and_then(Profile::next_look);
+        let next_look = self.spin.next_look();
         self.host.lease_end.set(next_look.map_or(end, |soon| end.min(sys::uptime() + soon)));
     }
 

@@ -11,7 +11,7 @@ use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Region};
 
 use crate::directory::Directory;
 use crate::link::Link;
-use crate::memory::{Locked, Memory, block_of};
+use crate::memory::{Actions, Locked, Memory, block_of};
 use crate::messages::shard_index;
 use crate::stats::Stats;
 
@@ -60,12 +60,9 @@ impl HugeFrames {
             return;
         }
         let began = self.link.now();
-        if self
-            .memory
-            .window
-            .fresh_huge_frame()
-            .is_some_and(|frame| self.fill(region.clip(block), frame))
-        {
+        if self.memory.window.fresh_huge_frame().is_some_and(|frame| {
+            self.memory.with_actions(|actions| self.fill(actions, region.clip(block), frame))
+        }) {
             let now = self.link.now();
             self.policy.lock().on_speculation(block.start, now.since(began), now);
             self.stats.huge_first_touches.add(1);
@@ -82,12 +79,11 @@ impl HugeFrames {
     }
 
     fn claim(&self, extent: Extent) -> bool {
-        let mut shard = self.memory.shard(extent);
-        shard.prefetch(extent, Goal::Write, PageSet::ALL);
-        is_fillable(shard.holdings(extent))
+        self.memory.prefetch(extent, Goal::Write, PageSet::ALL);
+        is_fillable(self.memory.holdings(extent))
     }
 
-    fn fill(&self, block: Region, frame: HugeFrame) -> bool {
+    fn fill(&self, actions: &mut Actions, block: Region, frame: HugeFrame) -> bool {
         let mut order: Vec<Extent> = Extent::covering(block.span).collect();
         order.sort_unstable_by_key(|&extent| shard_index(extent));
         let groups = order.chunk_by(|&a, &b| shard_index(a) == shard_index(b));
@@ -105,7 +101,7 @@ impl HugeFrames {
             return false;
         }
         for (shard, group) in &mut shards {
-            group.iter().for_each(|&extent| shard.note_filled(extent));
+            group.iter().for_each(|&extent| shard.note_filled(actions, extent));
         }
         true
     }

@@ -22,7 +22,7 @@ const CPU_SHARE: f64 = 32.0;
 pub fn make_huge_pages(link: &Link, memory: &'static Memory, fresh: &HugeFrames) {
     tessellate_sys::thread::mark_batch();
     // Even a large node leaves half of the time to its faults.
-    let rest_per_work = (CPU_SHARE / link.cores.len() as f64 - 1.0).max(1.0);
+    let rest_per_work = (CPU_SHARE / link.cores.allowed().len() as f64 - 1.0).max(1.0);
     let mut waiting = FxHashSet::default();
     while let Some(changes) = memory.unsettled.take() {
         let began = Instant::now();

@@ -16,9 +16,11 @@ use rustc_hash::FxHashSet;
 use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
+use tessellate_sys::interrupt;
 use tessellate_types::{JobTime, NodeId};
 use tessellate_wire::{Plan, ToLauncher};
 
+use crate::cores::Cores;
 use crate::messages::{Peer, PeerReply};
 
 const OWN_FAILURE: i32 = 125;
@@ -29,15 +31,14 @@ pub const LAST_WORDS: Duration = Duration::from_secs(3);
 pub struct Link {
     pub id: NodeId,
     pub plan: Plan,
-    /// The host's numbers for the cores that this node may use.
-    pub cores: Vec<usize>,
+    pub cores: &'static Cores,
     pub mesh: Mesh,
     to_self: OnceLock<Box<dyn Fn(Peer) + Send + Sync>>,
     warned: Mutex<FxHashSet<String>>,
 }
 
 impl Link {
-    pub fn new(mesh: Mesh, plan: Plan, cores: Vec<usize>) -> Link {
+    pub fn new(mesh: Mesh, plan: Plan, cores: &'static Cores) -> Link {
         let (to_self, warned) = Default::default();
         Link { id: mesh.id(), plan, cores, mesh, to_self, warned }
     }
@@ -87,7 +88,8 @@ impl Link {
     }
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
-        if let Err(error) = thread::Builder::new().name(name.into()).spawn(work) {
+        let builder = thread::Builder::new().name(name.into());
+        if let Err(error) = interrupt::masked(|| builder.spawn(work)) {
             self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
         }
     }

@@ -1,19 +1,17 @@
 //! How a thread waits: for the answer to what it asked, or for anything else.
 //!
-//! A guest thread gives up its core only through its [`Mailbox`], so this is the one place that
-//! knows which of them are awake.
+//! A guest thread gives up its core only through its [`Mailbox`]. Any wait may handle messages, so
+//! no lock may be held across one.
 
 mod status;
 mod wait_state;
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
+use std::thread::{self};
 use std::time::Duration;
 
-use antidote::{Mutex, MutexGuard};
+use antidote::Mutex;
 pub use status::{Interrupt, Status};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Reply;
@@ -21,11 +19,13 @@ use tessellate_net::Line;
 use tessellate_protocol::coherence::Outcome;
 use tessellate_protocol::mapping::Asker;
 use tessellate_protocol::{Ticket, futex};
-use tessellate_sys::{self as sys, idle};
+use tessellate_sys::{self as sys, Kicker};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::JobTime;
 pub use wait_state::{WaitSample, WaitState};
 
+use self::status::Waker;
+use crate::cores::{Admission, Wake};
 use crate::link::Link;
 use crate::messages::{PeerReply, unpack};
 
@@ -58,8 +58,6 @@ pub struct Mailboxes {
     link: &'static Link,
     rows: Vec<OnceLock<Vec<Slot>>>,
     vacant: Mutex<Vec<u16>>,
-    /// How many guest threads are running, or waiting for a core.
-    awake: AtomicUsize,
 }
 
 /// Aligned so that two threads' slots share no cache line.
@@ -72,67 +70,48 @@ struct MailQueue {
     /// It outlasts the slot's owner, so the next one never gets mail that was meant for the last.
     serial: u64,
     mail: VecDeque<Mail>,
-    /// The owner, while it dozes.
-    sleeper: Option<Arc<Status>>,
+    /// The owner, while it waits, and what for.
+    waiter: Option<(Arc<Status>, Wake)>,
 }
 
 impl Mailboxes {
     pub fn new(link: &'static Link) -> Mailboxes {
         let rows = (0..(1 << SLOT_BITS) / ROW).map(|_| OnceLock::new()).collect();
-        Mailboxes {
-            link,
-            rows,
-            vacant: Mutex::new((0..=u16::MAX).rev().collect()),
-            awake: 0.into(),
-        }
+        Mailboxes { link, rows, vacant: Mutex::new((0..=u16::MAX).rev().collect()) }
     }
 
-    /// A mailbox for the calling thread.
+    /// A mailbox for the calling thread, which is one of the runtime's own.
     pub fn open(&'static self) -> Mailbox {
-        self.open_weighing(0)
+        self.open_for(Waker::Runtime(thread::current()), None)
     }
 
-    /// The same, for a thread that [`Mailboxes::is_crowded`] counts.
-    pub fn open_for_guest(&'static self) -> Mailbox {
-        self.open_weighing(1)
+    /// For the calling thread, which has no core until it calls [`Admission::start`].
+    pub fn open_for_guest(&'static self, kicker: Kicker) -> Mailbox {
+        let admission = Admission::new(self.link.cores, kicker);
+        self.open_for(Waker::Guest(self.link.cores, admission.task().clone()), Some(admission))
     }
 
-    fn open_weighing(&'static self, weight: usize) -> Mailbox {
+    fn open_for(&'static self, waker: Waker, admission: Option<Admission>) -> Mailbox {
         let index = self.vacant.lock().pop().expect("too many threads on one node");
-        let status = Arc::new(Status::of_this_thread(weight));
-        let mailbox = Mailbox { status, all: self, index, queue: self.queue(index) };
-        self.awake.fetch_add(weight, Relaxed);
+        let status = Arc::new(Status::new(waker));
+        let mailbox = Mailbox { status, all: self, index, queue: self.queue(index), admission };
         mailbox.ticket();
         mailbox
     }
 
     /// Mail for a ticket that its thread has moved on from is dropped.
     pub fn deliver(&self, ticket: Ticket, mail: Mail) {
-        self.leave(ticket, mail).inspect(Thread::unpark);
-    }
-
-    /// The same, but it is for the caller to unpark the thread that this returns.
-    #[must_use]
-    pub fn leave(&self, ticket: Ticket, mail: Mail) -> Option<Thread> {
         let mut queue = self.queue(ticket.0 as u16).lock();
         if queue.serial != ticket.0 >> SLOT_BITS {
-            return None;
+            return;
         }
         trace::emit(|| Event::Wake { ticket: ticket.0 });
+        // A futex's waiter needs to know where it is queued only when it comes to leave.
+        let can_wait = matches!(mail, Mail::Futex(futex::Answer::Queued { .. }));
         queue.mail.push_back(mail);
-        self.wake(&mut queue)
-    }
-
-    /// Whether guest threads are waiting for a core at this moment.
-    pub fn is_crowded(&self) -> bool {
-        self.awake.load(Relaxed) > self.link.cores.len()
-    }
-
-    fn wake(&self, queue: &mut MailQueue) -> Option<Thread> {
-        let sleeper = queue.sleeper.take()?;
-        sleeper.dozing.store(false, Relaxed);
-        self.awake.fetch_add(sleeper.weight, Relaxed);
-        Some(sleeper.thread.clone())
+        let waiter = queue.waiter.take_if(|(_, why)| *why == Wake::Reply || !can_wait);
+        drop(queue);
+        waiter.inspect(|(status, _)| status.wake());
     }
 
     fn queue(&self, index: u16) -> &Mutex<MailQueue> {
@@ -147,6 +126,8 @@ pub struct Mailbox {
     all: &'static Mailboxes,
     index: u16,
     queue: &'static Mutex<MailQueue>,
+    /// Only a guest thread has one.
+    admission: Option<Admission>,
 }
 
 impl Mailbox {
@@ -173,10 +154,7 @@ impl Mailbox {
     }
 
     pub fn wait_with(&self, patience: Patience) -> Result<Mail, Interrupted> {
-        if self.queue.lock().mail.is_empty() {
-            idle::poll(&mut || !self.queue.lock().mail.is_empty());
-        }
-        self.receive(patience, None).map(|mail| mail.expect("there was no deadline"))
+        self.next(Wake::Reply, patience, None).map(|mail| mail.expect("there was no deadline"))
     }
 
     pub fn peer_reply(&self) -> PeerReply {
@@ -188,6 +166,15 @@ impl Mailbox {
     /// As on Linux, a deadline that has only just passed is still worth a sleep.
     pub fn receive(
         &self,
+        patience: Patience,
+        deadline: Option<JobTime>,
+    ) -> Result<Option<Mail>, Interrupted> {
+        self.next(Wake::Signal, patience, deadline)
+    }
+
+    fn next(
+        &self,
+        why: Wake,
         patience: Patience,
         deadline: Option<JobTime>,
     ) -> Result<Option<Mail>, Interrupted> {
@@ -203,11 +190,7 @@ impl Mailbox {
             if self.gives_up(patience) {
                 return Err(Interrupted);
             }
-            let (queue, limit) =
-                (self.queue.lock(), deadline.zip(now).map(|(end, now)| end.since(now)));
-            if queue.mail.is_empty() {
-                self.doze(queue, || limit.map_or_else(thread::park, thread::park_timeout));
-            }
+            self.doze(why, deadline.zip(now).map(|(end, now)| end.since(now)));
         }
     }
 
@@ -220,12 +203,12 @@ impl Mailbox {
     /// Waits until `line` has a message, or returns `None` if it hangs up. While the thread is wanted
     /// and has no patience, `cancel` is called again and again.
     pub fn wait_on_line(&self, line: &Line, patience: Patience, cancel: impl Fn()) -> Option<()> {
-        idle::poll(&mut || line.has_message());
+        self.admission().wait_briefly(|| line.has_message(), |time| _ = line.sleep(Some(time)));
         while !line.has_message() {
             // Before the look at the interrupts, so that any later one knocks.
             *self.status.knock.lock() = Some(line.knock());
             let limit = self.gives_up(patience).then(&cancel).map(|()| CANCEL_AGAIN);
-            let slept = self.block_on(|| line.sleep(limit));
+            let slept = self.admission().without_core(Wake::Reply, || line.sleep(limit));
             *self.status.knock.lock() = None;
             slept.ok()?;
         }
@@ -234,32 +217,35 @@ impl Mailbox {
 
     /// For a sleep that is not for mail.
     pub fn block_on<T>(&self, sleep: impl FnOnce() -> T) -> T {
-        self.doze(self.queue.lock(), sleep)
+        self.admission().without_core(Wake::Start, sleep)
     }
 
-    /// Lets another thread have the core, if one wants it.
-    pub fn yield_now(&self) {
-        thread::yield_now();
+    pub fn admission(&self) -> &Admission {
+        self.admission.as_ref().expect("only guest threads are admitted to cores")
     }
 
     fn gives_up(&self, patience: Patience) -> bool {
         patience == Patience::UntilWanted && self.status.is_wanted()
     }
 
-    fn doze<T>(&self, mut queue: MutexGuard<MailQueue>, sleep: impl FnOnce() -> T) -> T {
-        queue.sleeper = Some(self.status.clone());
-        self.status.dozing.store(true, Relaxed);
-        self.all.awake.fetch_sub(self.status.weight, Relaxed);
+    /// Until there is mail, the thread is wanted or `limit` passes. May return early.
+    fn doze(&self, why: Wake, limit: Option<Duration>) {
+        let mut queue = self.queue.lock();
+        if !queue.mail.is_empty() {
+            return;
+        }
+        queue.waiter = Some((self.status.clone(), why));
         drop(queue);
-        let result = sleep();
-        self.all.wake(&mut self.queue.lock());
-        result
+        match &self.admission {
+            Some(admission) => admission.sleep(why, limit),
+            None => limit.map_or_else(thread::park, thread::park_timeout),
+        }
+        self.queue.lock().waiter = None;
     }
 }
 
 impl Drop for Mailbox {
     fn drop(&mut self) {
-        self.all.awake.fetch_sub(self.status.weight, Relaxed);
         self.all.vacant.lock().push(self.index);
     }
 }

@@ -1,8 +1,9 @@
 //! What others can see of a thread's waiting, and how they interrupt it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8};
-use std::thread::{self, Thread};
+use std::thread::Thread;
 
 use parking_lot::Mutex;
 use tessellate_figures::Doing;
@@ -10,6 +11,7 @@ use tessellate_net::Knock;
 use tessellate_types::Addr;
 
 use super::WaitState;
+use crate::cores::{Cores, Task};
 
 /// Why a thread is wanted. It looks whenever it is about to run guest code or to sleep.
 #[derive(Clone, Copy)]
@@ -20,13 +22,14 @@ pub enum Interrupt {
     Move,
 }
 
+pub(super) enum Waker {
+    Guest(&'static Cores, Arc<Task>),
+    Runtime(Thread),
+}
+
 pub struct Status {
     pub wait_state: WaitState,
-    pub(super) thread: Thread,
-    /// What it adds to the count of guest threads that are awake.
-    pub(super) weight: usize,
-    /// Cleared by the sender, so that a thread which only lacks a core counts as awake.
-    pub(super) dozing: AtomicBool,
+    waker: Waker,
     /// Wakes it instead, while it sleeps on a line.
     pub(super) knock: Mutex<Option<Knock>>,
     stalled: AtomicBool,
@@ -44,16 +47,26 @@ impl Drop for Stalled<'_> {
 }
 
 impl Status {
-    pub(super) fn of_this_thread(weight: usize) -> Status {
-        let (wait_state, dozing, knock, stalled, stalls, interrupts) = Default::default();
-        let thread = thread::current();
-        Status { wait_state, thread, weight, dozing, knock, stalled, stalls, interrupts }
+    pub(super) fn new(waker: Waker) -> Status {
+        let (wait_state, knock, stalled, stalls, interrupts) = Default::default();
+        Status { wait_state, waker, knock, stalled, stalls, interrupts }
+    }
+
+    /// Ends the thread's sleep, or else its next.
+    pub(super) fn wake(&self) {
+        match &self.waker {
+            Waker::Guest(cores, task) => cores.wake(task),
+            Waker::Runtime(thread) => thread.unpark(),
+        }
     }
 
     /// Ends any wait that may be interrupted.
     pub fn raise(&self, interrupt: Interrupt) {
         self.interrupts[interrupt as usize].store(true, SeqCst);
-        self.thread.unpark();
+        match &self.waker {
+            Waker::Guest(cores, task) => cores.hurry(task),
+            Waker::Runtime(thread) => thread.unpark(),
+        }
         self.knock.lock().iter().for_each(Knock::knock);
     }
 
@@ -65,7 +78,7 @@ impl Status {
         self.is_raised(interrupt) && self.interrupts[interrupt as usize].swap(false, SeqCst)
     }
 
-    pub(super) fn is_wanted(&self) -> bool {
+    pub fn is_wanted(&self) -> bool {
         self.interrupts.iter().any(|flag| flag.load(SeqCst))
     }
 
@@ -90,7 +103,8 @@ impl Status {
         self.stalled.load(Relaxed)
     }
 
+    /// Neither running nor waiting for a core.
     pub fn is_dozing(&self) -> bool {
-        self.dozing.load(Relaxed)
+        matches!(&self.waker, Waker::Guest(_, task) if task.is_asleep())
     }
 }

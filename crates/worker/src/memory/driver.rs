@@ -1,75 +1,85 @@
-//! The protocol's [`Host`]: its wishes, as page-table calls, messages and mail.
+//! The protocol's [`Host`]: its wishes, as page-table calls and questions to policy.
 
-use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use smallvec::SmallVec;
-use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Host, Message, NoRoom, Outcome};
-use tessellate_protocol::futex::Answer;
+use tessellate_protocol::coherence::{Action, Goal, Host, Message, NoRoom};
 use tessellate_trace::Work;
-use tessellate_types::{Access, Addr, Extent, NodeId, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, PageSet, Span};
 
 use super::shard::Notes;
-use super::{Memory, errands};
-use crate::mailbox::Mail;
-use crate::messages::{Content, Peer};
+use super::{Actions, Memory};
+use crate::messages::Content;
 use crate::tracing;
 
-/// Carries out what the protocol asks for during one step.
+/// Changes the page tables during one step, and collects its actions.
 pub struct Driver<'a> {
-    pub(super) memory: &'static Memory,
-    pub(super) notes: &'a mut Notes,
-    pub(super) last_taken: Option<(Extent, PageSet)>,
-    pub(super) wakes: &'a mut u64,
+    memory: &'static Memory,
+    notes: &'a mut Notes,
+    actions: &'a mut Actions,
+    last_taken: Option<(Extent, PageSet)>,
     /// The next pages to be installed are there already, in frames that were reserved.
     pub(super) in_place: bool,
-    /// Delivered when the step is over.
-    pub(super) to_self: VecDeque<Message<Content>>,
+    to_self: SmallVec<[Message<Content>; 2]>,
 }
 
 fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
     pages.runs().map(move |run| extent.span_of(run))
 }
 
-impl Driver<'_> {
+impl<'a> Driver<'a> {
+    pub(super) fn new(
+        memory: &'static Memory,
+        notes: &'a mut Notes,
+        actions: &'a mut Actions,
+    ) -> Self {
+        Driver {
+            memory,
+            notes,
+            actions,
+            last_taken: None,
+            in_place: false,
+            to_self: SmallVec::new(),
+        }
+    }
+
+    pub(super) fn next_to_self(&mut self) -> Option<Message<Content>> {
+        (!self.to_self.is_empty()).then(|| self.to_self.remove(0))
+    }
+
     /// A page that is protected and then dropped was taken once.
     fn note_taken(&mut self, extent: Extent, pages: PageSet) {
         if self.last_taken.replace((extent, pages)) != Some((extent, pages)) {
             if let Some(heat) = self.notes.heat.get_mut(&extent) {
                 heat.on_taken(pages, self.memory.link.now());
             }
-            self.notes.locks.get_mut(&extent).into_iter().for_each(|it| it.on_taken(pages));
+            self.notes.contention.on_taken(extent, pages, self.memory.link.now());
         }
     }
 
     fn note_writable(&mut self, extent: Extent, pages: PageSet) {
         self.memory.unsettled.note(extent);
-        if let Some(locks) = self.notes.locks.get_mut(&extent) {
-            locks.on_arrival(pages, |word| self.memory.window.try_load_u32(word).unwrap_or(0));
-        }
+        self.notes.contention.on_writable(extent, pages, |word| self.memory.peek(word));
     }
 }
 
 impl Host for Driver<'_> {
     type Content = Content;
 
-    fn send(&mut self, to: NodeId, message: Message<Content>) {
-        tracing::sent(self.memory.link.id, to, &message);
-        if to == self.memory.link.id {
-            self.memory.stats.note_arrival(&message);
-            return self.to_self.push_back(message);
+    fn act(&mut self, action: Action<Content>) {
+        let Memory { link, stats, .. } = self.memory;
+        if let Action::Send(to, message) = &action {
+            tracing::sent(link.id, *to, message);
+            match *to == link.id {
+                true => stats.note_arrival(message),
+                false => stats.page_transfers.add(message.content_pages()),
+            }
         }
-        self.memory.stats.page_transfers.add(message.content_pages());
-        errands::send(to, Peer::Coherence(message));
-    }
-
-    fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
-        errands::wake(self.memory.mailboxes.leave(ticket, Mail::Pages(outcome)));
-    }
-
-    fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        *self.wakes += u64::from(answer == Answer::Woken);
-        errands::wake(self.memory.mailboxes.leave(ticket, Mail::Futex(answer)));
+        match action {
+            Action::Send(to, message) if to == link.id => self.to_self.push(message),
+            action => self.actions.0.push(action),
+        }
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
@@ -133,5 +143,15 @@ impl Host for Driver<'_> {
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
         self.notes.heat.entry(extent).or_default().withhold(wanted, self.memory.link.now())
+            | wanted & self.notes.contention.hot_pages(extent)
+    }
+
+    fn hold(&mut self, extent: Extent, needed: PageSet, _: Goal) -> Duration {
+        let memory = self.memory;
+        // Threads have stopped for a checkpoint, perhaps with a mutex locked.
+        if memory.refusing_offers.load(Relaxed) {
+            return Duration::ZERO;
+        }
+        self.notes.contention.hold(extent, needed, memory.link.now(), |word| memory.peek(word))
     }
 }

@@ -2,17 +2,16 @@
 //!
 //! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
-//! - Pages are kept a little longer than their faults need them by [`holds`].
-//! - A message that comes may be [`postponed`] or left to the [`porters`], and those that go are [`errands`].
+//! - What else follows from a step are its [`actions`], among them [`timers`].
+//! - A message about many pages waits its turn in the [`bulk`] queue.
 
+mod actions;
+mod bulk;
 mod cached_mappings;
 mod driver;
-pub mod errands;
 mod frames;
-mod holds;
-mod porters;
-mod postponed;
 mod shard;
+mod timers;
 mod unsettled;
 
 use std::sync::Arc;
@@ -20,23 +19,23 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+pub use actions::Actions;
 use antidote::Mutex;
+use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
-use errands::{Courier, Due};
+use driver::Driver;
 use frames::Frames;
-use holds::Alarms;
-pub use holds::end_holds;
-pub use porters::Porters;
-pub use postponed::Postponed;
 pub use shard::Locked;
 use shard::ShardState;
+use smallvec::SmallVec;
 use tessellate_policy::Lap;
-use tessellate_policy::locks::FREE;
+use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
 use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, PageSet, Region, WINDOW};
 use tessellate_wire::{Placement, Plan};
+use timers::Timers;
 use unsettled::Unsettled;
 pub use unsettled::block_of;
 
@@ -59,12 +58,12 @@ pub struct Memory {
     pub cached_mappings: CachedMappings,
     pub frames: Frames,
     pub unsettled: Unsettled,
+    pub bulk: BulkQueue,
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
     shards: Vec<Mutex<ShardState>>,
-    alarms: Alarms,
-    courier: Courier,
+    timers: Timers,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
     saving: Mutex<Option<Saver>>,
@@ -86,8 +85,7 @@ impl Memory {
         let shard = |_| {
             let protocol = Shard::new(link.id, plan.nodes, plan.fan_out);
             let protocol = if starts_centralized(plan) { protocol.centralized() } else { protocol };
-            let (holds, notes, wakes) = Default::default();
-            Mutex::new(ShardState { protocol, holds, notes, wakes })
+            Mutex::new(ShardState { protocol, notes: Default::default() })
         };
         Memory {
             window,
@@ -98,17 +96,16 @@ impl Memory {
             mailboxes,
             stats,
             shards: (0..SHARDS).map(shard).collect(),
-            alarms: Alarms::default(),
-            courier: Courier::default(),
+            timers: Timers::new(link.cores),
+            bulk: BulkQueue::new(link, stats),
             refusing_offers: AtomicBool::new(false),
             saving: Mutex::new(None),
         }
     }
 
     pub fn shard(&'static self, extent: Extent) -> Locked {
-        let _span = crate::tracing::work(Work::LockShard, extent);
-        let state = self.shards[shard_index(extent)].lock();
-        Locked { memory: self, state, _errands: Due(self) }
+        let _span = tracing::work(Work::LockShard, extent);
+        Locked { memory: self, state: self.shards[shard_index(extent)].lock() }
     }
 
     /// The shards of two extents. The second is `None` if it is the same as the first.
@@ -120,15 +117,58 @@ impl Memory {
         (self.shard(a), (shard_index(a) != shard_index(b)).then(|| self.shard(b)))
     }
 
+    /// Does `work`, which may lock shards and take steps, and then carries out their actions.
+    pub fn with_actions<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
+        let mut actions = Actions(SmallVec::new());
+        let result = work(&mut actions);
+        actions.carry_out(self.link, self.mailboxes, &self.timers);
+        result
+    }
+
+    /// One step of the protocol, and its actions.
+    pub fn step<T>(
+        &'static self,
+        extent: Extent,
+        step: impl FnOnce(&mut Shard<Content>, &mut Driver) -> T,
+    ) -> T {
+        self.with_actions(|actions| self.shard(extent).step(actions, step))
+    }
+
+    /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
+    pub fn prefetch(&'static self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
+        self.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages))
+    }
+
     /// For work on a whole shard, which sends nothing and changes no page.
     pub fn with_shard<T>(&self, index: usize, work: impl FnOnce(&mut Shard<Content>) -> T) -> T {
         work(&mut self.shards[index].lock().protocol)
     }
 
-    fn receive(&'static self, from: NodeId, message: Message<Content>) {
+    /// For a message from another node.
+    pub fn on_message(
+        &'static self,
+        actions: &mut Actions,
+        from: NodeId,
+        message: Message<Content>,
+    ) {
+        tracing::received(from, &message);
+        self.stats.note_arrival(&message);
+        self.bulk.offer(from, message).into_iter().for_each(|it| self.handle(actions, from, it));
+    }
+
+    pub fn handle(&'static self, actions: &mut Actions, from: NodeId, message: Message<Content>) {
         let _span = tracing::handling(from, &message);
-        let extent = message.extent;
-        self.shard(extent).step(extent, |shard, host| shard.receive(host, from, message));
+        self.shard(message.extent).step(actions, |shard, host| shard.receive(host, from, message));
+    }
+
+    pub fn on_alarm(&'static self, actions: &mut Actions) {
+        while let Some(extent) = self.timers.next_expired() {
+            self.shard(extent).step(actions, |shard, host| shard.on_timer(host, extent));
+        }
+    }
+
+    pub fn now(&self) -> JobTime {
+        self.link.now()
     }
 
     pub fn holdings(&'static self, extent: Extent) -> Holdings {
@@ -171,9 +211,9 @@ impl Memory {
                 || self.shard(extent).state.notes.worth.contains_key(&extent))
     }
 
-    /// False if its page is not here.
-    pub fn is_locked(&self, word: Addr) -> bool {
-        self.window.try_load_u32(word).is_ok_and(|value| value != FREE)
+    /// For policy, to which a mutex that cannot be read is as good as free.
+    pub fn peek(&self, word: Addr) -> u32 {
+        self.window.try_load_u32(word).unwrap_or(FREE)
     }
 
     /// For pages that no thread here asked for. Returns `None` while a cut is being made.
@@ -183,8 +223,9 @@ impl Memory {
         goal: Goal,
         pages: PageSet,
     ) -> Option<PageSet> {
-        let mut shard = self.shard(extent);
-        (!self.refusing_offers.load(SeqCst)).then(|| shard.prefetch(extent, goal, pages))
+        self.step(extent, |shard, host| {
+            (!self.refusing_offers.load(SeqCst)).then(|| shard.prefetch(host, extent, goal, pages))
+        })
     }
 
     pub fn refuse_offers(&self, refuse: bool) {

@@ -15,6 +15,7 @@ use tessellate_protocol::loan::Attempt;
 use tessellate_types::{Addr, NodeId, Tid};
 use tessellate_wire::{CallId, ToLauncher};
 
+use crate::cores::Wake;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::messages::unpack;
@@ -71,7 +72,7 @@ impl OriginClient {
                 }
                 Attempt::Wait => {
                     let _stalled = stall();
-                    self.mailbox.receive(Patience::UntilDone, None)?;
+                    self.mailbox.wait();
                 }
                 Attempt::Forward => break,
             }
@@ -84,8 +85,9 @@ impl OriginClient {
             let makes_thread = matches!(call, Call::Process(ProcessCall::NewThread));
             let missed_pokes = makes_thread.then(|| threads.missed_pokes());
             line.send(&(id, caller, call));
+            let pause = |time| self.mailbox.admission().sleep(Wake::Reply, Some(time));
             if self.mailbox.wait_on_line(&line, patience, cancel).is_some()
-                && let Ok(answer) = line.receive::<Result<Reply, Interrupted>>()
+                && let Ok(answer) = line.receive::<Result<Reply, Interrupted>>(pause)
             {
                 lines.put_back(line);
                 stats.calls_on_lines.add(1);

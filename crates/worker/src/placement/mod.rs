@@ -10,7 +10,7 @@ mod profile;
 mod reclaim;
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicU16, AtomicU32};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -50,7 +50,6 @@ pub struct Placer {
     gathered_in: AtomicU32,
     /// How many nodes that gathering left out.
     deserted: AtomicU16,
-    crowded: AtomicBool,
     /// Those that have come since the last tick. A node says nothing while its sample stays the same.
     reports: Mutex<Vec<(NodeId, Sample)>>,
     pub decisions: Mutex<Vec<Decision>>,
@@ -72,7 +71,6 @@ impl Placer {
             era: AtomicU32::new(0),
             gathered_in: AtomicU32::new(0),
             deserted: AtomicU16::new(1),
-            crowded: AtomicBool::new(false),
             reports: Mutex::default(),
             decisions: Mutex::default(),
         }
@@ -80,11 +78,6 @@ impl Placer {
 
     pub fn is_spread(&self) -> bool {
         self.width.load(SeqCst) > 1
-    }
-
-    /// Whether threads were waiting for a core at the last tick.
-    pub fn is_crowded(&self) -> bool {
-        self.crowded.load(SeqCst)
     }
 
     /// Where the process's `ordinal`-th thread starts.
@@ -199,8 +192,6 @@ pub fn watch(placer: &'static Placer, directory: &'static Directory, sampler: &'
         if census.is_none() {
             continue;
         }
-        let cores = link.plan.capacities[link.id.index()].cores;
-        placer.crowded.store(sample.awake > cores.into(), SeqCst);
         // Some were on their way here when the order came.
         placer.send_strays_home();
         if sample.movable == 0 {

@@ -22,6 +22,6 @@ pub fn fetch_stack_and_tls(link: &Link, memory: &'static Memory, registers: &Reg
     extents.dedup();
     for extent in extents {
         let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
-        memory.shard(extent).prefetch(extent, Goal::Write, pages);
+        memory.prefetch(extent, Goal::Write, pages);
     }
 }

@@ -106,7 +106,8 @@ impl Prefetcher {
                 plan.steps = steps;
             } else if self.is_lookup(instruction, page, access, &heat) {
                 plan.copies_table = access == Access::Read;
-                near = PageSet::ALL - heat.bouncing().page();
+                near = PageSet::ALL
+                    - self.memory.shard(page.extent()).contention().hot_pages(page.extent());
             }
         }
         plan.need.want |= near & page.extent().pages_in(region.span);
@@ -155,7 +156,7 @@ impl Prefetcher {
             updates.lock().learn(load, is_store && loaded == page);
         }
         if is_store
-            || self.memory.shard(page.extent()).has_hot_lock(page)
+            || self.memory.shard(page.extent()).contention().has_hot_mutex(page)
             || updates.lock().expects_store(instruction)
         {
             return Access::Write;
@@ -229,7 +230,7 @@ impl Prefetcher {
     /// Returns the pages that it asked for. A stop waits for this thread, and then for its
     /// transfers, so they cannot cross a cut.
     fn prefetch(&self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
-        self.memory.shard(extent).prefetch(extent, goal, pages)
+        self.memory.prefetch(extent, goal, pages)
     }
 }
 

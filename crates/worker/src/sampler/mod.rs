@@ -105,8 +105,8 @@ pub fn watch(sampler: &Sampler, memory: &Memory, table: &ThreadTable) {
         thread::sleep(period);
         let now = link.now();
         let micros = now.since(mem::replace(&mut last, now)).min(LONGEST_GAP).as_micros() as u64;
-        let threads = samples(table, now, link.cores.len());
-        sampler.count(totals(&threads, link.cores.len(), micros), TRAFFIC_PERIOD);
+        let threads = samples(table, now, link.cores.allowed().len());
+        sampler.count(totals(&threads, link.cores.allowed().len(), micros), TRAFFIC_PERIOD);
 
         let (hot, waits) =
             (examine(memory, &threads, micros, now), long_waits(link.id, memory, &threads));

@@ -9,6 +9,7 @@ mod scenarios;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 pub use scenario::Scenario;
 pub use scenarios::scenarios;
@@ -191,6 +192,11 @@ impl Driver for Choices<'_> {
 
     fn withhold(&mut self) -> PageSet {
         self.withhold
+    }
+
+    /// A policy that never lets go of its own accord.
+    fn hold(&mut self) -> Duration {
+        if self.scenario.holds { Duration::MAX } else { Duration::ZERO }
     }
 
     fn pick(&mut self, _: usize) -> usize {

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub(super) want: PageSet,
     /// What a holder may choose to withhold, each time.
     pub(super) withholdings: Vec<PageSet>,
+    /// Whether every recall is held back for as long as it can be.
+    pub(super) holds: bool,
     pub(super) must_reach: Vec<Mark>,
 }
 
@@ -35,6 +37,7 @@ impl Scenario {
             rights_lent: true,
             want: PageSet::EMPTY,
             withholdings: vec![PageSet::EMPTY],
+            holds: false,
             must_reach: Vec::new(),
         }
     }
@@ -85,6 +88,10 @@ impl Scenario {
     /// Every request wants these pages too, and every holder may keep them.
     pub(super) fn wanting(self, want: PageSet) -> Scenario {
         Scenario { want, withholdings: vec![PageSet::EMPTY, want], ..self }
+    }
+
+    pub(super) fn holding(self) -> Scenario {
+        Scenario { holds: true, ..self }
     }
 
     pub(super) fn without_rights(self) -> Scenario {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, HomeEntries, Message};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
@@ -37,8 +39,10 @@ pub enum Event {
         pages: PageSet,
     },
     Run(ThreadId),
-    /// The end of a hold.
+    /// A thread that has run gets round to releasing a pin.
     Unpin(NodeId, Ticket),
+    /// The protocol asked for it.
+    Timer(NodeId, Extent),
     TimeOut(Ticket),
     /// A node takes the launcher's next step in a checkpoint round.
     Order(NodeId),
@@ -87,12 +91,14 @@ pub trait Driver {
     /// The pages to ask for, or to fill, besides those that are needed.
     fn want(&mut self) -> PageSet;
     fn withhold(&mut self) -> PageSet;
+    /// How long to hold a recall back.
+    fn hold(&mut self) -> Duration;
     /// A number below `count`.
     fn pick(&mut self, count: usize) -> usize;
     fn adopter(&mut self, nodes: u16) -> NodeId;
     /// Whether another thread of the node stores just now, in the middle of a protocol step.
     fn races(&mut self) -> bool;
-    /// Whether a hold may end before the thread has retried its instruction.
+    /// Whether a pin may be released before the thread has retried its instruction.
     fn dawdles(&mut self) -> bool;
 
     fn note_if(&mut self, happened: bool, mark: Mark) {

@@ -1,9 +1,7 @@
 //! Serving a fault: pinning an instruction's pages, filling unpopulated ones, and making room.
 
-use std::collections::BTreeMap;
-
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
+use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_types::{Extent, NodeId, Page, PageSet};
 
 use super::node::Claim;
@@ -13,24 +11,12 @@ use super::thread::{State, owner_of, ticket};
 use super::{Event, Step, ThreadId};
 use crate::coverage::Mark;
 
-/// One for each extent, in ascending order.
-fn needs(op: &Op) -> Vec<Need> {
-    let mut needs = BTreeMap::new();
-    for (word, access) in op.words() {
-        let (extent, none) = (word.page().extent(), PageSet::EMPTY);
-        let need = Need { extent, goal: Goal::Read, pages: none, want: none };
-        let need = needs.entry(extent).or_insert(need);
-        need.pages |= word.page().as_set();
-        need.goal = need.goal.max(if op.is_futex() { Goal::Write } else { access.into() });
-    }
-    needs.into_values().collect()
-}
-
 impl Step<'_> {
     /// Takes the next step towards having all of the instruction's pages. Says if it has them.
     pub(super) fn pin_pages(&mut self, id: ThreadId) -> bool {
         let (op, node) = (self.op(id), self.threads[id].node);
-        let needs = needs(op);
+        let goal = |access| if op.is_futex() { Goal::Write } else { Goal::from(access) };
+        let needs = PinSet::needs(op.words().into_iter().map(|(at, how)| (at.page(), goal(how))));
         let (pinned, unpinned) = needs.split_at(self.threads[id].pins.len());
 
         if let Some(&Need { extent, mut pages, .. }) = pinned.last() {
@@ -47,7 +33,7 @@ impl Step<'_> {
         let Some(&need) = unpinned.first() else { return true };
         let need = Need { want: self.driver.want(), ..need };
         let ticket = self.unused_ticket(node, id);
-        self.threads[id].pins.push(ticket);
+        self.threads[id].pins.add(need.extent, ticket);
         self.threads[id].state = State::Faulting;
         self.acquire(node, ticket, need);
         false
@@ -69,14 +55,14 @@ impl Step<'_> {
         let Some(Claim { need, pinned: false }) = claims.remove(&ticket) else {
             return self.oracle.fail(format!("{node} ended a fault that was over: {outcome:?}"));
         };
-        if outcome == Outcome::Pinned {
+        if matches!(outcome, Outcome::Pinned { .. }) {
             claims.insert(ticket, Claim { need, pinned: true });
         }
         match outcome {
             _ if id >= self.threads.len() => {
                 self.on_loader_resolved(id - self.threads.len(), outcome)
             }
-            Outcome::Pinned => self.make_ready(id),
+            Outcome::Pinned { .. } => self.make_ready(id),
             Outcome::NoRoom => {
                 self.driver.note(Mark::NoRoomToAcquire);
                 self.threads[id].pins.pop();
@@ -127,12 +113,13 @@ impl Step<'_> {
     /// Leaves the thread's pins to be released later, whatever it does next.
     pub(super) fn hold_pins(&mut self, id: ThreadId) {
         let thread = &mut self.threads[id];
-        thread.pins.drain(..).for_each(|pin| self.driver.post(Event::Unpin(thread.node, pin)));
+        while let Some((_, pin)) = thread.pins.pop() {
+            self.driver.post(Event::Unpin(thread.node, pin));
+        }
     }
 
     pub(super) fn release_pins(&mut self, id: ThreadId) {
-        // The awaited one goes first, so that releasing the others cannot resolve it.
-        while let Some(pin) = self.threads[id].pins.pop() {
+        while let Some((_, pin)) = self.threads[id].pins.pop() {
             self.release(self.threads[id].node, pin);
         }
     }

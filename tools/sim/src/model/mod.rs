@@ -19,13 +19,13 @@ use std::collections::BTreeMap;
 
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
 pub use memo::Memo;
-use node::{ModelHost, News, Node};
+use node::{ModelHost, Node};
 use page::Content;
 use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
-use tessellate_protocol::coherence::{Body, CENTRAL, Goal, Message, Shard};
+use tessellate_protocol::coherence::{Action, Body, CENTRAL, Goal, Message, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
@@ -118,6 +118,7 @@ impl Cluster {
             | Event::Mapping { to, .. }
             | Event::Adopt { to, .. } => to,
             Event::Unpin(node, _)
+            | Event::Timer(node, _)
             | Event::Order(node)
             | Event::Preserve(node, _)
             | Event::Disturb(
@@ -140,6 +141,9 @@ impl Step<'_> {
             Event::Adopt { to, extent, pages, .. } => self.prefetch(to, Goal::Adopt, extent, pages),
             Event::Run(id) => self.run(id),
             Event::Unpin(node, ticket) => self.release(node, ticket),
+            Event::Timer(node, extent) => {
+                self.call(node, &[extent], |shard, host| shard.on_timer(host, extent));
+            }
             Event::TimeOut(ticket) => self.time_out(ticket),
             Event::Order(node) => self.take_order(node),
             Event::Preserve(node, extent) => self.preserve(node, extent),
@@ -216,7 +220,7 @@ impl Step<'_> {
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);
     }
 
-    /// Calls the protocol about some extents, checks what it did, and passes on its news.
+    /// Calls the protocol about some extents, checks what it did, and carries out its actions.
     fn call<T>(
         &mut self,
         me: NodeId,
@@ -226,19 +230,28 @@ impl Step<'_> {
         let Node { shard, memory, .. } = &mut *self.nodes[me.index()];
         let before: Vec<_> = extents.iter().map(|extent| shard.holdings(*extent)).collect();
         let (oracle, driver) = (&mut *self.oracle, &mut *self.driver);
-        let mut host = ModelHost { me, memory, oracle, driver, news: Vec::new() };
+        let mut host = ModelHost { me, memory, oracle, driver, actions: Vec::new() };
         let result = call(shard, &mut host);
-        let news = host.news;
+        let actions = host.actions;
 
         self.check_stray_wakes();
-        for news in news {
-            match news {
-                News::Resolved(ticket, outcome) => self.on_resolved(me, ticket, outcome),
-                News::Answered(ticket, answer) => self.on_answer(ticket, answer),
-            }
-        }
+        actions.into_iter().for_each(|action| self.act(me, action));
         extents.iter().zip(before).for_each(|(extent, had)| self.check_holdings(me, *extent, had));
         result
+    }
+
+    fn act(&mut self, me: NodeId, action: Action<Content>) {
+        match action {
+            Action::Send(to, message) => {
+                self.driver.post(Event::Coherence { from: me, to, message })
+            }
+            Action::Resolve(ticket, outcome) => self.on_resolved(me, ticket, outcome),
+            Action::Answer(ticket, answer) => self.on_answer(ticket, answer),
+            Action::SetTimer(extent, _) => {
+                self.driver.note(Mark::RecallHeldByPolicy);
+                self.driver.post(Event::Timer(me, extent));
+            }
+        }
     }
 
     fn node_count(&self) -> u16 {

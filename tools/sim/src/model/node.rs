@@ -1,18 +1,19 @@
 //! A pretend node: frames with protections, a budget, and the protocol's [`Host`] on top of them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{
-    Body, Goal, Holdings, Host, Message, Need, NoRoom, Outcome, Shard,
+    Action, Body, Goal, Holdings, Host, Message, Need, NoRoom, Shard,
 };
-use tessellate_protocol::futex::{Answer, Queue};
+use tessellate_protocol::futex::Queue;
 use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
 use super::round::{Checkpointer, SavedPages};
-use super::{Driver, Event, Memo};
+use super::{Driver, Memo};
 use crate::coverage::Mark;
 use crate::oracle::{Oracle, require};
 
@@ -105,18 +106,12 @@ impl Memory {
     }
 }
 
-/// What the protocol told the host, to be acted on once its step is over.
-pub enum News {
-    Resolved(Ticket, Outcome),
-    Answered(Ticket, Answer),
-}
-
 pub struct ModelHost<'a> {
     pub me: NodeId,
     pub memory: &'a mut Memory,
     pub oracle: &'a mut Oracle,
     pub driver: &'a mut dyn Driver,
-    pub news: Vec<News>,
+    pub actions: Vec<Action<Content>>,
 }
 
 impl ModelHost<'_> {
@@ -170,21 +165,14 @@ impl ModelHost<'_> {
 impl Host for ModelHost<'_> {
     type Content = Content;
 
-    fn send(&mut self, to: NodeId, message: Message<Content>) {
-        if let Body::Answer(tickets, answer) = &message.body {
+    fn act(&mut self, action: Action<Content>) {
+        if let Action::Send(_, Message { body: Body::Answer(tickets, answer), .. }) = &action {
             tickets.iter().for_each(|ticket| self.oracle.on_answer(*ticket, *answer));
         }
-        let extent = message.extent;
-        self.driver.post(Event::Coherence { from: self.me, to, message });
-        self.maybe_race(extent);
-    }
-
-    fn resolve(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.news.push(News::Resolved(ticket, outcome));
-    }
-
-    fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        self.news.push(News::Answered(ticket, answer));
+        if let Action::Send(_, Message { extent, .. }) = action {
+            self.maybe_race(extent);
+        }
+        self.actions.push(action);
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
@@ -254,6 +242,10 @@ impl Host for ModelHost<'_> {
 
     fn withhold(&mut self, _: Extent, wanted: PageSet) -> PageSet {
         wanted & self.driver.withhold()
+    }
+
+    fn hold(&mut self, _: Extent, _: PageSet, _: Goal) -> Duration {
+        self.driver.hold()
     }
 }
 

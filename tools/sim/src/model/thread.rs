@@ -1,6 +1,7 @@
 //! Guest threads: running an instruction, and moving to another node.
 
 use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::PinSet;
 use tessellate_protocol::futex::Sleeper;
 use tessellate_types::{Access, Addr, NodeId};
 
@@ -16,8 +17,7 @@ pub struct Thread {
     pub next: usize,
     pub register: u32,
     pub saved: u32,
-    /// One for each extent of the instruction so far. The last may still be awaited.
-    pub pins: Vec<Ticket>,
+    pub pins: PinSet,
     /// How many futex waits it has ended.
     pub waits: u32,
     /// Its last wait was answered `Unpopulated`.
@@ -43,7 +43,7 @@ pub enum State {
 
 impl Thread {
     pub fn new(node: NodeId) -> Thread {
-        let (state, pins) = (State::Ready, Vec::new());
+        let (state, pins) = (State::Ready, PinSet::default());
         Thread { node, state, next: 0, register: 0, saved: 0, pins, waits: 0, must_fill: false }
     }
 }

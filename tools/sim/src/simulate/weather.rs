@@ -3,9 +3,11 @@
 //! Each run first draws how likely each thing is, often choosing never. Runs that do a little of
 //! everything are all alike, and one nuisance tends to hide the damage of another.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tessellate_protocol::coherence::{CENTRAL, Goal};
+use tessellate_protocol::coherence::{CENTRAL, Goal, LONGEST_HOLD};
 use tessellate_types::{NodeId, Page, PageSet};
 
 use super::Random;
@@ -38,6 +40,7 @@ struct Climate {
     straggle: f64,
     want: f64,
     withhold: f64,
+    hold: f64,
     race: f64,
     dawdle: f64,
     migrate: f64,
@@ -69,6 +72,7 @@ impl Climate {
             round_gap,
             straggle: chance(0.2),
             want: chance(1.0),
+            hold: chance(1.0),
             withhold: chance(1.0),
             race: chance(0.3),
             dawdle: chance(0.3),
@@ -191,7 +195,7 @@ impl Driver for Weather {
     fn post(&mut self, event: Event) {
         let usual = match event {
             Event::Run(_) => self.climate.run_time,
-            Event::Unpin(..) => self.climate.hold_time,
+            Event::Unpin(..) | Event::Timer(..) => self.climate.hold_time,
             Event::TimeOut(_) => self.climate.time_out,
             Event::Disturb(Disturbance::Checkpoint) | Event::Preserve(..) => self.climate.round_gap,
             Event::Disturb(Disturbance::Crash) => 4 * self.climate.round_gap,
@@ -217,6 +221,11 @@ impl Driver for Weather {
 
     fn withhold(&mut self) -> PageSet {
         self.some_pages(self.climate.withhold)
+    }
+
+    fn hold(&mut self) -> Duration {
+        let holds = self.random.random_bool(self.climate.hold);
+        if holds { LONGEST_HOLD / self.random.random_range(1..=3) } else { Duration::ZERO }
     }
 
     fn pick(&mut self, count: usize) -> usize {

@@ -26,7 +26,7 @@ fn serve(job: &Weak<Job>, line: &mut Line) -> Option<()> {
     while !line.has_message() {
         line.sleep(None).ok()?;
     }
-    let (CallId(id), caller, call) = line.receive().ok()?;
+    let (CallId(id), caller, call) = line.receive(std::thread::sleep).ok()?;
     let job = job.upgrade()?;
     // We may have been paused, and replaced, since the call was made.
     job.keeper.await_lease();

@@ -47,6 +47,15 @@ fn transfers() -> Vec<Scenario> {
             .thread(3, [Increment(P), Load(P)])
             .total(P, 5)
             .reaching([UpgradeWithoutData, UpgradeLostItsCopy, RecallHeldUpByPin]),
+        // Threads come to a page while it is held, to read it and to upgrade it.
+        shared("held-recalls", 3)
+            .holding()
+            .thread(0, [Increment(P)])
+            .thread(1, [Load(P), Increment(P)])
+            .thread(1, [Load(P)])
+            .thread(2, [Increment(P), Load(P)])
+            .total(P, 4)
+            .reaching([RecallHeldByPolicy, RecallHeldUpByPin, UpgradeLostItsCopy]),
         Scenario::new("readers-and-writer", 4, &[P])
             .first(0, [Increment(P)])
             .thread(0, [Increment(P)])

@@ -1,0 +1,226 @@
+//! How long a node keeps a page that another node is waiting for.
+//!
+//! There is one rule. **A page stays for its minimum residence after a thread here resumes with it,
+//! and after that only while a thread here has a mutex in it locked.**
+//!
+//! The residence doubles whenever the page is missed as soon as it has left, and halves otherwise.
+//! So most pages stay for an instruction or two, and one in constant use gets work done on each visit.
+//!
+//! A page that left with its mutex locked would send every thread that fetched it to sleep, while
+//! the one that could unlock it queued behind them all. Nearly all mutexes are a futex word that is
+//! 0 when free, 1 when locked and 2 when also wanted, and that is how they are recognised.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet};
+
+pub const FREE: u32 = 0;
+pub const CONTENDED: u32 = 2;
+
+/// Time to get from the runtime back to the instruction that missed, or to wake a thread. A miss
+/// within two of these after a page left shows that it was still in use.
+const SHORTEST_RESIDENCE: Duration = Duration::from_micros(75);
+/// However often it is renewed, so that a page gets round dozens of nodes within a second.
+const LONGEST_RESIDENCE: Duration = Duration::from_millis(10);
+/// A page that is not missed for this long was only passing through.
+const COOLED: Duration = Duration::from_secs(2);
+/// A few misses on a slow network. After such a wait in vain, the page's words are not taken for
+/// mutexes again until it has `COOLED`.
+const LONGEST_SECTION: Duration = Duration::from_millis(50);
+/// For one shard. With all shards, far more pages than can be in flight.
+const TRACKED_PAGES: usize = 16;
+/// A prime, because words share the count: if two are woken in turn, an even number would give
+/// every fair wake to the same one.
+const LOCAL_WAKES_IN_A_ROW: u8 = 127;
+
+/// The pages of one shard that this node has lately missed.
+#[derive(Default)]
+pub struct Contention {
+    records: Vec<Record>,
+    local_wakes: u8,
+}
+
+struct Record {
+    page: Page,
+    missed_at: JobTime,
+    /// How many times in a row it has been taken and then missed.
+    returns: u8,
+    residence: Duration,
+    visit: Visit,
+    mutexes: [Option<Mutex>; 2],
+    distrusted_until: JobTime,
+}
+
+#[derive(Clone, Copy)]
+enum Visit {
+    Left(JobTime),
+    Awaited,
+    Here { since: JobTime, until: JobTime, locked_since: Option<JobTime> },
+}
+
+#[derive(Clone, Copy)]
+struct Mutex {
+    word: Addr,
+    /// It has been seen free since its page came, so whoever has it now is on this node.
+    is_ours: bool,
+}
+
+impl Contention {
+    /// `is_spinning` says that the thread is only waiting for another node to change the page.
+    pub fn on_miss(&mut self, page: Page, is_spinning: bool, now: JobTime) {
+        let record = self.track(page, now);
+        if let Visit::Left(left_at) = record.visit {
+            let away = now.since(left_at);
+            record.returns = if away < COOLED { record.returns.saturating_add(1) } else { 0 };
+            record.residence = match away < 2 * SHORTEST_RESIDENCE && !is_spinning {
+                true => LONGEST_RESIDENCE.min(record.residence * 2),
+                false => SHORTEST_RESIDENCE.max(record.residence / 2),
+            };
+            record.visit = Visit::Awaited;
+        }
+        record.missed_at = now;
+    }
+
+    /// A thread is about to run with the page: it missed it, or was woken on a word in it.
+    pub fn on_resume(&mut self, page: Page, access: Access, now: JobTime) {
+        let Some(record) = self.find(page) else { return };
+        // Readers keep the writer waiting all together, and lose only a round trip to it.
+        let wish = if access == Access::Read { record.residence / 8 } else { record.residence };
+        let until = now + wish.max(SHORTEST_RESIDENCE);
+        record.visit = match record.visit {
+            Visit::Here { since, until: before, locked_since } => {
+                let until = before.max(until.min(since + LONGEST_RESIDENCE));
+                Visit::Here { since, until, locked_since }
+            }
+            _ => Visit::Here { since: now, until, locked_since: None },
+        };
+    }
+
+    /// Another node has taken these pages, or the right to write them.
+    pub fn on_taken(&mut self, extent: Extent, pages: PageSet, now: JobTime) {
+        for record in self.within(extent, pages) {
+            record.visit = Visit::Left(now);
+            record.mutexes.iter_mut().flatten().for_each(|mutex| mutex.is_ours = false);
+        }
+    }
+
+    /// This node may now write the pages.
+    pub fn on_writable(&mut self, extent: Extent, pages: PageSet, load: impl Fn(Addr) -> u32) {
+        let mutexes = self.within(extent, pages).flat_map(|it| it.mutexes.iter_mut().flatten());
+        mutexes.for_each(|mutex| mutex.is_ours = load(mutex.word) == FREE);
+    }
+
+    /// A thread is about to wait for `word` to change from `value`.
+    pub fn on_wait(&mut self, word: Addr, value: u32, now: JobTime) {
+        if let Some(record) = self.find(word.page())
+            && value == CONTENDED
+            && now >= record.distrusted_until
+            && record.mutex(word).is_none()
+        {
+            record.mutexes = [Some(Mutex { word, is_ours: false }), record.mutexes[0]];
+        }
+    }
+
+    /// A thread is waking waiters on `word`. Returns whether that is because it has unlocked a
+    /// mutex in a page that keeps moving.
+    pub fn on_wake(&mut self, word: Addr, load: impl Fn(Addr) -> u32) -> bool {
+        let Some(record) = self.find(word.page()) else { return false };
+        let is_hot = record.is_hot();
+        let is_here = !matches!(record.visit, Visit::Left(_));
+        let Some(mutex) = record.mutex(word) else { return false };
+        let is_free = !is_here || load(word) == FREE;
+        mutex.is_ours |= is_here && is_free;
+        is_hot && is_free
+    }
+
+    /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
+    /// they cannot starve.
+    pub fn may_wake_locally(&mut self) -> bool {
+        self.local_wakes = (self.local_wakes + 1) % LOCAL_WAKES_IN_A_ROW;
+        self.local_wakes != 0
+    }
+
+    /// How much longer to keep these pages, which are here, before asking again.
+    pub fn hold(
+        &mut self,
+        extent: Extent,
+        pages: PageSet,
+        now: JobTime,
+        load: impl Fn(Addr) -> u32,
+    ) -> Duration {
+        self.within(extent, pages).map(|it| it.hold(now, &load)).max().unwrap_or_default()
+    }
+
+    /// The pages of the extent that keep coming back.
+    pub fn hot_pages(&self, extent: Extent) -> PageSet {
+        let hot = self.records.iter().filter(|it| it.page.extent() == extent && it.is_hot());
+        hot.map(|record| record.page.as_set()).collect()
+    }
+
+    /// A copy of such a page would be of use only to look at the mutex before locking it.
+    pub fn has_hot_mutex(&self, page: Page) -> bool {
+        self.records.iter().any(|it| it.page == page && it.is_hot() && it.mutexes[0].is_some())
+    }
+
+    fn find(&mut self, page: Page) -> Option<&mut Record> {
+        self.records.iter_mut().find(|record| record.page == page)
+    }
+
+    fn within(&mut self, extent: Extent, pages: PageSet) -> impl Iterator<Item = &mut Record> {
+        let is_in = move |page: Page| page.extent() == extent && pages.contains(page.slot());
+        self.records.iter_mut().filter(move |record| is_in(record.page))
+    }
+
+    fn track(&mut self, page: Page, now: JobTime) -> &mut Record {
+        if self.find(page).is_none() {
+            let worth =
+                |it: &Record| (it.is_hot() && now.since(it.missed_at) < COOLED, it.missed_at);
+            let coldest = (0..self.records.len()).min_by_key(|&index| worth(&self.records[index]));
+            if let Some(index) = coldest.filter(|_| self.records.len() == TRACKED_PAGES) {
+                self.records.swap_remove(index);
+            }
+            self.records.push(Record::new(page));
+        }
+        self.find(page).expect("it is there now")
+    }
+}
+
+impl Record {
+    fn new(page: Page) -> Record {
+        Record {
+            page,
+            missed_at: JobTime(0),
+            returns: 0,
+            residence: SHORTEST_RESIDENCE,
+            visit: Visit::Awaited,
+            mutexes: [None; 2],
+            distrusted_until: JobTime(0),
+        }
+    }
+
+    fn is_hot(&self) -> bool {
+        self.returns >= 2
+    }
+
+    fn mutex(&mut self, word: Addr) -> Option<&mut Mutex> {
+        self.mutexes.iter_mut().flatten().find(|mutex| mutex.word == word)
+    }
+
+    fn hold(&mut self, now: JobTime, load: impl Fn(Addr) -> u32) -> Duration {
+        let Visit::Here { until, locked_since, .. } = &mut self.visit else {
+            return Duration::ZERO;
+        };
+        let is_locked = |mutex: &Mutex| mutex.is_ours && load(mutex.word) != FREE;
+        if now < *until || !self.mutexes.iter().flatten().any(is_locked) {
+            return until.since(now);
+        }
+        if now.since(*locked_since.get_or_insert(now)) < LONGEST_SECTION {
+            return SHORTEST_RESIDENCE;
+        }
+        (self.mutexes, self.distrusted_until) = ([None; 2], now + COOLED);
+        Duration::ZERO
+    }
+}

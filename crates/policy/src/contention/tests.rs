@@ -1,0 +1,89 @@
+use super::*;
+
+const WORD: Addr = Addr(0x7028);
+const MS: Duration = Duration::from_millis(1);
+
+/// The page comes twenty times, and is missed `away` after it leaves. Returns when it last came.
+fn visit_often(it: &mut Contention, away: Duration, is_spinning: bool) -> JobTime {
+    let (page, mut now) = (WORD.page(), JobTime(0));
+    for _ in 0..20 {
+        now = now + 20 * MS;
+        it.on_taken(page.extent(), page.as_set(), now);
+        now = now + away;
+        it.on_miss(page, is_spinning, now);
+        it.on_resume(page, Access::Write, now);
+    }
+    now
+}
+
+fn hold(it: &mut Contention, now: JobTime, value: u32) -> Duration {
+    it.hold(WORD.page().extent(), WORD.page().as_set(), now, |_| value)
+}
+
+#[test]
+fn only_a_page_in_constant_use_stays_long() {
+    let residence = |away, is_spinning| {
+        let mut it = Contention::default();
+        let now = visit_often(&mut it, away, is_spinning);
+        assert_eq!(it.hot_pages(WORD.page().extent()), WORD.page().as_set());
+        hold(&mut it, now, FREE)
+    };
+    assert_eq!(residence(MS / 50, false), LONGEST_RESIDENCE);
+    assert_eq!(residence(5 * MS, false), SHORTEST_RESIDENCE);
+    assert_eq!(residence(MS / 50, true), SHORTEST_RESIDENCE);
+}
+
+#[test]
+fn handing_a_page_from_thread_to_thread_does_not_keep_it_for_ever() {
+    let mut it = Contention::default();
+    let came = visit_often(&mut it, 5 * MS, false);
+    it.on_resume(WORD.page(), Access::Write, came + MS);
+    assert_eq!(hold(&mut it, came + MS, FREE), SHORTEST_RESIDENCE);
+    it.on_resume(WORD.page(), Access::Write, came + LONGEST_RESIDENCE);
+    assert_eq!(hold(&mut it, came + LONGEST_RESIDENCE, FREE), Duration::ZERO);
+}
+
+#[test]
+fn a_page_waits_only_for_a_mutex_that_was_locked_here() {
+    let mut it = Contention::default();
+    let later = visit_often(&mut it, 5 * MS, false) + MS;
+    it.on_wait(WORD, CONTENDED, later);
+    assert!(hold(&mut it, later, CONTENDED).is_zero());
+    assert!(it.on_wake(WORD, |_| FREE));
+    assert!(hold(&mut it, later, FREE).is_zero());
+    assert!(!hold(&mut it, later, CONTENDED).is_zero());
+}
+
+#[test]
+fn a_wait_in_vain_is_not_soon_repeated() {
+    let mut it = Contention::default();
+    let later = visit_often(&mut it, 5 * MS, false) + MS;
+    it.on_wait(WORD, CONTENDED, later);
+    it.on_wake(WORD, |_| FREE);
+    hold(&mut it, later, CONTENDED);
+    assert!(hold(&mut it, later + LONGEST_SECTION, CONTENDED).is_zero());
+    it.on_wait(WORD, CONTENDED, later + COOLED);
+    assert!(!it.has_hot_mutex(WORD.page()));
+    it.on_wait(WORD, CONTENDED, later + LONGEST_SECTION + COOLED);
+    assert!(it.has_hot_mutex(WORD.page()));
+}
+
+#[test]
+fn a_flood_of_other_misses_does_not_hide_a_hot_page() {
+    let mut it = Contention::default();
+    let now = visit_often(&mut it, MS, false);
+    (1000..2000).for_each(|page| it.on_miss(Page(page), false, now + MS));
+    assert_eq!(it.hot_pages(WORD.page().extent()), WORD.page().as_set());
+    assert_eq!(it.records.len(), TRACKED_PAGES);
+}
+
+#[test]
+fn each_of_several_words_that_are_woken_in_turn_gets_fair_wakes() {
+    for words in 1..=16 {
+        let (mut it, mut was_fair) = (Contention::default(), vec![false; words]);
+        for word in (0..words).cycle().take(words * usize::from(LOCAL_WAKES_IN_A_ROW)) {
+            was_fair[word] |= !it.may_wake_locally();
+        }
+        assert!(!was_fair.contains(&false), "one of {words} words would starve its waiters");
+    }
+}

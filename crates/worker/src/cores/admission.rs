@@ -1,0 +1,272 @@
+//! One guest thread's claim to a core.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use antidote::Mutex;
+use tessellate_net::monotonic_now;
+use tessellate_policy::scheduler::History;
+use tessellate_sys::thread::HostThread;
+use tessellate_sys::{Kicker, interrupt};
+
+use super::idle::SPIN;
+use super::{Cores, Poller, Wake};
+
+/// A guest thread, as those who wake or preempt it see it.
+pub struct Task {
+    thread: Thread,
+    host: HostThread,
+    kicker: Kicker,
+    /// Its lock comes after the scheduler's.
+    sleep: Mutex<Sleep>,
+    has_core: AtomicBool,
+    is_pinned: AtomicBool,
+    is_victim: AtomicBool,
+}
+
+#[derive(Default)]
+struct Sleep {
+    /// While it sleeps: how it will ask for a core.
+    asleep: Option<Wake>,
+    /// It is in a wait that only it can end.
+    is_away: bool,
+    /// It was woken before it slept.
+    is_notified: bool,
+    history: History,
+}
+
+impl PartialEq for Task {
+    fn eq(&self, other: &Task) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl Task {
+    /// Neither running nor waiting for a core.
+    pub fn is_asleep(&self) -> bool {
+        let sleep = self.sleep.lock();
+        sleep.asleep.is_some() || sleep.is_away
+    }
+
+    pub fn has_core(&self) -> bool {
+        self.has_core.load(SeqCst)
+    }
+
+    /// If it was asleep, the caller must find it a core.
+    pub(super) fn notify(&self) -> Option<Wake> {
+        let mut sleep = self.sleep.lock();
+        sleep.is_notified = sleep.asleep.is_none();
+        sleep.asleep.take()
+    }
+
+    pub(super) fn history(&self) -> History {
+        self.sleep.lock().history
+    }
+
+    /// The kernel would wake it on its last core even if that is busy, and leave ours idle.
+    pub(super) fn admit(&self, steer_to: Option<usize>) {
+        let is_pinned = steer_to.is_some_and(|core| self.host.pin(&[core]).is_ok());
+        self.is_pinned.store(is_pinned, Relaxed);
+        self.has_core.store(true, SeqCst);
+        self.thread.unpark();
+    }
+
+    pub(super) fn mark_victim(&self) {
+        self.is_victim.store(true, SeqCst);
+    }
+
+    pub(super) fn kick(&self) {
+        if self.thread.id() != thread::current().id() {
+            self.kicker.kick();
+        }
+    }
+}
+
+/// The thread that made it has a core, except inside its methods. They may handle messages, so no
+/// lock may be held across them.
+pub struct Admission {
+    cores: &'static Cores,
+    task: Arc<Task>,
+    /// Spent on the node's work and on spinning, and not on the thread's own.
+    borrowed: Cell<Duration>,
+}
+
+impl Admission {
+    pub fn new(cores: &'static Cores, kicker: Kicker) -> Admission {
+        let task = Arc::new(Task {
+            thread: thread::current(),
+            host: HostThread::current(),
+            kicker,
+            sleep: Mutex::new(Sleep { asleep: Some(Wake::Start), ..Sleep::default() }),
+            has_core: false.into(),
+            is_pinned: false.into(),
+            is_victim: false.into(),
+        });
+        Admission { cores, task, borrowed: Cell::default() }
+    }
+
+    pub fn task(&self) -> &Arc<Task> {
+        &self.task
+    }
+
+    /// Waits for its first core. Until then the thread counts as asleep, and can be hurried.
+    pub fn start(&self) {
+        self.wake_self();
+        self.await_core();
+    }
+
+    /// Between two runs of guest code: takes any interrupt, and gives way if it must.
+    pub fn pause(&self) {
+        self.take_interrupt();
+        if self.task.is_victim.load(SeqCst) {
+            self.give_way(false);
+        }
+    }
+
+    pub fn take_interrupt(&self) {
+        if interrupt::take() {
+            self.lend(|| self.cores.poll(Poller::Busy));
+        }
+    }
+
+    /// For a thread that is only waiting for another.
+    pub fn yield_now(&self) {
+        match self.cores.is_crowded() {
+            true => self.give_way(true),
+            false => thread::yield_now(),
+        }
+    }
+
+    /// Until it is woken or `limit` passes. May return early.
+    pub fn sleep(&self, why: Wake, limit: Option<Duration>) {
+        if std::mem::take(&mut self.task.sleep.lock().is_notified) {
+            return;
+        }
+        let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+        interrupt::masked(|| {
+            if !self.release(Some(why)) {
+                return;
+            }
+            if why == Wake::Reply {
+                let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
+                self.lend(|| self.cores.spin(limit, |_| self.task.has_core()));
+            }
+            self.leave_interrupts();
+            while let Some(deadline) = deadline.filter(|_| self.task.is_asleep()) {
+                match deadline.checked_duration_since(Instant::now()) {
+                    Some(left) => thread::park_timeout(left),
+                    None => self.wake_self(),
+                }
+            }
+            self.await_core();
+        });
+    }
+
+    /// For a wait that is not ended through the task.
+    pub fn without_core<T>(&self, why: Wake, wait: impl FnOnce() -> T) -> T {
+        interrupt::masked(|| {
+            self.release(None);
+            self.leave_interrupts();
+            let result = wait();
+            self.task.sleep.lock().is_away = false;
+            self.note_core();
+            self.cores.request(&self.task, why);
+            self.await_core();
+            result
+        })
+    }
+
+    /// For what another process on this host is about to do. If there is no core to spare for
+    /// that, this thread keeps its own and calls `sleep`, which the host then gives to the other.
+    pub fn wait_briefly(&self, is_done: impl Fn() -> bool, sleep: impl FnOnce(Duration)) {
+        let end = Instant::now() + SPIN;
+        if !(self.cores.has_free() && self.cores.may_spin()) {
+            return interrupt::masked(|| sleep(SPIN));
+        }
+        self.lend(|| {
+            while !is_done() && Instant::now() < end && !self.task.is_victim.load(Relaxed) {
+                self.cores.yield_to_host();
+            }
+        });
+    }
+
+    pub fn take_borrowed_time(&self) -> Duration {
+        self.borrowed.take()
+    }
+
+    /// Returns false, and keeps the core, if the thread was to sleep and has been woken already.
+    fn release(&self, asleep: Option<Wake>) -> bool {
+        let mut scheduler = self.cores.scheduler.lock();
+        let mut sleep = self.task.sleep.lock();
+        if asleep.is_some() && std::mem::take(&mut sleep.is_notified) {
+            return false;
+        }
+        let (history, next) = scheduler.release(&self.task, self.cores.here(), monotonic_now());
+        (sleep.asleep, sleep.is_away, sleep.history) = (asleep, asleep.is_none(), history);
+        self.task.has_core.store(false, SeqCst);
+        self.task.is_victim.store(false, SeqCst);
+        drop(sleep);
+        self.cores.carry_out(scheduler, next);
+        true
+    }
+
+    fn give_way(&self, is_idle: bool) {
+        interrupt::masked(|| {
+            let mut scheduler = self.cores.scheduler.lock();
+            let next = scheduler.preempt(&self.task, self.cores.here(), is_idle, monotonic_now());
+            self.task.has_core.store(next.is_none(), SeqCst);
+            self.task.is_victim.store(false, SeqCst);
+            self.cores.carry_out(scheduler, next);
+            self.leave_interrupts();
+            self.await_core();
+        });
+    }
+
+    /// Before sleeping: an interrupt that this thread has been sent must not sleep with it.
+    fn leave_interrupts(&self) {
+        if interrupt::take() {
+            interrupt::raise();
+        }
+        if !self.task.has_core() && self.cores.has_free() {
+            self.cores.idle.wake_listener();
+        }
+    }
+
+    fn wake_self(&self) {
+        self.note_core();
+        self.cores.wake(&self.task);
+    }
+
+    /// The kernel has chosen a core for it already.
+    fn note_core(&self) {
+        self.cores.here().inspect(|&core| self.task.sleep.lock().history.last_core = core);
+    }
+
+    fn await_core(&self) {
+        while !self.task.has_core() {
+            thread::park();
+        }
+        if self.task.is_pinned.swap(false, Relaxed) {
+            // It fails only if cores have been taken from the process, and then it is moved anyway.
+            let _ = self.task.host.pin(&self.cores.allowed);
+        }
+    }
+
+    fn lend<T>(&self, work: impl FnOnce() -> T) {
+        let began = Instant::now();
+        work();
+        self.borrowed.set(self.borrowed.get() + began.elapsed());
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        interrupt::accept(false);
+        self.release(None);
+        self.leave_interrupts();
+    }
+}

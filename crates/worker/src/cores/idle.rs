@@ -1,0 +1,115 @@
+//! What a core does while no guest thread wants it: it looks for messages for a moment, since
+//! waking a core that has gone to sleep takes longer than handling one, and then it sleeps.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use antidote::Mutex;
+use tessellate_net::monotonic_now;
+use tessellate_sys::interrupt;
+
+use super::{Cores, Poller, Service};
+
+/// A few round trips on a fast network.
+pub const SPIN: Duration = Duration::from_micros(250);
+/// After finding that other processes want the core, nobody spins for this long.
+const BACK_OFF: Duration = Duration::from_millis(50);
+/// Every core's thread may be in a long system call, and leases must still be renewed.
+const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+/// With the listener, enough to fill a link with pages.
+const MOST_HELPERS: usize = 3;
+
+#[derive(Default)]
+pub struct Idle {
+    listener: OnceLock<Thread>,
+    sleeping_helpers: Mutex<Vec<Thread>>,
+    no_spinning_until: AtomicU64,
+}
+
+impl Idle {
+    /// A core is free, and no guest thread is left to take interrupts on it.
+    pub fn wake_listener(&self) {
+        self.listener.get().inspect(|listener| listener.unpark());
+    }
+
+    /// Returns whether any was asleep.
+    pub fn wake_helper(&self) -> bool {
+        let helper = self.sleeping_helpers.lock().pop();
+        helper.inspect(Thread::unpark).is_some()
+    }
+}
+
+impl Cores {
+    /// Only the main thread can do this: the kernel offers it each interrupt first.
+    pub fn listen(&'static self, service: &'static dyn Service) -> ! {
+        assert!(self.service.set(service).is_ok(), "a node has one listener");
+        self.idle.listener.get_or_init(thread::current);
+        tessellate_sys::thread::mark_latency_critical();
+        for _ in 0..MOST_HELPERS.min(self.allowed.len() - 1) {
+            // The node is only slower without it.
+            let _ = thread::Builder::new().name("idle".into()).spawn(|| self.help());
+        }
+        loop {
+            self.work_until_idle();
+            if self.has_free() {
+                interrupt::accept(true);
+                interrupt::wait(LONGEST_SLEEP);
+                interrupt::accept(false);
+            } else {
+                thread::park_timeout(LONGEST_SLEEP);
+            }
+        }
+    }
+
+    fn help(&self) {
+        let me = thread::current();
+        loop {
+            let mut sleeping = self.idle.sleeping_helpers.lock();
+            sleeping.retain(|it| it.id() != me.id());
+            sleeping.push(me.clone());
+            drop(sleeping);
+            thread::park();
+            while self.poll(Poller::Idle) && self.has_free() {}
+        }
+    }
+
+    fn work_until_idle(&self) {
+        let mut found = self.poll(Poller::Idle);
+        while found {
+            found = self.spin(SPIN, |found| found);
+        }
+    }
+
+    /// Polls until `is_done`, which is told whether the poll found work, unless that takes longer
+    /// than `limit` or somebody has a better use for the core. Interrupts must be masked.
+    pub(super) fn spin(&self, limit: Duration, is_done: impl Fn(bool) -> bool) -> bool {
+        let end = monotonic_now() + limit;
+        while self.is_free_here() {
+            if is_done(self.poll(Poller::Idle)) {
+                return true;
+            }
+            if monotonic_now() >= end || !self.may_spin() || !self.is_free_here() {
+                break;
+            }
+            self.yield_to_host();
+        }
+        false
+    }
+
+    pub(super) fn may_spin(&self) -> bool {
+        monotonic_now().0 >= self.idle.no_spinning_until.load(Relaxed)
+    }
+
+    pub(super) fn yield_to_host(&self) {
+        let (before, free) = (monotonic_now(), self.free.load(Relaxed));
+        thread::yield_now();
+        let now = monotonic_now();
+        // Unless it was one of our own threads that took the core.
+        if now.since(before) > SPIN && self.free.load(Relaxed) >= free {
+            self.idle.no_spinning_until.store((now + BACK_OFF).0, Relaxed);
+        }
+    }
+}

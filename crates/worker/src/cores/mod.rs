@@ -1,0 +1,179 @@
+//! Who runs on the node's cores: the guest threads that the [`Scheduler`] admits, and nobody else.
+//!
+//! No thread is woken to handle a message while cores are busy. An [`interrupt`] borrows a running
+//! guest thread for it, and a thread that waits for a reply looks for it on the core that it has
+//! given up. Only [`idle`] cores run threads of the runtime's own.
+//!
+//! A guest thread holds an [`Admission`], and others wake it through its [`Task`].
+
+mod admission;
+mod alarm;
+mod idle;
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub use admission::{Admission, Task};
+use alarm::Alarm;
+use antidote::{Mutex, MutexGuard};
+use idle::Idle;
+use tessellate_net::monotonic_now;
+pub use tessellate_policy::scheduler::Wake;
+use tessellate_policy::scheduler::{Grant, Review, Scheduler};
+use tessellate_sys::interrupt;
+use tessellate_sys::thread::current_core;
+
+/// What there is to do when an interrupt comes.
+pub trait Service: Sync {
+    /// Handles what is ready, without waiting. Returns whether there was anything.
+    fn poll(&self, caller: Poller, alarm_rang: bool) -> bool;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Poller {
+    /// It has guest code to go back to.
+    Busy,
+    Idle,
+}
+
+pub struct Cores {
+    /// The host's numbers for the cores that this process may use.
+    allowed: Vec<usize>,
+    scheduler: Mutex<Scheduler<Arc<Task>>>,
+    /// Whether those are all ours, so that the scheduler's cores can stand for them.
+    steers: AtomicBool,
+    /// Copies of the scheduler's counts, for those who must not wait for its lock.
+    free: AtomicUsize,
+    is_taken: Vec<AtomicBool>,
+    waiting: AtomicUsize,
+    alarm: Alarm,
+    idle: Idle,
+    service: OnceLock<&'static dyn Service>,
+}
+
+impl Cores {
+    pub fn new(allowed: Vec<usize>) -> std::io::Result<Cores> {
+        Ok(Cores {
+            scheduler: Mutex::new(Scheduler::new(allowed.len())),
+            steers: AtomicBool::new(true),
+            free: allowed.len().into(),
+            is_taken: allowed.iter().map(|_| false.into()).collect(),
+            waiting: 0.into(),
+            alarm: Alarm::new()?,
+            idle: Idle::default(),
+            service: OnceLock::new(),
+            allowed,
+        })
+    }
+
+    pub fn allowed(&self) -> &[usize] {
+        &self.allowed
+    }
+
+    /// Before any guest thread comes: nodes on one host may have to share its cores.
+    pub fn limit(&self, count: usize) {
+        let count = count.clamp(1, self.allowed.len());
+        *self.scheduler.lock() = Scheduler::new(count);
+        self.free.store(count, SeqCst);
+        self.steers.store(count == self.allowed.len() && count > 1, SeqCst);
+    }
+
+    fn has_free(&self) -> bool {
+        self.free.load(SeqCst) > 0
+    }
+
+    /// Whether threads are waiting for a core.
+    pub fn is_crowded(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
+    }
+
+    /// Has the service polled within `time`, and told that the alarm rang.
+    pub fn set_alarm(&self, time: Duration) {
+        self.alarm.set(monotonic_now() + time);
+    }
+
+    /// Has the service polled soon, and by another core if there is one.
+    pub fn ask_for_help(&self) {
+        if !self.wake_idle_core() {
+            interrupt::raise();
+        }
+    }
+
+    /// Returns whether there was one, which will then poll the service.
+    pub fn wake_idle_core(&self) -> bool {
+        self.has_free() && self.idle.wake_helper()
+    }
+
+    pub fn wake(&self, task: &Arc<Task>) {
+        if let Some(why) = task.notify() {
+            self.request(task, why);
+        }
+    }
+
+    /// The same, and the thread need not wait its turn.
+    pub fn hurry(&self, task: &Arc<Task>) {
+        self.wake(task);
+        if !task.has_core() {
+            let mut scheduler = self.scheduler.lock();
+            scheduler.hurry(task);
+            self.carry_out(scheduler, None);
+        }
+    }
+
+    fn request(&self, task: &Arc<Task>, why: Wake) {
+        let mut scheduler = self.scheduler.lock();
+        let grant = scheduler.request(task.clone(), task.history(), why, monotonic_now());
+        self.carry_out(scheduler, grant);
+    }
+
+    /// Ends a change to the scheduler. The system calls are made once it is unlocked.
+    fn carry_out(
+        &self,
+        mut scheduler: MutexGuard<Scheduler<Arc<Task>>>,
+        grant: Option<Grant<Arc<Task>>>,
+    ) {
+        self.free.store(scheduler.taken().filter(|taken| !taken).count(), SeqCst);
+        self.is_taken
+            .iter()
+            .zip(scheduler.taken())
+            .for_each(|(it, taken)| it.store(taken, Relaxed));
+        self.waiting.store(scheduler.waiting(), Relaxed);
+        let mut victims = Vec::new();
+        let again = loop {
+            match scheduler.review(self.here(), monotonic_now()) {
+                Review::Preempt(victim) => {
+                    victim.mark_victim();
+                    victims.push(victim);
+                }
+                Review::Again(at) => break Some(at),
+                Review::Nothing => break None,
+            }
+        };
+        drop(scheduler);
+        if let Some(Grant { thread, core, has_moved }) = grant {
+            thread.admit((has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]));
+        }
+        victims.iter().for_each(|victim| victim.kick());
+        again.inspect(|&at| self.alarm.set(at));
+    }
+
+    /// Which of the scheduler's cores the calling thread is on.
+    fn here(&self) -> Option<usize> {
+        self.steers.load(Relaxed).then(|| self.allowed.binary_search(&current_core()).ok())?
+    }
+
+    fn is_free_here(&self) -> bool {
+        self.has_free() && self.here().is_none_or(|core| !self.is_taken[core].load(Relaxed))
+    }
+
+    fn poll(&self, caller: Poller) -> bool {
+        interrupt::take();
+        let rang = self.alarm.take_due(monotonic_now());
+        if rang {
+            self.carry_out(self.scheduler.lock(), None);
+        }
+        self.service.get().is_some_and(|service| service.poll(caller, rang))
+    }
+}

@@ -1,0 +1,47 @@
+//! Finding out whether a thread is making progress or only spinning, by kicking it now and then.
+
+use std::time::Duration;
+
+use tessellate_policy::placement::{Spinning, has_pause, stood_still};
+use tessellate_sys::Window;
+use tessellate_types::{Addr, Registers};
+
+/// Of CPU time. The kernel rounds this up to its own tick, and each kick costs a few microseconds.
+pub const PERIOD: Duration = Duration::from_millis(2);
+/// How far to either side of the instruction a `PAUSE` is looked for.
+const NEARBY_BYTES: usize = 8;
+
+#[derive(Default)]
+pub struct SpinDetector {
+    last_found: Registers,
+    spinning: Spinning,
+}
+
+pub struct Verdict {
+    pub is_useful: bool,
+    pub must_yield: bool,
+}
+
+impl SpinDetector {
+    pub fn on_kick(
+        &mut self,
+        window: &Window,
+        [let_go, found]: [&Registers; 2],
+        is_crowded: bool,
+    ) -> Verdict {
+        let mut code = [0; 2 * NEARBY_BYTES];
+        let from = Addr(found.rip.saturating_sub(NEARBY_BYTES as u64));
+        let pauses = window.try_read(from, &mut code).is_ok() && has_pause(&code);
+        let stood_still = stood_still(let_go, found);
+        // After a trap, standing still may only mean that the runtime took the time.
+        let spins = pauses || (stood_still && self.last_found == *let_go);
+        self.last_found = *found;
+        let must_yield = self.spinning.on_look(spins, is_crowded);
+        Verdict { is_useful: !pauses && !stood_still, must_yield }
+    }
+
+    /// How soon to kick the thread again, if sooner than usual.
+    pub fn next_look(&self) -> Option<Duration> {
+        self.spinning.next_look()
+    }
+}

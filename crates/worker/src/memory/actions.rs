@@ -1,0 +1,38 @@
+//! What follows from steps of the protocol, kept until their shards are unlocked.
+
+use smallvec::SmallVec;
+use tessellate_net::Batch;
+use tessellate_protocol::coherence::Action;
+use tessellate_protocol::futex::Answer;
+
+use super::timers::Timers;
+use crate::link::Link;
+use crate::mailbox::{Mail, Mailboxes};
+use crate::messages::{Content, Peer};
+
+/// See [`Memory::with_actions`](super::Memory::with_actions).
+pub struct Actions(pub(super) SmallVec<[Action<Content>; 2]>);
+
+impl Actions {
+    /// How many of this node's threads they wake from a futex wait.
+    pub fn wakes(&self) -> usize {
+        self.0.iter().filter(|it| matches!(it, Action::Answer(_, Answer::Woken))).count()
+    }
+
+    /// Each peer is written to once.
+    pub(super) fn carry_out(self, link: &Link, mailboxes: &Mailboxes, timers: &Timers) {
+        let mut batch = Batch::default();
+        for action in self.0 {
+            match action {
+                Action::Resolve(ticket, outcome) => mailboxes.deliver(ticket, Mail::Pages(outcome)),
+                Action::Answer(ticket, answer) => mailboxes.deliver(ticket, Mail::Futex(answer)),
+                Action::SetTimer(extent, time) => timers.set(extent, time),
+                Action::Send(to, message) => {
+                    let message = Peer::Coherence(message);
+                    link.mesh.queue(&mut batch, to, message.lane(), &message);
+                }
+            }
+        }
+        link.mesh.send_batch(&mut batch);
+    }
+}

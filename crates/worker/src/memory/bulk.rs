@@ -1,0 +1,66 @@
+//! Messages about long runs of pages, which wait here so that they hold up no miss behind them.
+//!
+//! An extent takes as long to send or to install as dozens of single pages, so each is a job for
+//! whichever core comes next. This is the back-pressure too: while the mesh is congested, a request
+//! waits here as a few words, and not as its pages in a send buffer. To the protocol that is only a
+//! slow network. The queues are bounded by the frames that requesters have reserved.
+
+use std::collections::VecDeque;
+
+use antidote::Mutex;
+use tessellate_protocol::coherence::Message;
+use tessellate_types::NodeId;
+
+use crate::link::Link;
+use crate::messages::{Content, MOST_URGENT_PAGES};
+use crate::stats::Stats;
+
+/// Fewer pages are dealt with sooner than another core could take them over.
+const LEAST_PAGES: u32 = 16;
+
+type Received = (NodeId, Message<Content>);
+
+pub struct BulkQueue {
+    link: &'static Link,
+    stats: &'static Stats,
+    queues: Mutex<Queues>,
+}
+
+#[derive(Default)]
+struct Queues {
+    to_install: VecDeque<Received>,
+    to_send: VecDeque<Received>,
+}
+
+impl BulkQueue {
+    pub fn new(link: &'static Link, stats: &'static Stats) -> BulkQueue {
+        BulkQueue { link, stats, queues: Mutex::default() }
+    }
+
+    /// Gives the message back if it is to be handled at once.
+    pub fn offer(&self, from: NodeId, message: Message<Content>) -> Option<Message<Content>> {
+        let (pages, asks) = (message.pages_to_copy(), message.content_pages() == 0);
+        let is_postponed = asks && pages > MOST_URGENT_PAGES && self.link.mesh.is_congested();
+        if pages < LEAST_PAGES && !is_postponed {
+            return Some(message);
+        }
+        self.stats.postponed.add(is_postponed.into());
+        let Queues { to_install, to_send } = &mut *self.queues.lock();
+        if asks { to_send } else { to_install }.push_back((from, message));
+        None
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.with_ready(|queue| !queue.is_empty())
+    }
+
+    pub fn take(&self) -> Option<Received> {
+        self.with_ready(VecDeque::pop_front)
+    }
+
+    fn with_ready<T>(&self, work: impl FnOnce(&mut VecDeque<Received>) -> T) -> T {
+        let Queues { to_install, to_send } = &mut *self.queues.lock();
+        let may_send = to_install.is_empty() && !self.link.mesh.is_congested();
+        work(if may_send { to_send } else { to_install })
+    }
+}
