@@ -29,6 +29,29 @@ static void *reuse(void *block) {
     return NULL;
 }
 
+// A stage of a pipeline reads its input, and makes its workers' records before it makes any worker.
+static void *stage(void *unused) {
+    static void *volatile input;
+    REPEAT(3000) input = malloc(RECORD);
+    for (int i = 0; i < THREADS; i++) records[i] = malloc(RECORD);
+    report("a stage's records");
+    return input ? unused : NULL;
+}
+
+// It starts among many threads, so only by making more does it show that it is a parent.
+static void *late_parent(void *unused) {
+    free(records[0] = malloc(RECORD));
+    in_parallel(do_nothing);
+    for (int i = 0; i < THREADS; i++) records[i] = malloc(RECORD);
+    report("a worker's records");
+    return unused;
+}
+
+static void *wait_for_ever(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
 int main(void) {
     void *block = malloc(RECORD);
     for (int i = 0; i < THREADS; i++) records[i] = calloc(1, RECORD);
@@ -39,5 +62,8 @@ int main(void) {
     for (int i = 0; i < THREADS; i++) records[i] = malloc(RECORD);
     report("records");
 
+    join(spawn(stage, NULL));
+    REPEAT(THREADS) spawn(wait_for_ever, NULL);
     join(spawn(reuse, block));
+    join(spawn(late_parent, NULL));
 }

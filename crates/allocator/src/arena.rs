@@ -9,16 +9,12 @@ use crate::{PAGE, limits, system};
 
 /// Room in earlier threads' slabs is left unused until slabs have this much room, and an eighth of their size.
 const TOLERATED_ROOM: usize = 2 << 20;
-/// How many more blocks of each class are set apart for each thread that a parent makes.
-const APART_PER_CHILD: u16 = 4;
 
 struct Slabs {
     /// Those with room, which the heap's present thread opened.
     open: Link,
     /// Those with room, which hold earlier threads' blocks.
     inherited: Link,
-    /// How many more blocks may each have pages to themselves.
-    credit: Cell<u16>,
 }
 
 pub struct Arena {
@@ -37,26 +33,19 @@ impl Arena {
         self.id.set(id);
         if id == HeapId::FIRST {
             limits::measure_machine();
-            // A program's first thread makes its workers' records before it makes any worker.
-            self.slabs.iter().for_each(|slabs| slabs.credit.set(limits::apart_blocks()));
         }
         self.runs.most_kept_pages.set(limits::kept_pages(id));
-    }
-
-    pub fn on_child(&self) {
-        self.slabs.iter().for_each(|slabs| slabs.add_credit(APART_PER_CHILD));
     }
 
     /// Returns the next thread's generation.
     pub fn on_exit(&'static self) -> u8 {
         for slabs in &self.slabs {
-            slabs.credit.set(0);
             while let Some(slab) = slabs.open.get() {
                 slab.unlink();
                 slab.push_on(&slabs.inherited);
             }
         }
-        self.generation.update(|generation| generation.wrapping_add(1));
+        self.generation.update(|generation| generation.wrapping_add(2));
         self.generation.get()
     }
 
@@ -83,6 +72,20 @@ impl Arena {
             slab.unlink();
         }
         count
+    }
+
+    /// A small block with pages to itself, unless too many have those.
+    pub fn take_apart(&'static self, class: Class) -> Option<usize> {
+        if self.apart_pages.get() >= limits::apart_pages() {
+            return None;
+        }
+        let slab = self.open(class, class.size().div_ceil(PAGE), Use::Apart)?;
+        slab.vacant.iter().for_each(|vacant| vacant.set(0));
+        slab.given.set(1);
+        self.apart_pages.update(|pages| pages + slab.pages());
+        self.given_bytes.update(|bytes| bytes + class.size());
+        // If each were at the start of its page, they would all compete for one set of the CPU's cache.
+        Some(slab.start() + slab.first() % (slab.pages() * PAGE / class.size()) * class.size())
     }
 
     /// A block of whole pages, with `spare` free ones after it, and how many bytes at its start may have content.
@@ -132,7 +135,6 @@ impl Arena {
         if run.given.get() == 0 {
             if run.usage.get() == Use::Apart {
                 self.apart_pages.update(|pages| pages - run.pages());
-                slabs.add_credit(is_own.into());
             }
             run.unlink();
             self.slab_bytes.update(|bytes| bytes - run.pages() * PAGE);
@@ -149,11 +151,10 @@ impl Arena {
 
     fn slab_for(&'static self, class: Class) -> Option<&'static Run> {
         let slabs = &self.slabs[class.index()];
-        if slabs.credit.get() > 0 && self.apart_pages.get() < limits::apart_pages() {
-            slabs.credit.update(|credit| credit - 1);
-            return self.open_apart(class);
-        }
-        let is_wasteful = || self.usage().1 > TOLERATED_ROOM + self.slab_bytes.get() / 8;
+        let is_wasteful = || {
+            self.usage().1
+                > TOLERATED_ROOM + self.slab_bytes.get() / 8 + self.apart_pages.get() * PAGE
+        };
         let reused = slabs.open.get().or_else(|| slabs.inherited.get().filter(|_| is_wasteful()));
         reused.or_else(|| {
             let slab = self.open(class, class.shape().slab_pages.into(), Use::Slab)?;
@@ -166,29 +167,14 @@ impl Arena {
         })
     }
 
-    fn open_apart(&'static self, class: Class) -> Option<&'static Run> {
-        let slab = self.open(class, class.size().div_ceil(PAGE), Use::Apart)?;
-        self.apart_pages.update(|pages| pages + slab.pages());
-        // If each were at the start of its page, they would all compete for one set of the CPU's cache.
-        let index = slab.first() % (slab.pages() * PAGE / class.size());
-        slab.vacant.iter().for_each(|vacant| vacant.set(0));
-        slab.vacant[index / 64].set(1 << (index % 64));
-        Some(slab)
-    }
-
     fn open(&'static self, class: Class, pages: usize, usage: Use) -> Option<&'static Run> {
         let label = Label { owner: self.id.get(), tier: Tier::of(class.size()) };
         let (slab, _) = self.runs.take(label, pages)?;
         slab.usage.set(usage);
-        slab.enter(0..pages, class, self.generation.get());
+        // No thread has an odd generation, so none caches such a block.
+        slab.enter(0..pages, class, self.generation.get() | u8::from(usage == Use::Apart));
         self.slab_bytes.update(|bytes| bytes + pages * PAGE);
         Some(slab)
-    }
-}
-
-impl Slabs {
-    fn add_credit(&self, more: u16) {
-        self.credit.update(|credit| (credit + more).min(limits::apart_blocks()));
     }
 }
 

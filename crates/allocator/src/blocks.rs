@@ -6,6 +6,7 @@ use crate::classes::{Class, LARGEST_SMALL, with_slack};
 use crate::heap::{self, Heap};
 use crate::huge::Huge;
 use crate::layout::{LARGEST_RUN, Segment, Tier};
+use crate::sites::Site;
 use crate::thread::{self, Access};
 use crate::{PAGE, system};
 
@@ -18,23 +19,30 @@ pub struct Block {
 }
 
 #[inline]
-pub fn take_cached(size: usize) -> Option<usize> {
-    thread::ready_heap()?.take_cached(Class::of(with_slack(size))?)
+pub fn take_cached(size: usize, site: Site) -> Option<usize> {
+    let (heap, class) = (thread::ready_heap()?, Class::of(with_slack(size))?);
+    if heap.credits.has(site, class) { None } else { heap.take_cached(class) }
 }
 
-pub fn allocate(size: usize, alignment: usize) -> Option<Block> {
+pub fn allocate(size: usize, alignment: usize, site: Site) -> Option<Block> {
     match Class::aligned(with_slack(size), alignment) {
-        Some(class) => Some(Block { addr: allocate_small(class)?, dirty_bytes: class.size() }),
+        Some(class) => {
+            Some(Block { addr: allocate_small(class, site)?, dirty_bytes: class.size() })
+        }
         None => allocate_large(with_slack(size), alignment, 0),
     }
 }
 
-fn allocate_small(class: Class) -> Option<usize> {
+fn allocate_small(class: Class, site: Site) -> Option<usize> {
     match thread::access()? {
-        Access::Own(heap) => heap.take_cached(class).or_else(|| {
-            heap.refill(class);
-            heap.take_cached(class)
-        }),
+        Access::Own(heap) => {
+            let is_apart = heap.credits.spend(site, class);
+            let apart = is_apart.then(|| heap.take_apart(class)).flatten();
+            apart.or_else(|| heap.take_cached(class)).or_else(|| {
+                heap.refill(class);
+                heap.take_cached(class)
+            })
+        }
         Access::Borrowed(heap) => {
             let one = [Cell::new(0)];
             (heap.take_small(class, &one) > 0).then(|| one[0].get())
@@ -55,7 +63,7 @@ fn allocate_large(size: usize, alignment: usize, spare_pages: usize) -> Option<B
 
 /// # Safety
 /// `block` is null, or the program was given it and now gives it up.
-#[inline]
+#[inline(always)]
 pub unsafe fn free(block: usize) {
     if let Some(heap) = thread::ready_heap()
         && let Some(segment) = Segment::beside(heap, block)
@@ -93,7 +101,7 @@ pub unsafe fn size(block: usize) -> usize {
 
 /// # Safety
 /// As for [`free`], if it succeeds. `block` is not null.
-pub unsafe fn resize(block: usize, new_size: usize) -> Option<usize> {
+pub unsafe fn resize(block: usize, new_size: usize, site: Site) -> Option<usize> {
     // SAFETY: the caller's promise, and the new block has at least `wanted` bytes.
     unsafe {
         let (had, wanted) = (size(block), with_slack(new_size));
@@ -108,9 +116,9 @@ pub unsafe fn resize(block: usize, new_size: usize) -> Option<usize> {
         let moved = match wanted > had.max(LARGEST_SMALL) {
             // Room to grow into, or a block that grows a little at a time would be copied each time.
             true => allocate_large(wanted, NATURAL_ALIGNMENT, wanted / PAGE / 4)?.addr,
-            false => match take_cached(new_size) {
+            false => match take_cached(new_size, site) {
                 Some(addr) => addr,
-                None => allocate(new_size, NATURAL_ALIGNMENT)?.addr,
+                None => allocate(new_size, NATURAL_ALIGNMENT, site)?.addr,
             },
         };
         system::copy(block, moved, had.min(wanted));

@@ -11,6 +11,7 @@ use crate::classes::{CLASSES, Class, MOST_CACHED};
 use crate::layout::{self, HeapId, Label, OwnPage, Segment};
 use crate::lock::Lock;
 use crate::remote::{Inbox, Outbox};
+use crate::sites::Credits;
 
 /// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
 const LEFT_IN_OUTBOX: usize = 1 << 20;
@@ -29,13 +30,14 @@ struct Cache {
 #[repr(C)]
 pub struct Heap {
     caches: [Cache; CLASSES],
-    /// Counts the threads that have had it.
+    /// Counts the threads that have had it, in even steps.
     generation: Cell<u8>,
     id: Cell<HeapId>,
     /// Where its thread was when it took the heap.
     node: Cell<usize>,
     next_in_pool: AtomicU16,
     arena: Lock<Arena>,
+    pub credits: Credits,
     outbox: Outbox,
 }
 
@@ -92,6 +94,13 @@ impl Heap {
         })
     }
 
+    pub fn take_apart(&'static self, class: Class) -> Option<usize> {
+        self.with_arena(|arena| {
+            collect(arena);
+            arena.take_apart(class)
+        })
+    }
+
     /// Gives back what memory it can.
     pub fn trim(&'static self) {
         self.with_arena(|arena| {
@@ -135,6 +144,7 @@ impl Heap {
     pub fn retire(&'static self, node: usize) {
         self.outbox.flush_over(LEFT_IN_OUTBOX, send);
         self.empty_caches();
+        self.credits.withdraw();
         self.generation.set(self.with_arena(Arena::on_exit));
         if node != self.node.get() {
             // The next thread would fetch these pages only to overwrite them.
@@ -191,7 +201,7 @@ impl Heap {
         self.outbox.add(label, block, send);
     }
 
-    pub fn empty_caches(&'static self) {
+    fn empty_caches(&'static self) {
         self.with_arena(|arena| {
             for cache in Class::all().map(|class| &self.caches[class.index()]) {
                 if cache.len.get() > 0 {

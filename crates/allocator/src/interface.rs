@@ -2,11 +2,15 @@
 
 #![allow(clippy::missing_safety_doc, reason = "the C standard and glibc's manual are the contract")]
 
+use core::arch::naked_asm;
 use core::ffi::{c_char, c_int, c_void};
+use core::mem::MaybeUninit;
 
-use crate::blocks::{self, NATURAL_ALIGNMENT};
+use crate::blocks::{self, Block, NATURAL_ALIGNMENT};
+use crate::classes::with_slack;
 use crate::huge::Huge;
 use crate::layout::HeapId;
+use crate::sites::Site;
 use crate::{PAGE, system};
 
 const ENOMEM: c_int = 12;
@@ -25,7 +29,92 @@ fn refuse(errno: c_int) -> usize {
     0
 }
 
-/// Defines a function once for each of its names. A pointer to a block is written as `usize`.
+/// Gives a function its names. Each passes on up to three arguments, and its call site as the fourth.
+macro_rules! export_with_site {
+    ($($function:ident: $($name:ident)|+;)*) => {$($(
+        #[cfg_attr(guest, unsafe(no_mangle))]
+        #[unsafe(naked)]
+        pub unsafe extern "C" fn $name() {
+            naked_asm!(".cfi_startproc", "mov rcx, rsp", "shl rcx, 24", "add rcx, [rsp]", "jmp {}",
+                ".cfi_endproc", sym $function)
+        }
+    )+)*};
+}
+
+export_with_site! {
+    plain: malloc | __libc_malloc;
+    zeroed: calloc | __libc_calloc;
+    resized: realloc | __libc_realloc;
+    aligned: memalign | __libc_memalign | aligned_alloc;
+    strictly_aligned: posix_memalign;
+    paged: valloc | __libc_valloc | pvalloc | __libc_pvalloc;
+}
+
+/// A register that the caller left anything in.
+type Unused = MaybeUninit<usize>;
+
+// A pointer to a block is written as `usize`.
+
+#[inline(never)]
+extern "C" fn allocate(size: usize, alignment: usize, _: Unused, site: Site) -> usize {
+    blocks::allocate(size, alignment, site).map_or_else(|| refuse(ENOMEM), |block| block.addr)
+}
+
+extern "C" fn plain(size: usize, _: Unused, _: Unused, site: Site) -> usize {
+    let uncached = || allocate(size, NATURAL_ALIGNMENT, Unused::uninit(), site);
+    blocks::take_cached(size, site).unwrap_or_else(uncached)
+}
+
+extern "C" fn zeroed(count: usize, size: usize, _: Unused, site: Site) -> usize {
+    let size = count.saturating_mul(size);
+    let cached =
+        blocks::take_cached(size, site).map(|addr| Block { addr, dirty_bytes: usize::MAX });
+    let Some(block) = cached.or_else(|| blocks::allocate(size, NATURAL_ALIGNMENT, site)) else {
+        return refuse(ENOMEM);
+    };
+    // SAFETY: the block has that many bytes, and is not yet the program's.
+    unsafe { system::clear(block.addr, block.dirty_bytes.min(with_slack(size))) };
+    block.addr
+}
+
+unsafe extern "C" fn resized(block: usize, size: usize, unused: Unused, site: Site) -> usize {
+    // SAFETY: the program gives up the block.
+    unsafe {
+        match (block, size) {
+            (0, _) => plain(size, unused, unused, site),
+            (_, 0) => {
+                blocks::free(block);
+                0
+            }
+            _ => blocks::resize(block, size, site).unwrap_or_else(|| refuse(ENOMEM)),
+        }
+    }
+}
+
+/// glibc rounds an odd alignment up.
+extern "C" fn aligned(alignment: usize, size: usize, unused: Unused, site: Site) -> usize {
+    let alignment = alignment.checked_next_power_of_two();
+    alignment.map_or_else(|| refuse(EINVAL), |alignment| allocate(size, alignment, unused, site))
+}
+
+extern "C" fn strictly_aligned(
+    to: &mut Unused,
+    alignment: usize,
+    size: usize,
+    site: Site,
+) -> c_int {
+    if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
+        return EINVAL;
+    }
+    blocks::allocate(size, alignment, site).map(|block| to.write(block.addr)).map_or(ENOMEM, |_| 0)
+}
+
+/// A block that starts at a page is whole pages.
+extern "C" fn paged(size: usize, unused: Unused, _: Unused, site: Site) -> usize {
+    allocate(size, PAGE, unused, site)
+}
+
+/// Defines a function once for each of its names.
 macro_rules! export {
     ($($(#[$doc:meta])* fn $($name:ident)|+ ($($argument:ident: $type:ty),*) -> $result:ty $body:block)*) => {
         $(export!(@each [$($name)+] ($($argument: $type),*) -> $result $body);)*
@@ -37,56 +126,9 @@ macro_rules! export {
     )+};
 }
 
-#[inline(never)]
-fn allocate(size: usize, alignment: usize) -> usize {
-    blocks::allocate(size, alignment).map_or_else(|| refuse(ENOMEM), |block| block.addr)
-}
-
 export! {
-    fn malloc | __libc_malloc (size: usize) -> usize {
-        blocks::take_cached(size).unwrap_or_else(|| allocate(size, NATURAL_ALIGNMENT))
-    }
-
     fn free | __libc_free | cfree | free_sized | free_aligned_sized (block: usize) -> () {
         blocks::free(block)
-    }
-
-    fn calloc | __libc_calloc (count: usize, size: usize) -> usize {
-        let size = count.saturating_mul(size);
-        let cached = blocks::take_cached(size).map(|addr| blocks::Block { addr, dirty_bytes: usize::MAX });
-        let Some(block) = cached.or_else(|| blocks::allocate(size, NATURAL_ALIGNMENT)) else {
-            return refuse(ENOMEM);
-        };
-        system::clear(block.addr, block.dirty_bytes.min(crate::classes::with_slack(size)));
-        block.addr
-    }
-
-    fn realloc | __libc_realloc (block: usize, size: usize) -> usize {
-        match (block, size) {
-            (0, _) => malloc(size),
-            (_, 0) => {
-                blocks::free(block);
-                0
-            }
-            _ => blocks::resize(block, size).unwrap_or_else(|| refuse(ENOMEM)),
-        }
-    }
-
-    /// glibc rounds an odd alignment up.
-    fn memalign | __libc_memalign | aligned_alloc (alignment: usize, size: usize) -> usize {
-        alignment.checked_next_power_of_two().map_or_else(|| refuse(EINVAL), |it| allocate(size, it))
-    }
-
-    fn posix_memalign(to: *mut usize, alignment: usize, size: usize) -> c_int {
-        if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
-            return EINVAL;
-        }
-        blocks::allocate(size, alignment).map(|block| *to = block.addr).map_or(ENOMEM, |()| 0)
-    }
-
-    /// A block that starts at a page is whole pages.
-    fn valloc | __libc_valloc | pvalloc | __libc_pvalloc (size: usize) -> usize {
-        allocate(size, PAGE)
     }
 
     fn malloc_usable_size(block: usize) -> usize {
@@ -134,13 +176,13 @@ export! {
 #[allow(non_upper_case_globals)]
 pub mod hooks {
     #[cfg_attr(guest, unsafe(no_mangle))]
-    pub static mut __malloc_hook: unsafe extern "C" fn(usize) -> usize = super::malloc;
+    pub static mut __malloc_hook: unsafe extern "C" fn() = super::malloc;
     #[cfg_attr(guest, unsafe(no_mangle))]
     pub static mut __free_hook: unsafe extern "C" fn(usize) = super::free;
     #[cfg_attr(guest, unsafe(no_mangle))]
-    pub static mut __realloc_hook: unsafe extern "C" fn(usize, usize) -> usize = super::realloc;
+    pub static mut __realloc_hook: unsafe extern "C" fn() = super::realloc;
     #[cfg_attr(guest, unsafe(no_mangle))]
-    pub static mut __memalign_hook: unsafe extern "C" fn(usize, usize) -> usize = super::memalign;
+    pub static mut __memalign_hook: unsafe extern "C" fn() = super::memalign;
 }
 
 /// `struct mallinfo` and `struct mallinfo2`.

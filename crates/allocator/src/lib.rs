@@ -6,8 +6,8 @@
 //! - All records are out of line, so neither `malloc` nor `free` touches a block's page.
 //! - A thread that frees another's blocks notes them in its own pages, and hands them over in
 //!   batches ([`remote`]).
-//! - Small blocks are cut from slabs ([`arena`]). A thread that makes others gets a page for each of its
-//!   first blocks, which may be its workers' records. A new thread is not given the spare room in an old one's slabs.
+//! - Small blocks are cut from slabs ([`arena`]). A new thread is not given the spare room in an old one's slabs.
+//! - What a parent makes for its workers gets a page for each block ([`sites`]).
 //! - Slabs and larger blocks are runs of pages ([`runs`]), and the largest are mappings ([`huge`]).
 //!
 //! All of its state is guest memory, so checkpoints and migration need nothing from it. It also
@@ -28,6 +28,7 @@ mod limits;
 mod lock;
 mod remote;
 mod runs;
+mod sites;
 mod system;
 mod thread;
 
@@ -38,8 +39,14 @@ pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/allocator.
 /// Where the guest finds it.
 pub const PATH: &str = "/proc/tessellate-allocator.so";
 
-/// An option of `prctl` that only the runtime has. It returns the caller's node. Its argument is
-/// null, or a word that is from then on set to zero whenever the caller makes a thread.
+/// An option of `prctl` that only the runtime has. Its argument is null, or a word that is from then
+/// on set to zero whenever the caller makes a thread. It returns the caller's node, plus [`ONE_OF_FEW`].
 pub const PR_WATCH_THREAD: i32 = 0x5445_5353;
+
+/// The process had few threads when the caller was made. So it is more likely a stage of a pipeline,
+/// which will make workers, than a worker.
+pub const ONE_OF_FEW: u64 = 1 << 16;
+/// With the first thread and the caller.
+pub const FEW_THREADS: usize = 4;
 
 const PAGE: usize = 4096;

@@ -21,10 +21,9 @@ fn pages() -> usize {
     CPUS_AND_PAGES.0[1].load(Relaxed)
 }
 
-/// How many blocks of one class a heap may have credit to set apart. Programs start about as many
-/// workers as they see CPUs, and make several records for each.
+/// How many blocks a call site may set apart. Programs start about as many workers as they see CPUs.
 pub fn apart_blocks() -> u16 {
-    (32 * cpus()).clamp(256, 4096) as u16
+    (4 * cpus()).clamp(128, 16384) as u16
 }
 
 /// How many pages a heap may use for them.

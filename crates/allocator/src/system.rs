@@ -5,7 +5,7 @@ use core::arch::asm;
 use core::arch::x86_64::{__m128i, _mm_setzero_si128};
 use core::sync::atomic::AtomicU32;
 
-use crate::PR_WATCH_THREAD;
+use crate::{ONE_OF_FEW, PR_WATCH_THREAD};
 
 mod number {
     pub const WRITE: usize = 1;
@@ -91,9 +91,16 @@ pub fn wake_one(word: &AtomicU32) {
 ///
 /// # Safety
 /// Zero must be a fit value for the word, for as long as this thread makes others.
-pub unsafe fn watch_thread(word: usize) -> usize {
+pub unsafe fn watch_thread(word: usize) -> Situation {
     // SAFETY: the caller's promise.
-    unsafe { call(number::PRCTL, [PR_WATCH_THREAD as usize, word, 0, 0]).unwrap_or(0) }
+    let answer = unsafe { call(number::PRCTL, [PR_WATCH_THREAD as usize, word, 0, 0]) };
+    let answer = answer.unwrap_or(0);
+    Situation { node: answer as u16 as usize, is_one_of_few: answer as u64 & ONE_OF_FEW != 0 }
+}
+
+pub struct Situation {
+    pub node: usize,
+    pub is_one_of_few: bool,
 }
 
 pub fn count_cpus() -> usize {

@@ -7,7 +7,6 @@ use core::mem::transmute;
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::{AcqRel, Acquire};
 
-use crate::arena::Arena;
 use crate::heap::{self, Heap};
 use crate::layout::{HeapId, OwnPage};
 use crate::system;
@@ -74,9 +73,8 @@ pub fn access() -> Option<Access> {
         (None, None) => begin(local),
         (None, Some(heap)) if local.only_borrows.get() => Some(Access::Borrowed(heap)),
         (None, Some(heap)) => {
-            // It has made a thread. What it allocates next may be for that one, or for the next.
-            heap.empty_caches();
-            heap.with_arena(Arena::on_child);
+            // It has made a thread.
+            heap.credits.restore();
             local.ready.set(Some(heap));
             Some(Access::Own(heap))
         }
@@ -95,14 +93,17 @@ pub fn heap_for_free() -> Option<&'static Heap> {
 #[cold]
 fn begin(local: &'static Local) -> Option<Access> {
     // SAFETY: zero is `None`, and the word lasts as long as the thread.
-    let node = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
-    let Some(heap) = Heap::adopt(node) else {
+    let situation = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
+    let Some(heap) = Heap::adopt(situation.node) else {
         local.heap.set(Some(HeapId::all_usable().last()?.heap()));
         local.only_borrows.set(true);
         return access();
     };
     local.heap.set(Some(heap));
     local.ready.set(Some(heap));
+    if heap.id() == HeapId::FIRST || situation.is_one_of_few {
+        heap.credits.restore();
+    }
     if heap.id() != HeapId::FIRST {
         call_end_at_exit();
     }
@@ -114,7 +115,7 @@ extern "C" fn end(_: usize) {
     local.ready.set(None);
     if let Some(heap) = local.heap.get().filter(|_| !local.only_borrows.replace(true)) {
         // SAFETY: null names no word.
-        heap.retire(unsafe { system::watch_thread(0) });
+        heap.retire(unsafe { system::watch_thread(0) }.node);
     }
 }
 

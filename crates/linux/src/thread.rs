@@ -24,6 +24,8 @@ pub struct Thread {
     pub(crate) clear_on_exit: Option<Addr>,
     /// Zeroed whenever it makes a thread, which is how our allocator knows a parent.
     pub(crate) clear_on_clone: Option<Addr>,
+    /// When it was made. This too is for the allocator.
+    pub(crate) is_one_of_few: bool,
     pub(crate) robust_list: Option<Addr>,
     pub(crate) unfinished: Option<Unfinished>,
     /// Present while the thread plays a child that has not yet called `execve`.
@@ -76,6 +78,7 @@ impl Thread {
             signals,
             clear_on_exit: None,
             clear_on_clone: None,
+            is_one_of_few: true,
             robust_list: None,
             unfinished: None,
             child: None,

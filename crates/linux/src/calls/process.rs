@@ -141,6 +141,8 @@ pub struct NewThread {
     pub tid: Tid,
     /// Counted from one.
     pub ordinal: u64,
+    /// How many threads the process has, with this one.
+    pub threads: usize,
 }
 
 /// What the guest may ask about its process and the launching machine.

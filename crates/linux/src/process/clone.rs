@@ -113,10 +113,11 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     if cx.thread.child.is_some() {
         return cx.refuse("a thread in a child that has not called execve", Errno::EPERM);
     }
-    let NewThread { tid, ordinal } = cx.query(ProcessCall::NewThread)?;
+    let NewThread { tid, ordinal, threads } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
     let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());
+    thread.is_one_of_few = threads <= tessellate_allocator::FEW_THREADS;
     thread.clear_on_exit = request.if_flag(libc::CLONE_CHILD_CLEARTID, request.child_tid);
     // Linux ignores a bad address in either.
     let _ = cx.machine.write_optional(request.id_in_parent(), &tid.0);

@@ -41,7 +41,8 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
         }
         tessellate_allocator::PR_WATCH_THREAD => {
             cx.thread.clear_on_clone = (value != Addr::NULL).then_some(value);
-            return Ok(cx.machine.current_node().0.into());
+            let few = if cx.thread.is_one_of_few { tessellate_allocator::ONE_OF_FEW } else { 0 };
+            return Ok(u64::from(cx.machine.current_node().0) | few);
         }
         libc::PR_SET_DUMPABLE
         | libc::PR_SET_PTRACER

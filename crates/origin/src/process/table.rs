@@ -154,7 +154,11 @@ impl Table {
         let name = process.swap_name(creator, None);
         process.names.insert(tid, name);
         self.threads_made += 1;
-        Ok(NewThread { tid, ordinal: self.threads_made })
+        Ok(NewThread {
+            tid,
+            ordinal: self.threads_made,
+            threads: self.process(self.job).threads.len(),
+        })
     }
 
     /// For a thread that exits of its own accord, and says later when it has gone.

@@ -83,11 +83,11 @@ fn names_a_waiting_child(way: &str, status: i32, message: Option<&str>) -> Resul
 fn small_blocks_are_set_apart() -> Result<()> {
     let guest = Guest::named("allocator_neighbours.c")?;
     let mut options = Mode::Spread.options(&guest.memory);
-    let padded = succeed(&guest, &options, &[])?;
-    ensure!(padded.stdout.matches("apart").count() == 3, "{padded}");
+    let ours = succeed(&guest, &options, &[])?;
+    ensure!(ours.stdout.matches("apart").count() == 5, "{ours}");
     options.push("--no-allocator");
     let plain = succeed(&guest, &options, &[])?;
-    ensure!(plain.stdout.matches("share").count() == 3, "{plain}");
+    ensure!(plain.stdout.matches("share").count() == 5, "{plain}");
     Ok(())
 }
 
