@@ -47,7 +47,7 @@ pub fn make(
     let present = Cluster {
         relink: Relink {
             move_jump_slots: reports.len() > 1 && recipe.shortcuts.jump_slot_move,
-            add_allocator: reports.len() > 1 && recipe.shortcuts.allocator,
+            add_allocator: recipe.shortcuts.allocator,
         },
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
