@@ -24,7 +24,7 @@ const SEGMENT: usize = 64 << 20;
 pub const SEGMENT_PAGES: usize = SEGMENT / PAGE;
 pub const TIERS: usize = 4;
 const HEAP_SPAN: usize = TIERS * SEGMENT;
-const HALF: usize = 4 << 40;
+const HALF: usize = crate::HEAPS_BYTES as usize / 2;
 const HEAPS: usize = HALF / HEAP_SPAN;
 
 pub const INBOX_AT: usize = PAGE;

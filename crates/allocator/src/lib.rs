@@ -49,4 +49,7 @@ pub const ONE_OF_FEW: u64 = 1 << 16;
 /// With the first thread and the caller.
 pub const FEW_THREADS: usize = 4;
 
+/// The size of the mapping that holds the heaps.
+pub const HEAPS_BYTES: u64 = 8 << 40;
+
 const PAGE: usize = 4096;

@@ -57,6 +57,9 @@ impl Symbols {
             (Some(object), _) => object.name.clone(),
             (_, Area::File { file, .. }) => format!("mapped file {}", file.0),
             (_, Area::Stack(_)) => "the thread's stack".into(),
+            (_, Area::Anonymous(span)) if span.len() == tessellate_allocator::HEAPS_BYTES => {
+                "the heap".into()
+            }
             (_, Area::Anonymous(span)) => {
                 format!("{} of memory at {:#x}", bytes(span.len() as f64), span.start.0)
             }
