@@ -8,6 +8,8 @@ use crate::arena::invalid;
 use crate::layout::OwnPage;
 use crate::system::{self, Commit};
 
+const ADDRESS_SPACE: usize = 1 << 47;
+
 /// How many there are, and their bytes.
 static TOTALS: OwnPage<[AtomicUsize; 2]> = OwnPage([const { AtomicUsize::new(0) }; 2]);
 
@@ -22,7 +24,7 @@ pub struct Huge {
 impl Huge {
     pub fn allocate(size: usize, alignment: usize) -> Option<usize> {
         let len = size.checked_add(alignment.max(PAGE))?.checked_next_multiple_of(PAGE)?;
-        let start = system::map(len, Commit::Checked)?;
+        let start = (len < ADDRESS_SPACE).then(|| system::map(len, Commit::Checked))??;
         Some(Huge::record((start + PAGE).next_multiple_of(alignment), start, len))
     }
 

@@ -15,10 +15,12 @@ use crate::{PAGE, system};
 
 const ENOMEM: c_int = 12;
 const EINVAL: c_int = 22;
+const CANCEL_DISABLE: c_int = 1;
 
 unsafe extern "C" {
     safe fn __errno_location() -> *mut c_int;
     fn fprintf(stream: *mut c_void, format: *const c_char, ...) -> c_int;
+    fn pthread_setcancelstate(state: c_int, old: *mut c_int) -> c_int;
     static stderr: *mut c_void;
 }
 
@@ -157,7 +159,10 @@ export! {
     fn malloc_stats() -> () {
         let Usage { arena, free, huge: [_, huge] } = Usage::now();
         let format = c"Total (incl. mmap):\nsystem bytes     = %10zu\nin use bytes     = %10zu\n";
+        let mut state = CANCEL_DISABLE;
+        pthread_setcancelstate(state, &mut state);
         fprintf(stderr, format.as_ptr(), arena + huge, arena - free + huge);
+        pthread_setcancelstate(state, &mut state);
     }
 
     fn malloc_info(options: c_int, stream: *mut c_void) -> c_int {
