@@ -63,6 +63,7 @@ struct TierRuns {
 pub struct Runs {
     tiers: [TierRuns; TIERS],
     pub used_pages: Cell<usize>,
+    peak_pages: Cell<usize>,
     pub dirty_pages: Cell<usize>,
     /// Discarded pages that clean ones have not yet replaced, and those that they have.
     discarded_pages: Cell<usize>,
@@ -136,7 +137,8 @@ impl Runs {
     pub fn surplus(&self) -> Option<usize> {
         let learned =
             (LEAST_KEPT_PAGES + 2 * self.regretted_pages.get()).min(self.most_kept_pages.get());
-        let allowed = learned + self.used_pages.get() / 32;
+        let below_peak = self.peak_pages.get() - self.used_pages.get();
+        let allowed = learned.min(below_peak + LEAST_KEPT_PAGES) + self.used_pages.get() / 32;
         (self.dirty_pages.get() > allowed).then_some(allowed / 2)
     }
 
@@ -164,6 +166,7 @@ impl Runs {
             self.insert(tier, split(run, pages), usage);
         }
         self.used_pages.update(|used| used + pages);
+        self.peak_pages.update(|peak| peak.max(self.used_pages.get()));
         if usage == Use::Clean {
             let again = pages.min(self.discarded_pages.get());
             self.discarded_pages.update(|pages| pages - again);
