@@ -19,6 +19,8 @@ const FRAMES: u32 = (HUGE_PAGE_SIZE / PAGE_SIZE) as u32;
 /// A block counts as full if none of this many pages, an odd number apart, is all zeroes.
 const SAMPLES: u64 = 4;
 const SAMPLE_STEP: u64 = 151;
+/// A mapping this large is a reservation, such as an allocator's. Only a part that is growing will be filled.
+const SPARSE_BYTES: u64 = 1 << 40;
 const REVIEWED_AT_ONCE: usize = 128;
 
 pub struct HugeFrames {
@@ -49,8 +51,11 @@ impl HugeFrames {
         let (block, memory) = (block_of(touched), self.memory);
         let extents = || Extent::covering(block);
         let is_untouched = |extent| self.memory.holdings(extent).resident.is_empty();
+        let below = Addr(block.start.0.saturating_sub(1)).page().extent();
+        let follows_touched = || !is_untouched(below);
         let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages
             && region.span.covers(block)
+            && (region.span.len() < SPARSE_BYTES || follows_touched())
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             // Otherwise the block may well be meant for threads on several nodes.
             && self.directory.is_here()
