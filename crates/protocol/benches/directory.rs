@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tessellate_protocol::coherence::{Action, Body, Goal, Host, Message, NoRoom, Shard};
-use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, PageSet};
+use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
 const ROUNDS: usize = 50;
 
@@ -25,6 +25,9 @@ impl Host for Post {
     fn copy(&mut self, _: Extent, _: PageSet) {}
     fn remove(&mut self, _: Extent, _: PageSet) {}
     fn load(&mut self, _: Addr) -> u32 { 0 }
+    fn mark_split(&mut self, _: Extent, _: PageSet, _: bool) {}
+    fn parts_from_page(_: &(), _: Extent) {}
+    fn page_from_parts(_: Page, _: Vec<()>) {}
     fn preserve(&mut self, _: Extent, _: PageSet) {}
     fn withhold(&mut self, _: Extent, _: PageSet) -> PageSet { PageSet::EMPTY }
     fn hold(&mut self, _: Extent, _: PageSet, _: Goal) -> Duration { Duration::ZERO }

@@ -83,6 +83,19 @@ pub enum Mark {
     RestartedOnOtherNodes,
     NoRoomToLoad,
 
+    Split,
+    Joined,
+    ConvertedWithWaiters,
+    MarkerTaken,
+    MarkerShared,
+    PartMissed,
+    FaultFoundPartJoined,
+    FutexFoundMarker,
+    FutexFoundPartJoined,
+    JoinedForRequeue,
+    JoinedForCut,
+    PartsDiscarded,
+
     HeldUpByPause,
     HeldUpByBrokenLink,
 }

@@ -37,7 +37,7 @@ impl<C> Shard<C> {
         self.active.values().all(|state| state.transfers.is_empty())
     }
 
-    /// Makes a cut. No thread runs and no transfer is under way on any node until all have done so,
+    /// Makes a cut. No thread runs, no page is split and no transfer is under way on any node until all have done so,
     /// and the host write-protects every resident page meanwhile.
     ///
     /// `can_reuse` says whether the host still has what it preserved of an extent before.
@@ -47,6 +47,7 @@ impl<C> Shard<C> {
         for (&extent, stable) in &mut self.stable_states {
             let (has, last) = (stable.has, stable.last_cut);
             assert!(!last.owed, "a cut out of turn");
+            assert!(has.split.is_empty(), "a cut of a split page");
             let pages = has.dirty();
             let unchanged = pages == last.pages && !last.changed && can_reuse(extent);
             let owed = !unchanged && !pages.is_empty();

@@ -24,6 +24,8 @@ pub struct Holdings {
     pub resident: PageSet,
     /// Resident, not Modified, and still as their mapping filled them. They can be filled again.
     pub clean: PageSet,
+    /// Resident, but only as a marker: the content is in the page's parts.
+    pub split: PageSet,
 }
 
 impl Holdings {
@@ -40,6 +42,11 @@ impl Holdings {
     /// The pages whose content would be lost with this node.
     pub fn dirty(self) -> PageSet {
         (self.owned & self.resident) - self.clean
+    }
+
+    /// The pages whose content is here.
+    pub fn framed(self) -> PageSet {
+        self.resident - self.split
     }
 
     pub fn unpopulated(self) -> PageSet {
@@ -147,12 +154,12 @@ impl<C> ExtentState<C> {
         cx: &mut Context<H>,
         pages: PageSet,
     ) -> Option<(PageSet, C)> {
-        let resident = pages & self.has.resident;
+        let resident = pages & self.has.framed();
         (!resident.is_empty()).then(|| (resident, cx.host.copy(cx.extent, resident)))
     }
 
     pub fn allow_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
-        let protected = (pages - self.has.writable) & self.has.resident;
+        let protected = (pages - self.has.writable) & self.has.framed();
         if !protected.is_empty() {
             self.before_change(cx, protected);
             cx.host.unprotect(cx.extent, protected);
@@ -162,7 +169,7 @@ impl<C> ExtentState<C> {
     }
 
     pub fn stop_writes<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
-        let exposed = (pages - self.last_cut.write_tracked) & self.has.writable & self.has.resident;
+        let exposed = (pages - self.last_cut.write_tracked) & self.has.writable & self.has.framed();
         if !exposed.is_empty() {
             cx.host.protect(cx.extent, exposed);
         }
@@ -173,12 +180,23 @@ impl<C> ExtentState<C> {
     fn drop_frames<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
         let resident = pages & self.has.resident;
         if !resident.is_empty() {
-            self.before_change(cx, resident);
-            cx.host.remove(cx.extent, resident);
-            cx.host.unreserve(resident.count());
+            self.vacate(cx, resident);
+            cx.unreserve(resident);
         }
-        self.has.resident -= pages;
-        self.has.clean -= pages;
+    }
+
+    /// Makes resident pages unpopulated. Their frames stay reserved.
+    pub fn vacate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
+        self.before_change(cx, pages);
+        let (framed, markers) = (pages - self.has.split, pages & self.has.split);
+        if !framed.is_empty() {
+            cx.host.remove(cx.extent, framed);
+        }
+        if !markers.is_empty() {
+            cx.host.mark_split(cx.extent, markers, false);
+        }
+        let Holdings { resident, clean, split, .. } = &mut self.has;
+        [resident, clean, split].into_iter().for_each(|set| *set -= pages);
     }
 
     pub fn invalidate<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
@@ -194,8 +212,12 @@ impl<C> ExtentState<C> {
     }
 
     pub fn check(&self) {
-        let Holdings { held, owned, writable, resident, clean } = self.has;
-        assert!((resident - writable).covers(clean), "{:?}", self.has);
+        let Holdings { held, owned, writable, resident, clean, split } = self.has;
+        assert!(
+            (resident - writable - split).covers(clean) && resident.covers(split),
+            "{:?}",
+            self.has
+        );
         assert!(held.covers(owned | resident) && owned.covers(writable), "{:?}", self.has);
         assert!(self.pins.iter().all(|pin| self.has.meeting(pin.goal).covers(pin.pages)));
     }
@@ -233,7 +255,16 @@ impl<C> ExtentState<C> {
 impl<H: Host> Context<'_, H> {
     /// Reserves frames for all of `need` and as much of `want` as fits, and returns those pages.
     pub(super) fn reserve(&mut self, need: PageSet, want: PageSet) -> Result<PageSet, NoRoom> {
+        if self.extent.is_parts() {
+            return Ok(need | want);
+        }
         let frames = self.host.reserve(need.count(), (need | want).count())?;
         Ok(need | (want - need).take(frames - need.count()))
+    }
+
+    pub(super) fn unreserve(&mut self, pages: PageSet) {
+        if !self.extent.is_parts() {
+            self.host.unreserve(pages.count());
+        }
     }
 }

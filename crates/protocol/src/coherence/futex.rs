@@ -15,6 +15,7 @@ impl<C> Shard<C> {
     /// Runs a futex operation at the owner of the word's page, which stays where it is.
     /// Answers come through the host's `answer`.
     pub fn futex(&mut self, host: &mut impl Host<Content = C>, ticket: Ticket, word: Addr, op: Op) {
+        let word = self.place_of(word);
         let request = FutexRequest { node: self.me, ticket, word, op };
         self.with_extent(host, word.page().extent(), |state, cx| state.run_futex(cx, request));
     }
@@ -22,7 +23,7 @@ impl<C> Shard<C> {
     /// The first half of a requeue: wakes some waiters and takes others out. Returns how many it
     /// woke and whom it took, or `None` if the word differs from what was expected.
     ///
-    /// Both pages must be pinned for writing and this one populated, and nothing else may happen
+    /// Both pages must be whole and pinned for writing, and this one populated, and nothing else may happen
     /// to either extent until [`Shard::finish_requeue`].
     pub fn begin_requeue(
         &mut self,
@@ -49,6 +50,9 @@ impl<C> ExtentState<C> {
     pub fn run_futex<H: Host<Content = C>>(&mut self, cx: &mut Context<H>, request: FutexRequest) {
         let FutexRequest { node, ticket, word, op } = request;
         let resident = self.has.resident.contains(request.slot());
+        if self.is_elsewhere(word) {
+            return cx.pass_across(request);
+        }
 
         // Any copy holds the latest store, so any copy can turn a waiter away.
         if let Op::Wait { expected, .. } = op
@@ -86,7 +90,7 @@ impl<C> ExtentState<C> {
         requeue: Requeue,
     ) -> Option<(u32, Vec<Waiter>)> {
         let Requeue { from, expected, wake, limit } = requeue;
-        assert!((self.has.owned & self.has.resident).contains(from.page().slot()));
+        assert!((self.has.owned & self.has.framed()).contains(from.page().slot()));
         if expected.is_some_and(|expected| cx.host.load(from) != expected) {
             return None;
         }
@@ -95,7 +99,7 @@ impl<C> ExtentState<C> {
     }
 
     pub fn finish_requeue<H: Host>(&mut self, cx: &mut Context<H>, to: Addr, waiters: Vec<Waiter>) {
-        assert!(self.has.owned.contains(to.page().slot()));
+        assert!((self.has.owned - self.has.split).contains(to.page().slot()));
         for waiter in waiters {
             self.enqueue(cx, Waiter { word: to, hops: waiter.hops + 1, ..waiter });
         }
@@ -112,6 +116,7 @@ impl FutexRequest {
     /// Answers for a page that has no owner, and so no waiters.
     pub(super) fn answer_untouched<H: Host>(self, cx: &mut Context<H>) {
         match self.op {
+            _ if cx.extent.is_parts() => cx.pass_across(self),
             Op::Wait { .. } => cx.answer(self.node, self.ticket, Answer::Unpopulated),
             Op::Wake { .. } => cx.answer(self.node, self.ticket, Answer::Woke(0)),
             Op::Cancel => {}

@@ -106,6 +106,7 @@ impl<C> ExtentState<C> {
         let send = pages & recall.send;
         self.stop_writes(cx, send);
         response.content = self.content(cx, send);
+        response.split = self.has.split & if grant.goal == Goal::Discard { pages } else { send };
 
         if grant.goal != Goal::Read {
             self.invalidate(cx, pages);

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tessellate_types::{Access, Addr, Extent, NodeId, PageSet};
+use tessellate_types::{Access, Addr, Extent, NodeId, PART_EXTENTS, Page, PageSet};
 
 use super::{Goal, Message};
 use crate::Ticket;
@@ -9,10 +9,13 @@ use crate::futex::Answer;
 /// What the protocol needs from the node that runs it. No method blocks, or calls back in.
 ///
 /// Guest threads keep running throughout, and may store to any writable page between two calls.
-/// The sets of pages passed are never empty.
+/// The sets of pages passed are never empty. If their extent [is of parts](Extent::is_parts), so are they.
 pub trait Host {
     /// The bytes of some pages of one extent.
     type Content;
+
+    /// The parts of a page, for each of their extents. A model may have fewer.
+    const PARTS: &'static [PageSet] = &[PageSet::ALL; PART_EXTENTS];
 
     /// Only notes it. Actions are carried out once the step is over, and may overtake each other.
     fn act(&mut self, action: Action<Self::Content>);
@@ -30,8 +33,15 @@ pub trait Host {
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Self::Content;
     /// Once this returns, no thread can load from the pages.
     fn remove(&mut self, extent: Extent, pages: PageSet);
-    /// The word is in an installed page.
+    /// The word is in an installed page or [part](Addr::in_parts).
     fn load(&mut self, word: Addr) -> u32;
+
+    /// The markers of these split pages come or go. Each takes up a frame that was reserved.
+    fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool);
+    /// One extent of the parts of a page, whose content is given.
+    fn parts_from_page(page: &Self::Content, parts: Extent) -> Self::Content;
+    /// The opposite, given each extent in order.
+    fn page_from_parts(page: Page, parts: Vec<Self::Content>) -> Self::Content;
 
     /// Saves these pages for the checkpoint that is being written. They are write-protected.
     fn preserve(&mut self, extent: Extent, pages: PageSet);

@@ -67,6 +67,10 @@ pub enum Body<C> {
     Redirected(NodeId, Box<Body<C>>),
     /// To the owner. If the page has moved on, it is routed again.
     Futex(FutexRequest),
+    /// From a discard of a split page to an extent of its parts, within one node.
+    DiscardParts(Ticket, PageSet),
+    /// The answer to that.
+    PartsDiscarded(Ticket),
     /// To the node where these futex operations started.
     Answer(SmallVec<[Ticket; 2]>, Answer),
 }
@@ -75,6 +79,7 @@ impl<C> Message<C> {
     /// The most pages that its receiver may have to send or to install.
     pub fn pages_to_copy(&self) -> u32 {
         match &self.body {
+            _ if self.extent.is_parts() => 0,
             Body::Request(request) if request.goal != Goal::Discard => {
                 ((request.need | request.want) - request.has).count()
             }
@@ -86,6 +91,7 @@ impl<C> Message<C> {
     /// How many pages' content it carries.
     pub fn content_pages(&self) -> u32 {
         match &self.body {
+            _ if self.extent.is_parts() => 0,
             Body::Response(Response { content: Some((pages, _)), .. }) => pages.count(),
             _ => 0,
         }
@@ -141,8 +147,10 @@ pub struct Response<C> {
     pub refused: PageSet,
     /// Pages that a sharer kept back: the requester may own them, but not write them.
     pub still_shared: PageSet,
-    /// Pages that were to be sent and are not in here are unpopulated.
+    /// Pages that were to be sent and are neither in here nor split are unpopulated.
     pub content: Option<(PageSet, C)>,
+    /// The markers that were sent, or that a discard destroyed.
+    pub split: PageSet,
     /// The futex waiters on pages whose owner changes.
     pub queue: Queue,
 }
@@ -155,6 +163,7 @@ impl<C> Response<C> {
             refused: none,
             still_shared: none,
             content: None,
+            split: none,
             queue: Queue::default(),
         }
     }

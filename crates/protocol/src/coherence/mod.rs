@@ -30,6 +30,8 @@
 //!
 //! Writers that queue for a page pass it straight on to their `successors`.
 //!
+//! A page that is falsely shared may be `split` into parts, which are then treated as pages are.
+//!
 //! A job that runs on one node has that node do every home's work: see `migration`.
 //!
 //! # Progress
@@ -53,6 +55,7 @@ mod message;
 mod migration;
 mod pins;
 mod requester;
+mod split;
 mod successors;
 mod supply;
 mod tree;
@@ -69,6 +72,7 @@ pub use message::{Body, Goal, Message, Need, Request};
 use migration::ServedHomes;
 pub use migration::{CENTRAL, HomeEntries, towards};
 pub use pins::PinSet;
+pub use split::conversion_needs;
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
 use crate::Ticket;
@@ -76,7 +80,7 @@ use crate::Ticket;
 /// One node's side of the protocol for some of the extents.
 ///
 /// Extents are independent, so a node may run many shards side by side, provided that it always
-/// takes an extent to the same one. `C` is the content of some pages.
+/// takes an extent, and the parts of its pages, to the same one. `C` is the content of some pages.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Shard<C> {
     me: NodeId,
@@ -103,6 +107,11 @@ struct Context<'a, H> {
 impl<H: Host> Context<'_, H> {
     fn send(&mut self, to: NodeId, body: Body<H::Content>) {
         self.host.act(Action::Send(to, Message { extent: self.extent, body }));
+    }
+
+    /// To another extent of this shard.
+    fn send_here(&mut self, extent: Extent, body: Body<H::Content>) {
+        self.host.act(Action::Send(self.me, Message { extent, body }));
     }
 }
 
@@ -221,6 +230,13 @@ impl<C> Shard<C> {
             Body::Futex(request) => {
                 self.with_extent(host, extent, |state, cx| state.run_futex(cx, request))
             }
+            Body::DiscardParts(ticket, pages) => {
+                let need = Need { extent, goal: Goal::Discard, pages, want: PageSet::EMPTY };
+                self.acquire(host, ticket, need);
+            }
+            Body::PartsDiscarded(ticket) => {
+                self.with_extent(host, extent, |state, cx| state.on_parts_discarded(cx, ticket));
+            }
             Body::Answer(tickets, answer) => {
                 tickets.into_iter().for_each(|ticket| host.act(Action::Answer(ticket, answer)));
             }
@@ -236,8 +252,10 @@ impl<C> Shard<C> {
         self.stable_states.get(&extent).map(|stable| stable.has).unwrap_or_default()
     }
 
+    /// Of whole pages and markers.
     pub fn all_holdings(&self) -> impl Iterator<Item = (Extent, Holdings)> {
-        self.stable_states.iter().map(|(extent, stable)| (*extent, stable.has))
+        let all = self.stable_states.iter().map(|(extent, stable)| (*extent, stable.has));
+        all.take_while(|(extent, _)| !extent.is_parts())
     }
 
     /// Whether another node is waiting for a pin or a hold in this extent to end.

@@ -20,6 +20,9 @@ pub(super) struct Transfer<C> {
     refused: PageSet,
     still_shared: PageSet,
     content: Vec<(PageSet, C)>,
+    split: PageSet,
+    /// For a discard of split pages: its grant, and how many extents of parts are left.
+    discarding_parts: Option<(Grant, usize)>,
     queue: Queue,
 }
 
@@ -113,6 +116,8 @@ impl<C> ExtentState<C> {
             refused: PageSet::EMPTY,
             still_shared: PageSet::EMPTY,
             content: Vec::new(),
+            split: PageSet::EMPTY,
+            discarding_parts: None,
             queue: Queue::default(),
         });
         let request = Request { goal, need, want: asked - need, has: asked & self.has.held };
@@ -134,9 +139,29 @@ impl<C> ExtentState<C> {
         transfer.refused |= response.refused;
         transfer.still_shared |= response.still_shared;
         transfer.content.extend(response.content);
+        transfer.split |= response.split;
         transfer.queue.append(response.queue);
         if transfer.responses == grant.responses {
+            if let Some(ticket) = transfer.discarder.filter(|_| !transfer.split.is_empty()) {
+                transfer.discarding_parts = Some((grant, cx.discard_parts(ticket, transfer.split)));
+                return;
+            }
             let transfer = self.transfers.remove(index);
+            self.complete(cx, grant, transfer);
+        }
+    }
+
+    pub fn on_parts_discarded<H: Host<Content = C>>(
+        &mut self,
+        cx: &mut Context<H>,
+        ticket: Ticket,
+    ) {
+        let index = self.transfers.iter().position(|transfer| transfer.discarder == Some(ticket));
+        let index = index.expect("parts are discarded for a page");
+        let (grant, left) = self.transfers[index].discarding_parts.as_mut().expect("it was split");
+        *left -= 1;
+        if *left == 0 {
+            let (grant, transfer) = (*grant, self.transfers.remove(index));
             self.complete(cx, grant, transfer);
         }
     }
@@ -154,7 +179,10 @@ impl<C> ExtentState<C> {
         };
 
         if let Some(ticket) = transfer.discarder {
-            cx.host.act(Action::Resolve(ticket, Outcome::Discarded));
+            match cx.extent.split_page() {
+                Some(page) => cx.send_here(page.extent(), Body::PartsDiscarded(ticket)),
+                None => cx.host.act(Action::Resolve(ticket, Outcome::Discarded)),
+            }
         } else {
             let mut spare_frames = transfer.asked;
             let had = self.has.held;
@@ -169,7 +197,8 @@ impl<C> ExtentState<C> {
                 self.install(cx, *pages, content);
                 spare_frames -= *pages;
             }
-            cx.host.unreserve(spare_frames.count());
+            self.install_markers(cx, transfer.split);
+            cx.unreserve(spare_frames - transfer.split);
         }
         // The waiters go first: they can run while `Done` is being sent.
         self.serve_waiters(cx);

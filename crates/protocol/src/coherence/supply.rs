@@ -74,10 +74,10 @@ impl<C> ExtentState<C> {
         if !self.has.held.covers(recall.send) {
             return cx.send(owner, Body::Recall(recall));
         }
-        let content = self.content(cx, recall.send);
+        let (content, split) = (self.content(cx, recall.send), recall.send & self.has.split);
         cx.send(
             recall.grant.requester,
-            Body::Response(Response { content, ..Response::empty(recall.grant) }),
+            Body::Response(Response { content, split, ..Response::empty(recall.grant) }),
         );
     }
 }

@@ -118,7 +118,8 @@ impl Model for Search {
         let mut starts = scenario.plan.first_events().map(Memo::new);
         let plain = Scenario { want: PageSet::EMPTY, ..scenario.clone() };
         let mut parked = Vec::new();
-        for start in starts.by_ref().take(scenario.setting_up) {
+        let preparations = scenario.preparations.iter().map(|it| Memo::new(Event::Disturb(*it)));
+        for start in starts.by_ref().take(scenario.setting_up).chain(preparations) {
             state.pending.push(start);
             while let Some(event) = state.pending.first().cloned() {
                 match *event {

@@ -13,6 +13,8 @@ pub struct Scenario {
     pub(super) plan: Plan,
     /// How many of the threads come first, each running alone until it ends or sleeps.
     pub(super) setting_up: usize,
+    /// These happen after those threads, one after another.
+    pub(super) preparations: Vec<Disturbance>,
     pub(super) disturbances: Vec<Disturbance>,
     pub(super) rights_lent: bool,
     /// What every request and fill wants besides.
@@ -33,6 +35,7 @@ impl Scenario {
             large: false,
             plan: Plan { budgets: vec![u32::MAX; nodes], pages, ..Plan::default() },
             setting_up: 0,
+            preparations: Vec::new(),
             disturbances: Vec::new(),
             rights_lent: true,
             want: PageSet::EMPTY,
@@ -57,6 +60,11 @@ impl Scenario {
     pub(super) fn moving_to(self, node: u16) -> Scenario {
         let id = self.plan.threads.len() - 1;
         self.disturbed(Disturbance::Migrate(id, NodeId(node)))
+    }
+
+    pub(super) fn prepared(mut self, disturbance: Disturbance) -> Scenario {
+        self.preparations.push(disturbance);
+        self
     }
 
     pub(super) fn disturbed(mut self, disturbance: Disturbance) -> Scenario {

@@ -3,7 +3,7 @@
 use tessellate_protocol::coherence::{Goal, Holdings};
 use tessellate_types::{Access, Extent, NodeId, Page, PageSet};
 
-use super::page::{Words, index_of};
+use super::page::{Words, index_of, word};
 use super::thread::State;
 use super::{Cluster, Step};
 use crate::coverage::Mark;
@@ -19,7 +19,7 @@ impl Step<'_> {
             let frames = node.memory.frames.range(extent.page(0)..=extent.page(63));
             frames.filter(|(_, frame)| frame.access >= access).map(|(at, _)| at.as_set()).collect()
         };
-        let mapped = has.resident;
+        let mapped = has.framed();
         let (modified, exposed) = (mapped & has.writable, allowing(Access::Write));
         // A cut leaves Modified pages protected.
         let agree = allowing(Access::Read) == mapped
@@ -73,7 +73,7 @@ impl Cluster {
             if !node.shard.is_settled() || !node.claims.is_empty() {
                 return Err(format!("a request at node {index} never finishes"));
             }
-            if node.memory.reserved as usize != node.memory.frames.len() {
+            if node.memory.reserved as usize != node.memory.residents().count() {
                 return Err(format!("node {index} has leaked frames"));
             }
         }
@@ -92,9 +92,15 @@ impl Cluster {
     }
 
     fn owners_copy(&self, page: Page) -> Option<Words> {
-        let mut nodes = self.nodes.iter();
-        let owner =
-            nodes.find(|node| node.shard.holdings(page.extent()).owned.contains(page.slot()));
-        Some(owner?.memory.frames.get(&page)?.words)
+        let copy = |unit: Page| {
+            let mut nodes = self.nodes.iter();
+            let owner =
+                nodes.find(|node| node.shard.holdings(unit.extent()).owned.contains(unit.slot()));
+            Some(owner?.memory.frames.get(&unit)?.words)
+        };
+        copy(page).or_else(|| {
+            let words = (0..4).map(|index| Some(copy(word(page, index).part())?[index]));
+            words.collect::<Option<Vec<_>>>()?.try_into().ok()
+        })
     }
 }

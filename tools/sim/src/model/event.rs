@@ -3,7 +3,7 @@ use std::time::Duration;
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, HomeEntries, Message};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
-use tessellate_types::{Extent, NodeId, PageSet, Span};
+use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
 use super::page::Content;
 use crate::coverage::Mark;
@@ -50,6 +50,8 @@ pub enum Event {
     Preserve(NodeId, Extent),
     /// A loader of a checkpoint takes its next step.
     Load(usize),
+    /// A node takes its next step in splitting or joining a page.
+    Convert(NodeId),
     Disturb(Disturbance),
 }
 
@@ -60,6 +62,8 @@ pub enum Disturbance {
     Prefetch(NodeId, Goal, Extent, PageSet),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
+    Split(NodeId, Page),
+    Join(NodeId, Page),
     /// A node sends its directory entries to the central node, or the central node sends them back.
     HandOver(NodeId),
     /// The plan's next round begins.

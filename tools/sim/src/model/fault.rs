@@ -2,12 +2,13 @@
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
-use tessellate_types::{Extent, NodeId, Page, PageSet};
+use tessellate_types::{Access, Addr, Extent, NodeId, Page, PageSet};
 
 use super::node::Claim;
 use super::page::{Content, first_content, pages_of, slots};
 use super::program::Op;
-use super::thread::{State, owner_of, ticket};
+use super::split::CONVERTER;
+use super::thread::{State, Thread, owner_of, ticket};
 use super::{Event, Step, ThreadId};
 use crate::coverage::Mark;
 
@@ -16,26 +17,62 @@ impl Step<'_> {
     pub(super) fn pin_pages(&mut self, id: ThreadId) -> bool {
         let (op, node) = (self.op(id), self.threads[id].node);
         let goal = |access| if op.is_futex() { Goal::Write } else { Goal::from(access) };
-        let needs = PinSet::needs(op.words().into_iter().map(|(at, how)| (at.page(), goal(how))));
+        if self.threads[id].pins.is_empty() {
+            let shard = &self.nodes[node.index()].shard;
+            let pages = op.words().into_iter().map(|(word, _)| word.page());
+            self.threads[id].split =
+                pages.filter(|page| !op.is_futex() && shard.uses_parts(*page)).collect();
+        }
+        self.pin_next(id, goal)
+    }
+
+    fn pin_next(&mut self, id: ThreadId, goal: impl Fn(Access) -> Goal) -> bool {
+        let (op, Thread { node, ref split, .. }) = (self.op(id), self.threads[id].clone());
+        let unit = |at: Addr| if split.contains(&at.page()) { at.part() } else { at.page() };
+        let needs = PinSet::needs(op.words().into_iter().map(|(at, how)| (unit(at), goal(how))));
         let (pinned, unpinned) = needs.split_at(self.threads[id].pins.len());
 
+        let shard = &self.nodes[node.index()].shard;
+        let mut empty =
+            pinned.iter().filter(|it| !shard.holdings(it.extent).resident.covers(it.pages));
+        if let Some(page) = empty.find_map(|need| need.extent.split_page()) {
+            self.driver.note(Mark::FaultFoundPartJoined);
+            self.release_pins(id);
+            self.threads[id].split.retain(|it| *it != page);
+            return self.pin_next(id, goal);
+        }
         if let Some(&Need { extent, mut pages, .. }) = pinned.last() {
+            let has = shard.holdings(extent);
+            if let Some(page) = pages_of(extent, pages & has.split).next() {
+                return self.on_marker(id, page);
+            }
             // A requeue does not look at its target, which may stay unpopulated.
             if let Op::Requeue(requeue, _) = op {
                 pages &= extent.pages_in(requeue.from.page().span());
             }
-            if self.fill(node, extent, pages).is_err() {
+            if !extent.is_parts() && self.fill(node, extent, pages).is_err() {
                 self.driver.note(Mark::NoRoomToFill);
                 self.make_room(id);
                 return false;
             }
         }
         let Some(&need) = unpinned.first() else { return true };
+        self.driver.note_if(need.extent.is_parts(), Mark::PartMissed);
         let need = Need { want: self.driver.want(), ..need };
         let ticket = self.unused_ticket(node, id);
         self.threads[id].pins.add(need.extent, ticket);
         self.threads[id].state = State::Faulting;
         self.acquire(node, ticket, need);
+        false
+    }
+
+    /// The page that the thread has pinned is split. Says if it has all that it needs.
+    fn on_marker(&mut self, id: ThreadId, page: Page) -> bool {
+        self.hold_pins(id);
+        match self.op(id) {
+            Op::Requeue(..) => self.await_join(id, page),
+            op => return op.is_futex() || self.pin_pages(id),
+        }
         false
     }
 
@@ -59,6 +96,7 @@ impl Step<'_> {
             claims.insert(ticket, Claim { need, pinned: true });
         }
         match outcome {
+            _ if id == CONVERTER => self.on_converter_resolved(node, outcome),
             _ if id >= self.threads.len() => {
                 self.on_loader_resolved(id - self.threads.len(), outcome)
             }
@@ -96,7 +134,7 @@ impl Step<'_> {
     pub(super) fn evict(&mut self, from: NodeId, needed: &[Page]) {
         let node = &self.nodes[from.index()];
         let victims: Vec<Page> =
-            node.memory.frames.keys().copied().filter(|page| !needed.contains(page)).collect();
+            node.memory.residents().filter(|page| !needed.contains(page)).collect();
         if victims.is_empty() {
             return;
         }

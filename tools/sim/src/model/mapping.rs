@@ -225,6 +225,9 @@ impl Step<'_> {
     pub(super) fn on_discarded(&mut self, id: ThreadId, extent: Extent, pages: PageSet) {
         let held = self.nodes.iter().any(|node| node.shard.holdings(extent).held.overlaps(pages));
         require!(self.oracle, !held, "a copy of {pages:?} in {extent:?} outlived its discard");
+        let is_used = |page| self.nodes.iter().any(|node| node.shard.uses_parts(page));
+        let has_parts = super::page::pages_of(extent, pages).any(is_used);
+        require!(self.oracle, !has_parts, "a part of {pages:?} in {extent:?} outlived its discard");
         self.oracle.on_discarded(extent, pages);
         self.driver.note(Mark::Discarded);
         self.on_acknowledged(id);

@@ -13,6 +13,7 @@ pub mod page;
 pub mod program;
 mod restart;
 mod round;
+mod split;
 mod thread;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use program::Op;
 use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
+use split::Conversion;
 use tessellate_protocol::coherence::{Action, Body, CENTRAL, Goal, Message, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
@@ -110,7 +112,7 @@ impl Cluster {
     /// The node on which this would happen now.
     pub fn scene(&self, event: &Event) -> NodeId {
         use Disturbance::{
-            Checkpoint, Crash, DropSpares, ForgetRights, HandOver, Migrate, Prefetch,
+            Checkpoint, Crash, DropSpares, ForgetRights, HandOver, Join, Migrate, Prefetch, Split,
         };
         match *event {
             Event::Coherence { to, .. }
@@ -120,9 +122,15 @@ impl Cluster {
             Event::Unpin(node, _)
             | Event::Timer(node, _)
             | Event::Order(node)
+            | Event::Convert(node)
             | Event::Preserve(node, _)
             | Event::Disturb(
-                Prefetch(node, ..) | DropSpares(node, ..) | ForgetRights(node) | HandOver(node),
+                Prefetch(node, ..)
+                | DropSpares(node, ..)
+                | ForgetRights(node)
+                | HandOver(node)
+                | Split(node, _)
+                | Join(node, _),
             ) => node,
             Event::Run(id) | Event::Disturb(Migrate(id, _)) => self.threads[id].node,
             Event::TimeOut(ticket) => self.threads[owner_of(ticket)].node,
@@ -148,6 +156,13 @@ impl Step<'_> {
             Event::Order(node) => self.take_order(node),
             Event::Preserve(node, extent) => self.preserve(node, extent),
             Event::Load(index) => self.load(index),
+            Event::Convert(node) => self.convert(node),
+            Event::Disturb(Disturbance::Split(node, page)) => {
+                self.offer(node, Conversion::Split(page))
+            }
+            Event::Disturb(Disturbance::Join(node, page)) => {
+                self.offer(node, Conversion::Join(page))
+            }
             Event::Disturb(Disturbance::Checkpoint) => self.begin_round(),
             Event::Disturb(Disturbance::Crash) => self.crash(),
             Event::Disturb(Disturbance::Migrate(id, to)) => self.migrate(id, to),

@@ -1,6 +1,6 @@
 //! A pretend node: frames with protections, a budget, and the protocol's [`Host`] on top of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessellate_protocol::Ticket;
@@ -11,8 +11,9 @@ use tessellate_protocol::futex::Queue;
 use tessellate_protocol::mapping::{Authority, Regions};
 use tessellate_types::{Access, Addr, Extent, FanOut, NodeId, Page, PageSet};
 
-use super::page::{Content, RACED_WORD, Words, index_of, pages_of, word};
+use super::page::{self, Content, RACED_WORD, Words, clip, index_of, pages_of, whole, word};
 use super::round::{Checkpointer, SavedPages};
+use super::split::Converter;
 use super::{Driver, Memo};
 use crate::coverage::Mark;
 use crate::oracle::{Oracle, require};
@@ -26,6 +27,7 @@ pub struct Node {
     /// Made on first use, since most nodes of a large cluster are never asked.
     pub authority: Option<Memo<Authority>>,
     pub checkpointer: Checkpointer,
+    pub converter: Converter,
 }
 
 impl Node {
@@ -37,6 +39,7 @@ impl Node {
             claims: BTreeMap::new(),
             authority: None,
             checkpointer: Checkpointer::default(),
+            converter: Converter::default(),
         });
         nodes.map(Memo::new).collect()
     }
@@ -48,9 +51,13 @@ impl Node {
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Memory {
+    /// Of pages and of parts.
     pub frames: BTreeMap<Page, Frame>,
+    pub markers: BTreeSet<Page>,
     pub reserved: u32,
     pub budget: u32,
+    /// No other node takes pages while a cut is prepared, so a join must not wait for room.
+    pub may_overdraw: bool,
     pub rights: Regions,
     /// No thread here may run guest code.
     pub halted: bool,
@@ -77,7 +84,16 @@ impl Memory {
 
     /// Whether the page tables let a thread do this without a fault.
     pub fn is_usable(&self, word: Addr, access: Access) -> bool {
-        self.frames.get(&word.page()).is_some_and(|frame| frame.access >= access)
+        self.frames.get(&self.unit_of(word)).is_some_and(|frame| frame.access >= access)
+    }
+
+    fn unit_of(&self, word: Addr) -> Page {
+        if self.frames.contains_key(&word.page()) { word.page() } else { word.part() }
+    }
+
+    /// The pages that count against the budget.
+    pub fn residents(&self) -> impl Iterator<Item = Page> {
+        self.frames.keys().take_while(|unit| !unit.is_part()).chain(&self.markers).copied()
     }
 
     pub fn protect_all(&mut self, oracle: &mut Oracle) {
@@ -94,7 +110,8 @@ impl Memory {
         word: Addr,
         change: impl FnOnce(u32) -> Option<u32>,
     ) -> u32 {
-        let frame = self.frames.get_mut(&word.page()).expect("the thread would have faulted");
+        let unit = self.unit_of(word);
+        let frame = self.frames.get_mut(&unit).expect("the thread would have faulted");
         let cell = &mut frame.words[index_of(word)];
         let old = *cell;
         oracle.on_load(word, old);
@@ -120,7 +137,10 @@ impl ModelHost<'_> {
         if self.memory.halted {
             return;
         }
-        for word in pages_of(extent, pages).map(|page| word(page, RACED_WORD)) {
+        let raced = |unit: Page| {
+            Some(word(whole(unit), RACED_WORD)).filter(|word| unit.guest_span().contains(*word))
+        };
+        for word in pages_of(extent, pages).filter_map(raced) {
             let write = Access::Write;
             if self.memory.is_usable(word, write) && self.memory.has_right(word, write) {
                 self.memory.access(self.oracle, word, |old| Some(old + 1));
@@ -156,14 +176,15 @@ impl ModelHost<'_> {
     }
 
     fn check_budget(&mut self) {
-        let Memory { frames, reserved, .. } = &*self.memory;
-        let paid_for = frames.len() <= *reserved as usize;
+        let paid_for = self.memory.residents().count() <= self.memory.reserved as usize;
         require!(self.oracle, paid_for, "{} uses frames that it has not reserved", self.me);
     }
 }
 
 impl Host for ModelHost<'_> {
     type Content = Content;
+
+    const PARTS: &'static [PageSet] = page::PARTS;
 
     fn act(&mut self, action: Action<Content>) {
         if let Action::Send(_, Message { body: Body::Answer(tickets, answer), .. }) = &action {
@@ -176,7 +197,8 @@ impl Host for ModelHost<'_> {
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
-        let most = most.min(self.memory.budget - self.memory.reserved);
+        let room = self.memory.budget.saturating_sub(self.memory.reserved);
+        let most = most.min(if self.memory.may_overdraw { room.max(least) } else { room });
         let extra = most.checked_sub(least).ok_or(NoRoom)?;
         // Other shards draw on the same budget, so there may be less than there seems to be.
         let frames = most - self.driver.pick(extra as usize + 1) as u32;
@@ -237,7 +259,25 @@ impl Host for ModelHost<'_> {
     fn load(&mut self, word: Addr) -> u32 {
         let frame = self.memory.frames.get(&word.page());
         require!(self.oracle, frame.is_some(), "{} loaded {word:?} from no frame", self.me);
-        frame.map_or(0, |frame| frame.words[index_of(word)])
+        frame.map_or(0, |frame| frame.words[index_of(word.in_guest())])
+    }
+
+    fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
+        for page in pages_of(extent, pages) {
+            let markers = &mut self.memory.markers;
+            let changed = if is_marked { markers.insert(page) } else { markers.remove(&page) };
+            require!(self.oracle, changed, "{} marked {page:?} twice", self.me);
+        }
+        self.check_budget();
+    }
+
+    fn parts_from_page(page: &Content, parts: Extent) -> Content {
+        (0..2).map(|slot| (slot, clip(parts.page(slot), page[0].1))).collect()
+    }
+
+    fn page_from_parts(page: Page, parts: Vec<Content>) -> Content {
+        let word = |index: usize| parts.iter().flatten().map(|(_, words)| words[index]).sum();
+        vec![(page.slot(), std::array::from_fn(word))]
     }
 
     fn withhold(&mut self, _: Extent, wanted: PageSet) -> PageSet {
@@ -286,13 +326,19 @@ pub fn note_paths(driver: &mut dyn Driver, has: Holdings, body: &Body<Content>) 
             driver.note_if(write && has.resident.covers(grant.need), Mark::UpgradeWithoutData);
             driver.note_if(adopt, Mark::Adopted);
             driver.note_if(adopt && !grant.still_shared.is_empty(), Mark::AdoptedWhileShared);
+            driver.note_if(write && !part.split.is_empty(), Mark::MarkerTaken);
+            driver.note_if(grant.goal == Goal::Read && !part.split.is_empty(), Mark::MarkerShared);
             driver.note_if(!part.refused.is_empty(), Mark::OwnerWithheld);
             driver.note_if(!part.still_shared.is_empty(), Mark::SharerWithheld);
             driver.note_if(part.queue != Queue::default(), Mark::WaitersMovedWithPage);
         }
         Body::Futex(visit) => {
             driver.note_if(!has.owned.contains(visit.slot()), Mark::FutexMissedOwner);
+            driver.note_if(has.split.contains(visit.slot()), Mark::FutexFoundMarker);
+            let is_empty = visit.word.page().is_part() && has.unpopulated().contains(visit.slot());
+            driver.note_if(is_empty, Mark::FutexFoundPartJoined);
         }
+        Body::DiscardParts(..) => driver.note(Mark::PartsDiscarded),
         _ => {}
     }
 }

@@ -1,4 +1,4 @@
-//! Pages of four words.
+//! Pages of four words. Split, they have two words in one part, one in the next, and one in another extent.
 
 use tessellate_types::{Addr, Backing, Extent, Mapping, PAGE_SIZE, Page, PageSet, WINDOW};
 
@@ -10,12 +10,32 @@ pub type Content = Vec<(u32, Words)>;
 /// Programs use the words below this one. It is left to the stores that race with the protocol.
 pub const RACED_WORD: usize = 3;
 
+const OFFSETS: [u64; 4] = [0, 4, 8, 512];
+pub const PARTS: &[PageSet] = &[PageSet(0b11), PageSet(0b1)];
+
 pub fn word(page: Page, index: usize) -> Addr {
-    page.addr() + 4 * index as u64
+    page.addr() + OFFSETS[index]
 }
 
 pub fn index_of(word: Addr) -> usize {
-    word.offset_in_page() as usize / 4
+    OFFSETS.iter().position(|offset| *offset == word.offset_in_page()).expect("no such word")
+}
+
+/// The page that a page or a part lies in.
+pub fn whole(unit: Page) -> Page {
+    unit.guest_span().start.page()
+}
+
+/// Which words of its page a page or a part holds. In a part's frame the others mean nothing.
+pub fn indices(unit: Page) -> impl Iterator<Item = usize> {
+    (0..OFFSETS.len()).filter(move |index| unit.guest_span().contains(word(whole(unit), *index)))
+}
+
+/// The words that a page or a part holds, with zeroes for the others.
+pub fn clip(unit: Page, words: Words) -> Words {
+    let mut clipped = Words::default();
+    indices(unit).for_each(|index| clipped[index] = words[index]);
+    clipped
 }
 
 pub fn pages_of(extent: Extent, pages: PageSet) -> impl Iterator<Item = Page> {

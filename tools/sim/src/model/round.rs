@@ -101,6 +101,7 @@ impl Step<'_> {
         checkpointer.unanswered = (order != Order::Resume).then_some(order);
         memory.halted = order != Order::Resume;
         checkpointer.refusing_offers = matches!(order, Order::Settle | Order::Cut);
+        memory.may_overdraw = checkpointer.refusing_offers;
         match order {
             Order::Stop => self.threads_on(me).into_iter().for_each(|id| self.interrupt(id)),
             Order::Settle => {}
@@ -111,9 +112,11 @@ impl Step<'_> {
 
     /// Answers the launcher at the first moment that the worker's own test would allow.
     pub(super) fn answer_if_ready(&mut self, me: NodeId) {
-        let Node { checkpointer, shard, authority, .. } = &*self.nodes[me.index()];
-        let Some(order) = checkpointer.unanswered else { return };
-        let settled = shard.awaits_nothing() && authority.iter().all(|it| it.is_settled());
+        let Some(order) = self.nodes[me.index()].checkpointer.unanswered else { return };
+        let is_whole = order == Order::Settle && self.join_for_cut(me);
+        let Node { shard, authority, .. } = &*self.nodes[me.index()];
+        let settled =
+            is_whole && shard.awaits_nothing() && authority.iter().all(|it| it.is_settled());
         let parked = |id: &usize| self.threads[*id].state == State::Parked;
         if (order == Order::Settle && !settled) || !self.threads_on(me).iter().all(parked) {
             return;

@@ -3,7 +3,7 @@
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::PinSet;
 use tessellate_protocol::futex::Sleeper;
-use tessellate_types::{Access, Addr, NodeId};
+use tessellate_types::{Access, Addr, NodeId, Page};
 
 use super::mapping::Change;
 use super::program::Op;
@@ -18,6 +18,8 @@ pub struct Thread {
     pub register: u32,
     pub saved: u32,
     pub pins: PinSet,
+    /// While it has pins: the pages that it takes to be split.
+    pub split: Vec<Page>,
     /// How many futex waits it has ended.
     pub waits: u32,
     /// Its last wait was answered `Unpopulated`.
@@ -29,6 +31,7 @@ pub enum State {
     /// It has one `Run` coming.
     Ready,
     Faulting,
+    AwaitingJoin,
     AwaitingRights(Addr, Access),
     Sleeping {
         sleeper: Sleeper,
@@ -44,7 +47,17 @@ pub enum State {
 impl Thread {
     pub fn new(node: NodeId) -> Thread {
         let (state, pins) = (State::Ready, PinSet::default());
-        Thread { node, state, next: 0, register: 0, saved: 0, pins, waits: 0, must_fill: false }
+        Thread {
+            node,
+            state,
+            next: 0,
+            register: 0,
+            saved: 0,
+            pins,
+            split: Vec::new(),
+            waits: 0,
+            must_fill: false,
+        }
     }
 }
 
@@ -90,6 +103,7 @@ impl<'a> Step<'a> {
             }
             self.driver.note_if(self.threads[id].pins.len() > 1, Mark::InstructionAcrossExtents);
             self.hold_pins(id);
+            self.threads[id].split.clear();
             if !op.is_futex() && self.driver.dawdles() {
                 self.driver.note(Mark::PinReleasedBeforeUse);
                 return self.make_ready(id);

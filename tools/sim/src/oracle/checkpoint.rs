@@ -12,7 +12,7 @@ impl Oracle {
     pub fn at_cut(&mut self) -> Oracle {
         let waited_on = self.futexes.words().next();
         require!(self, waited_on.is_none(), "a cut left out the waiters on {waited_on:?}");
-        let frameless = |truth: &Truth| Truth { frames: [0; 2], ..truth.clone() };
+        let frameless = |truth: &Truth| Truth { frames: Default::default(), ..truth.clone() };
         let pages = self.pages.iter().map(|(page, truth)| (*page, frameless(truth))).collect();
         Oracle { pages, ..Oracle::default() }
     }

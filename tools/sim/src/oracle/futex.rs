@@ -58,6 +58,10 @@ impl Futexes {
 }
 
 impl Oracle {
+    pub fn has_waiters(&self, page: Page) -> bool {
+        self.futexes.words().any(|word| word.page() == page)
+    }
+
     pub fn on_futex(&mut self, node: NodeId, ticket: Ticket, word: Addr, op: Op) {
         if op != Op::Cancel {
             self.futexes.calls.insert(ticket, (node, word, op));

@@ -3,24 +3,28 @@
 use tessellate_types::{Access, Addr, Extent, Page, PageSet};
 
 use super::{Oracle, require};
-use crate::model::page::{Words, first_content, index_of};
+use crate::model::page::{Words, clip, first_content, index_of, indices, whole};
 
 impl Oracle {
-    /// A frame appears, or comes back with another protection.
-    pub fn on_map(&mut self, page: Page, words: Words, access: Access) {
+    /// A frame of a page or a part appears, or comes back with another protection.
+    pub fn on_map(&mut self, unit: Page, words: Words, access: Access) {
+        let page = whole(unit);
+        for index in indices(unit) {
+            let frames = &mut self.truth(page).frames[index];
+            frames[access as usize] += 1;
+            let [readers, writers] = *frames;
+            let exclusive = writers == 0 || readers + writers == 1;
+            require!(self, exclusive, "{page:?} has {writers} writers and {readers} readers");
+        }
         let truth = self.truth(page);
-        truth.frames[access as usize] += 1;
-        truth.words = truth.words.or(truth.mapping.map(first_content));
-        let latest = truth.words;
-        let (readers, writers) = (truth.frames(Access::Read), truth.frames(Access::Write));
-
-        let exclusive = writers == 0 || readers + writers == 1;
-        require!(self, exclusive, "{page:?} has {writers} writers and {readers} readers");
+        truth.words = truth.words.or(truth.mapping.filter(|_| unit == page).map(first_content));
+        let latest = truth.words.map(|latest| clip(unit, latest));
         require!(self, latest == Some(words), "a copy of {page:?} has {words:?}, not {latest:?}");
     }
 
-    pub fn on_unmap(&mut self, page: Page, access: Access) {
-        self.truth(page).frames[access as usize] -= 1;
+    pub fn on_unmap(&mut self, unit: Page, access: Access) {
+        let frames = &mut self.truth(whole(unit)).frames;
+        indices(unit).for_each(|index| frames[index][access as usize] -= 1);
     }
 
     pub fn on_load(&mut self, word: Addr, value: u32) {

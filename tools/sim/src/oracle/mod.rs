@@ -10,7 +10,7 @@ mod memory;
 
 use std::collections::BTreeMap;
 
-use tessellate_types::{Access, Mapping, Page};
+use tessellate_types::{Mapping, Page};
 
 use crate::model::page::Words;
 
@@ -27,14 +27,8 @@ struct Truth {
     mapping: Option<Mapping>,
     /// The latest stores, if the page has had content since it was last discarded.
     words: Option<Words>,
-    /// What each frame in the cluster allows, counted by [`Access`].
-    frames: [u16; 2],
-}
-
-impl Truth {
-    fn frames(&self, access: Access) -> u16 {
-        self.frames[access as usize]
-    }
+    /// For each word, the frames of pages or parts that hold it, counted by what they allow.
+    frames: [[u16; 2]; 4],
 }
 
 macro_rules! require {

@@ -1,6 +1,6 @@
 //! Runs whole clusters from a seed, which decides everything: size, programs, policy and timing.
 //!
-//! A run starts with a *storm* of pauses, broken links, migrations, evictions and prefetches.
+//! A run starts with a *storm* of pauses, broken links, migrations, evictions, prefetches, splits and joins.
 //! Then those stop, and everything that was begun must finish.
 
 mod schedule;

@@ -48,6 +48,8 @@ struct Climate {
     evict: f64,
     outage: f64,
     hand_over: f64,
+    split: f64,
+    join: f64,
 }
 
 /// The transport delivers exactly once, so a broken link only makes its messages late.
@@ -81,6 +83,8 @@ impl Climate {
             evict: chance(0.1),
             outage: chance(0.01),
             hand_over: chance(0.05),
+            split: chance(0.1),
+            join: chance(0.1),
         }
     }
 }
@@ -165,6 +169,14 @@ impl Weather {
             let home = self.any_page().extent().home(self.nodes);
             let node = [home, CENTRAL][self.pick(2)];
             self.post(Event::Disturb(Disturbance::HandOver(node)));
+        }
+        if self.random.random_bool(self.climate.split) {
+            let split = Disturbance::Split(self.any_node(), self.any_page());
+            self.post(Event::Disturb(split));
+        }
+        if self.random.random_bool(self.climate.join) {
+            let join = Disturbance::Join(self.any_node(), self.any_page());
+            self.post(Event::Disturb(join));
         }
         if self.outages.len() < 4 && self.random.random_bool(self.climate.outage) {
             let (a, b) = (self.any_node(), self.any_node());

@@ -4,6 +4,7 @@
 
 mod checkpoints;
 mod crowds;
+mod split_pages;
 
 use tessellate_protocol::coherence::{CENTRAL, Goal};
 use tessellate_protocol::futex::Requeue;
@@ -34,6 +35,7 @@ pub fn scenarios() -> Vec<Scenario> {
         directory_migration(),
         crowds::all(),
         checkpoints::all(),
+        split_pages::all(),
     ]
     .concat()
 }
