@@ -115,6 +115,8 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         },
         "directory_requests": total(|node| node.directory_requests),
         "page_transfers": total(|node| node.page_transfers),
+        "split_pages": total(|node| node.split_pages),
+        "part_misses": total(|node| node.part_misses),
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
         "calls_on_loan": total(|node| node.calls_on_loan),

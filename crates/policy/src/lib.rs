@@ -1,4 +1,4 @@
-//! Guesses about the program: what to fetch early, what to hold on to, what to evict, and where
+//! Guesses about the program: what to fetch early, what to hold on to, what to split, what to evict, and where
 //! threads should run.
 //!
 //! A bad guess costs time and nothing else. The protocols take these choices as plain arguments,
@@ -11,6 +11,7 @@ mod heat;
 mod huge;
 pub mod placement;
 pub mod scheduler;
+pub mod splitting;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
 pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};

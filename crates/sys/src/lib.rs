@@ -43,7 +43,7 @@ pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use self_test::self_test;
 pub use slate::Slate;
-pub use split::{CannotSplit, PART_SIZE, SplitPages};
+pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, leave_room_for_window};
 

@@ -18,7 +18,7 @@ pub enum Event {
     /// From a trap for a page until the thread can run the instruction again.
     Fault(Box<Fault>),
     /// From a thread's asking for a page that is elsewhere until it runs again. It lies within a
-    /// fault or a system call.
+    /// fault or a system call. On a split page, the address is [in its part](Addr::in_parts).
     Miss {
         thread: Tid,
         addr: Addr,

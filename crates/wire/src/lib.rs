@@ -84,6 +84,8 @@ pub struct NodeReport {
     pub available_memory_bytes: u64,
     /// How many guest threads the host's limits leave room for.
     pub most_threads: u32,
+    /// Whether the host can run code that touches split pages.
+    pub can_split_pages: bool,
     pub cpu_model: CpuModel,
 }
 
@@ -124,6 +126,10 @@ pub struct NodeStats {
     /// Pages whose content arrived from another node.
     pub page_transfers: u64,
     pub evicted_pages: u64,
+    /// How often this node split a page.
+    pub split_pages: u64,
+    /// Those of the remote faults that were for parts of split pages.
+    pub part_misses: u64,
     /// First touches that were answered with a huge frame.
     pub huge_first_touches: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.

@@ -29,6 +29,12 @@ pub struct Shortcuts {
     /// Copy a table that is read at random bit by bit
     #[arg(long = "no-copy-tables", action = SetFalse)]
     pub copy_tables: bool,
+    /// Never split a page that is falsely shared
+    #[arg(long = "no-split-pages", action = SetFalse, hide = true)]
+    pub split_pages: bool,
+    /// For testing: split and join pages at random
+    #[arg(long = "split-at-random", action = SetFalse, hide = true)]
+    pub split_on_evidence: bool,
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse, hide = true)]
     pub file_loans: bool,

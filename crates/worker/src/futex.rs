@@ -80,7 +80,7 @@ impl Futexes<'_> {
             };
             match step {
                 Step::Sleep => {}
-                Step::Cancel(word) => self.send_futex(ticket, word, Op::Cancel),
+                Step::Cancel(word) => self.send_futex(ticket, word.in_guest(), Op::Cancel),
                 Step::End(end) => return (end, why_leaving),
             }
         }
@@ -94,11 +94,13 @@ impl Futexes<'_> {
         let is_convoy = memory.with_actions(|actions| {
             let mut shard = memory.shard(word.page().extent());
             let neighbours_first = shard.contention().may_wake_locally();
-            let is_hot_mutex = count == 1 && shard.contention().on_wake(word, |it| memory.peek(it));
+            let place = shard.place_of(word);
+            let is_hot_mutex =
+                count == 1 && shard.contention().on_wake(place, |it| memory.peek(it));
             let wake = Op::Wake { count, bitset, neighbours_first };
             shard.step(actions, |shard, host| shard.futex(host, ticket, word, wake));
             if actions.wakes() > 0 {
-                shard.contention().on_resume(word.page(), Access::Write, self.link.now());
+                shard.contention().on_resume(place.page(), Access::Write, self.link.now());
             }
             is_hot_mutex && actions.wakes() == 0
         });
@@ -135,7 +137,8 @@ impl Futexes<'_> {
         self.memory.with_actions(|actions| {
             let mut shard = self.memory.shard(word.page().extent());
             if let Op::Wait { expected, .. } = op {
-                shard.contention().on_wait(word, expected, self.link.now());
+                let place = shard.place_of(word);
+                shard.contention().on_wait(place, expected, self.link.now());
             }
             shard.step(actions, |shard, host| shard.futex(host, ticket, word, op));
         });

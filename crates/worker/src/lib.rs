@@ -7,7 +7,7 @@
 //! - The [`link`] sends those, and a thread waits for the answer, or for anything else, at its [`mailbox`].
 //! - The [`lease`] says whether guest code may run.
 //! - [`memory`] holds the pages. Above it are the migration of the [`directory`], [`discard`],
-//!   [`eviction`], [`huge`] frames, and the guest's [`mappings`].
+//!   [`eviction`], [`huge`] frames, the [`splitter`] of pages, and the guest's [`mappings`].
 //! - [`threads`] lists and stops the guest threads, whose [`usage`] is summed.
 //! - [`origin`] gets their system calls answered.
 //! - The [`sampler`] finds out what they are doing, and [`placement`] moves them.
@@ -15,8 +15,8 @@
 //! - [`guest`] is its trap loop, and [`checkpoint`] saves and restores all that.
 //! - [`node`] puts the parts together, and [`dispatch`] hands each message to one of them.
 //!
-//! Only guest threads, the evictor and loaders ever wait for another node. Whatever
-//! handles a message finishes without waiting.
+//! Only guest threads, the evictor, the splitter and checkpoints ever wait for another node.
+//! Whatever handles a message finishes without waiting.
 //!
 //! Lock order: the mapping authority, shards in ascending order, cached mappings, the thread table,
 //! mailboxes, the scheduler.
@@ -44,6 +44,7 @@ mod origin;
 mod placement;
 mod prefetch;
 mod sampler;
+mod splitter;
 mod stats;
 mod threads;
 mod tracing;
@@ -94,6 +95,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
         available_memory_bytes: tessellate_sys::memory::usable_bytes()
             .ok_or("cannot read /proc/meminfo")?,
         most_threads: sys::limits::guest_threads(),
+        can_split_pages: sys::SplitPages::are_possible(),
         cpu_model: sys::cpu::detect(),
     };
 

@@ -25,6 +25,7 @@ use crate::origin::{Lines, Loans, Origin};
 use crate::placement::Placer;
 use crate::prefetch::Predictors;
 use crate::sampler::Sampler;
+use crate::splitter::Splitter;
 use crate::stats::Stats;
 use crate::threads::{Forks, ThreadTable};
 use crate::usage::Accounting;
@@ -81,6 +82,7 @@ impl Node {
         let directory = forever(Directory::new(link, memory));
         let discarder = forever(Discarder { link, queries, memory, directory });
         let huge = forever(HugeFrames::new(link, memory, directory, stats));
+        let splitter = forever(Splitter::new(link, memory, stats));
         let mappings = forever(Mappings::new(mailboxes, discarder));
         let threads = forever(ThreadTable::new(link));
         let forks = forever(Forks::new(link));
@@ -97,6 +99,7 @@ impl Node {
             directory,
             discarder,
             huge,
+            splitter,
             mappings,
             origin,
             predictors,
@@ -109,6 +112,7 @@ impl Node {
             relay,
             mailboxes,
             memory,
+            splitter,
             directory,
             mappings,
             threads,
@@ -138,6 +142,9 @@ impl Node {
         link.plan.is_traced.then(|| link.spawn("trace", tracing::start(&link.mesh)));
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
+        if link.plan.shortcuts.split_pages {
+            link.spawn("splitter", || splitter.serve(mailboxes.open()));
+        }
         link.spawn("placement", || placement::watch(placer, directory, sampler));
         link.spawn("sampler", || sampler::watch(sampler, memory, threads));
         link.spawn("checkpoints", || checkpoint::serve(saved, store, steps));

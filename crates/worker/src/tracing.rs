@@ -63,6 +63,8 @@ fn purpose<C>(from: NodeId, body: &Body<C>) -> (Kind, PageSet, NodeId) {
         Body::Route(_) | Body::Futex(_) | Body::Answer(..) => {
             return (Kind::Futex, PageSet::EMPTY, from);
         }
+        Body::DiscardParts(_, parts) => return (Kind::Request, *parts, from),
+        Body::PartsDiscarded(_) => return (Kind::Done, PageSet::EMPTY, from),
         Body::Recall(recall) | Body::ForwardedRecall(recall) | Body::Supply { recall, .. } => {
             (Kind::Recall, &recall.grant)
         }

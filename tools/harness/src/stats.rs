@@ -17,6 +17,10 @@ pub struct Stats {
     pub placements: Vec<Placement>,
     #[serde(default)]
     pub nodes: Vec<NodeStats>,
+    #[serde(default)]
+    pub split_pages: u64,
+    #[serde(default)]
+    pub part_misses: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

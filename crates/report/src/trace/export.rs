@@ -71,18 +71,20 @@ fn details(event: &Event, names: &Names) -> String {
             format!("{} {} {}", names.code(it.code), verb(it.access), names.data(it.data.addr))
         }
         Event::Miss { addr, access, ticket, .. } => {
-            format!("{} {addr:?}, ticket {ticket}", verb(access))
+            let part = if addr.page().is_part() { "the part at " } else { "" };
+            format!("{} {part}{:?}, ticket {ticket}", verb(access), addr.in_guest())
         }
         Event::Wake { ticket } => format!("ticket {ticket}"),
         Event::Sent { to: peer, message } | Event::Received { from: peer, message } => format!(
-            "{peer}: pages {:#x} of {:?} for {}, carrying {}",
+            "{peer}: {} {:#x} of {:?} for {}, carrying {}",
+            if message.extent.is_parts() { "parts" } else { "pages" },
             message.pages.0,
-            message.extent.span().start,
+            message.extent.span().start.in_guest(),
             message.requester,
             message.carried
         ),
-        Event::Handled { message } => format!("{:?}", message.extent.span().start),
-        Event::Work { extent, .. } => format!("{:?}", extent.span().start),
+        Event::Handled { message } => format!("{:?}", message.extent.span().start.in_guest()),
+        Event::Work { extent, .. } => format!("{:?}", extent.span().start.in_guest()),
         Event::FutexWait { word, ticket, .. } => format!("{}, ticket {ticket}", names.data(word)),
         Event::FutexWake { word, .. } => names.data(word),
         Event::Call { code, .. } => names.code(code),

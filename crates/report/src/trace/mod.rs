@@ -48,13 +48,14 @@ fn concerns(event: &Event, page: Page) -> bool {
         Event::Fault(fault) => fault.data.addr.page() == page,
         Event::Miss { addr, .. }
         | Event::FutexWait { word: addr, .. }
-        | Event::FutexWake { word: addr, .. } => addr.page() == page,
+        | Event::FutexWake { word: addr, .. } => addr.in_guest().page() == page,
         Event::Sent { message, .. }
         | Event::Received { message, .. }
         | Event::Handled { message } => {
             message.extent == page.extent() && message.pages.contains(page.slot())
+                || message.extent.split_page() == Some(page)
         }
-        Event::Work { extent, .. } => *extent == page.extent(),
+        Event::Work { extent, .. } => *extent == page.extent() || extent.split_page() == Some(page),
         _ => false,
     }
 }
@@ -64,6 +65,8 @@ struct Miss<'a> {
     entry: &'a Entry,
     thread: Tid,
     addr: Addr,
+    /// The page, or the part of a split page, that messages name.
+    unit: Page,
     access: Access,
     ticket: u64,
     /// `None` for a miss in a system call.
@@ -80,7 +83,8 @@ fn misses<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Miss<'a>> {
             Event::Miss { thread, addr, access, ticket } => {
                 let around = faults.get(&thread).filter(|(end, _)| *end > entry.record.at);
                 let fault = around.map(|(_, fault)| *fault);
-                misses.push(Miss { entry, thread, addr, access, ticket, fault });
+                let (addr, unit) = (addr.in_guest(), addr.page());
+                misses.push(Miss { entry, thread, addr, unit, access, ticket, fault });
             }
             _ => {}
         }

@@ -69,7 +69,7 @@ impl<'a> Paths<'a> {
     }
 
     pub fn stages(&self, miss: &Miss) -> Stages {
-        let (Entry { node, record, .. }, page) = (miss.entry, miss.addr.page());
+        let (Entry { node, record, .. }, page) = (miss.entry, miss.unit);
         let woken = self.woken(*node, miss.ticket).unwrap_or(record.end());
         let events = self.by_extent.get(&page.extent()).map_or(&[][..], Vec::as_slice);
         let events = &events[..events.partition_point(|it| it.record.at <= woken)];

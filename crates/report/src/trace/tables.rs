@@ -126,7 +126,15 @@ impl Tables<'_> {
             let words = Words::of(misses.iter().copied());
             let (shared, Words(words)) = (words.truly_shared() * 100.0, words);
             let (times, page) = (Times::of(misses).cells(), misses[0].addr.page_floor());
-            writeln!(self.out, "{times} {shared:4.0}%  page {page:?}, {} words", words.len())?;
+            let split = match misses.iter().filter(|miss| miss.unit.is_part()).count() {
+                0 => String::new(),
+                count => format!(", {count} misses while split"),
+            };
+            writeln!(
+                self.out,
+                "{times} {shared:4.0}%  page {page:?}, {} words{split}",
+                words.len()
+            )?;
             for (word, uses) in words.iter().take(self.rows.div_ceil(2)) {
                 writeln!(self.out, "{:12}{}: {}", "", self.names.data(*word), uses.describe())?;
             }

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use rangemap::RangeMap;
+pub use tessellate_types::PART_SIZE;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Prot, Span};
 
 use crate::{Cause, PageFault, rest_of_page};
@@ -22,7 +23,8 @@ use code::Code;
 use shadows::{Shadows, granule_of};
 use translation::Translate;
 
-pub const PART_SIZE: u64 = 8;
+/// So many can be split at once, wherever they lie.
+pub const MOST_SPLIT_PAGES: usize = 1 << 16;
 const PARTS: usize = (PAGE_SIZE / PART_SIZE) as usize;
 
 /// This node can split no more pages, or none at all.
@@ -50,6 +52,10 @@ struct Table {
 }
 
 impl SplitPages {
+    pub fn are_possible() -> bool {
+        runners::are_possible()
+    }
+
     /// The page starts as zeroes, with no permissions. It must be absent from the window from
     /// before any part is allowed until it is removed.
     pub fn add(&self, page: Page) -> Result<(), CannotSplit> {

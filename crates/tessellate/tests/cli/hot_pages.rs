@@ -23,3 +23,16 @@ fn a_barrier_holds_while_its_threads_migrate() {
     let stats = spread("--migrate-every 5ms", "crowd barrier 12 50");
     assert!(stats.migrations > 0, "{stats:?}");
 }
+
+#[test]
+fn a_page_of_counters_is_split_and_then_hardly_missed() {
+    let stats = spread("--checkpoint-every never", "hot-page counters 4 2");
+    assert!(stats.split_pages > 0 && stats.part_misses < 50 * stats.split_pages, "{stats:?}");
+    assert_eq!(spread("--no-split-pages", "hot-page counters 4 1").split_pages, 0);
+}
+
+#[test]
+fn a_mutex_excludes_while_its_page_is_split_and_joined() {
+    let stats = spread("--split-at-random --checkpoint-every 300ms", "hot-page mutex 8 2");
+    assert!(stats.part_misses > 0, "{stats:?}");
+}

@@ -22,6 +22,7 @@ use crate::link::{Link, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
 use crate::memory::Memory;
+use crate::splitter::Splitter;
 use crate::threads::ThreadTable;
 use crate::usage::Accounting;
 
@@ -34,6 +35,7 @@ pub struct Parts {
     pub relay: Arc<Relay>,
     pub mailboxes: &'static Mailboxes,
     pub memory: &'static Memory,
+    pub splitter: &'static Splitter,
     pub directory: &'static Directory,
     pub mappings: &'static Mappings,
     pub threads: &'static ThreadTable,
@@ -61,7 +63,7 @@ struct Checkpointer {
 
 impl Checkpointer {
     fn take(&mut self, step: Step) {
-        let Parts { link, relay, memory, mappings, threads, hosts, .. } = self.parts;
+        let Parts { link, relay, memory, splitter, mappings, threads, hosts, .. } = self.parts;
         match step {
             Step::Stop(checkpoint) => {
                 let writer = self.store.writer(checkpoint).map_err(|error| error.to_string());
@@ -71,7 +73,13 @@ impl Checkpointer {
             Step::Settle { arrivals } => {
                 threads.await_arrivals(arrivals);
                 memory.refuse_offers(true);
-                while !(memory.awaits_nothing() && mappings.authority.lock().is_settled()) {
+                let mailbox = self.parts.mailboxes.open();
+                // The second look is for a marker that was still on its way here.
+                while !(splitter.join_all(&mailbox)
+                    && memory.awaits_nothing()
+                    && splitter.join_all(&mailbox)
+                    && mappings.authority.lock().is_settled())
+                {
                     thread::sleep(SETTLE_POLL);
                 }
                 report(relay, Progress::Settled);

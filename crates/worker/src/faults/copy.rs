@@ -33,7 +33,7 @@ pub fn move_touched_pages(faults: &mut Faults, from: Span, to: Addr) -> Result<(
             let need = Need { extent, goal: Goal::Read, pages, want: left };
             left -= pages;
 
-            let pins = faults.pinner.pin_as_is(need).or(Err(Errno::EFAULT))?;
+            let pins = faults.pinner.pin_whole_as_is(need).or(Err(Errno::EFAULT))?;
             let touched: PageSet = pages & memory.holdings(extent).resident;
             let read = |span: Span| {
                 let mut bytes = vec![0; span.len() as usize];

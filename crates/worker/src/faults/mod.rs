@@ -1,11 +1,12 @@
 //! From a page fault to a page that the thread can use, or to the signal that Linux would send.
 //!
 //! Pages are fetched, filled and kept by [`pins`]. An instruction that needs several may [`stall`].
-//! The runtime's own accesses [`copy`] by the same path.
+//! A [`split`] page is fetched in parts. The runtime's own accesses [`copy`] by the same path.
 
 mod copy;
 mod miss;
 mod pins;
+mod split;
 mod stall;
 mod undo;
 
@@ -15,12 +16,13 @@ pub use copy::{copy_in, copy_to, move_touched_pages};
 pub use miss::Miss;
 use pins::Pinner;
 pub use pins::Pins;
+use split::pin_parts;
 use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_policy::placement::has_pause;
 use tessellate_protocol::coherence::{Goal, PinSet};
-use tessellate_sys::{PageFault, Trap, Vcpu, Window};
+use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
 use undo::UndoLog;
 
@@ -34,6 +36,7 @@ use crate::memory::Memory;
 use crate::origin::Origin;
 use crate::placement::Meter;
 use crate::prefetch::{FaultPlan, Predictors, Prefetcher};
+use crate::splitter::Splitter;
 use crate::stats::Stats;
 
 /// The parts of the node that serving a fault calls on.
@@ -45,6 +48,7 @@ pub struct Parts {
     pub directory: &'static Directory,
     pub discarder: &'static Discarder,
     pub huge: &'static HugeFrames,
+    pub splitter: &'static Splitter,
     pub mappings: &'static Mappings,
     pub origin: &'static Origin,
     pub predictors: &'static Predictors,
@@ -86,6 +90,19 @@ impl Faults {
 
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
+        if let Some(span) = self.missing_parts(fault) {
+            let in_parts = PageFault { addr: fault.addr.in_parts(), ..fault };
+            let access = match region.mapping.prot.allows(Access::Write) {
+                true => self.prefetcher.foresee_store(Addr(registers.rip), in_parts),
+                false => fault.access,
+            };
+            if let Some(pins) = pin_parts(self, span, access, Patience::UntilWanted)? {
+                pins.resume(&[(fault.addr.part(), access)]);
+                return Ok(());
+            }
+        } else if self.is_overtaken(fault) {
+            return Ok(());
+        }
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
         let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
@@ -106,7 +123,14 @@ impl Faults {
         plan: &FaultPlan,
         patience: Patience,
     ) -> Result<Pins, Miss> {
-        let pins = self.pinner.pin_filled(&[plan.need], patience)?;
+        let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
+        let pins = match self.needs_whole_page(fault) {
+            true => self.pinner.pin_whole(&[plan.need], patience)?,
+            false => self.pinner.pin_filled(&[plan.need], patience)?,
+        };
+        if !pins.waited.is_zero() && !memory.window.split().contains(page) {
+            splitter.on_page_wait(page, pins.waited, pins.are_fought);
+        }
         if fault.access == Access::Write {
             self.undo.before_store(self.parts.memory, fault.addr.page(), region);
         }
@@ -124,13 +148,46 @@ impl Faults {
         while let Err(fault) = outcome {
             let region = self.pinner.region_allowing(fault.addr, fault.access, false);
             let region = region.or(Err(Errno::EFAULT))?;
-            self.speculate_on_block(fault, region);
-            let plan = self.prefetcher.plan_access(fault, region, span);
-            let pins = self.fault_in(fault, region, &plan, Patience::UntilDone);
-            let _pins = pins.or(Err(Errno::EFAULT))?;
+            let _pins = self.pin_for_access(fault, region, span).or(Err(Errno::EFAULT))?;
             outcome = attempt(self.parts.memory.window);
         }
         outcome.or(Err(Errno::EFAULT))
+    }
+
+    fn pin_for_access(
+        &mut self,
+        fault: PageFault,
+        region: Region,
+        span: Span,
+    ) -> Result<Option<Pins>, Miss> {
+        if let Some(missing) = self.missing_parts(fault) {
+            if let Some(pins) = pin_parts(self, missing, fault.access, Patience::UntilDone)? {
+                return Ok(Some(pins));
+            }
+        } else if self.is_overtaken(fault) {
+            return Ok(None);
+        }
+        self.speculate_on_block(fault, region);
+        let plan = self.prefetcher.plan_access(fault, region, span);
+        self.fault_in(fault, region, &plan, Patience::UntilDone).map(Some)
+    }
+
+    /// A forked child's undo log keeps whole pages.
+    fn needs_whole_page(&self, fault: PageFault) -> bool {
+        fault.cause == Cause::NeedsWholePage
+            || fault.fetch
+            || fault.access == Access::Write && self.is_forked_child()
+    }
+
+    fn missing_parts(&self, fault: PageFault) -> Option<Span> {
+        let Cause::Parts { len } = fault.cause else { return None };
+        (!self.needs_whole_page(fault)).then(|| Span::at(fault.addr, len.into()))
+    }
+
+    /// Whether the page is split, so that another attempt will say which parts it needs.
+    fn is_overtaken(&self, fault: PageFault) -> bool {
+        !self.needs_whole_page(fault)
+            && self.parts.memory.window.split().contains(fault.addr.page())
     }
 
     fn speculate_on_block(&self, fault: PageFault, region: Region) {
@@ -164,7 +221,7 @@ impl Faults {
             self.mailbox.admission().take_interrupt();
             trap = vcpu.step(self.parts.memory.window, registers);
         }
-        pins.resume(self.stall.pages());
+        pins.resume(&self.stall.pages());
         if !matches!(trap, Trap::Fault(_) | Trap::Interrupted) {
             self.stall.reset();
         }
@@ -186,7 +243,7 @@ impl Faults {
     pub fn own(&mut self, words: &[Addr]) -> Result<Pins, Errno> {
         words.iter().try_for_each(|&word| self.check_readable(word))?;
         let needs = PinSet::needs(words.iter().map(|word| (word.page(), Goal::Write)));
-        self.pinner.pin_filled(&needs, Patience::UntilDone).or(Err(Errno::EFAULT))
+        self.pinner.pin_whole(&needs, Patience::UntilDone).or(Err(Errno::EFAULT))
     }
 
     /// Whether the thread's stores are being recorded in its [`undo`] log.

@@ -1,6 +1,7 @@
 //! Getting pages to this node and keeping them here.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
@@ -21,14 +22,19 @@ use crate::messages::{Content, unpack};
 use crate::origin::OriginClient;
 use crate::placement::Meter;
 use crate::prefetch::may_fill_ahead;
+use crate::splitter::Splitter;
 use crate::stats::Stats;
 
 /// Pages that stay on this node until this is dropped. See [`PinSet`] for what its thread may not do.
 pub struct Pins {
     memory: &'static Memory,
     set: PinSet,
-    /// Whether any of them had to be filled.
+    /// Whether any of them had to be filled or, if they are parts, have been joined.
     pub were_unpopulated: bool,
+    /// How long they took to come from other nodes.
+    pub waited: Duration,
+    /// Whether any of them keeps coming back.
+    pub are_fought: bool,
 }
 
 impl Pins {
@@ -70,6 +76,7 @@ pub struct Pinner {
     link: &'static Link,
     memory: &'static Memory,
     stats: &'static Stats,
+    splitter: &'static Splitter,
     meter: Option<&'static Meter>,
     mailbox: Rc<Mailbox>,
     mappings: MappingClient,
@@ -83,11 +90,12 @@ pub struct Pinner {
 
 impl Pinner {
     pub(super) fn new(parts: &Parts, mailbox: Rc<Mailbox>, caller: Caller) -> Pinner {
-        let Parts { link, memory, stats, meter, .. } = *parts;
+        let Parts { link, memory, stats, splitter, meter, .. } = *parts;
         Pinner {
             link,
             memory,
             stats,
+            splitter,
             meter,
             mappings: MappingClient::new(parts.mappings, mailbox.clone()),
             origin: OriginClient::new(parts.origin, mailbox.clone()),
@@ -121,18 +129,39 @@ impl Pinner {
         self.pin(needs, patience, true)
     }
 
+    /// The same, and joins those that are split.
+    pub fn pin_whole(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
+        self.pin_joined(needs, patience, true)
+    }
+
     /// The same, but pages that were never touched stay unpopulated.
-    pub fn pin_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
-        self.pin(&[need], Patience::UntilDone, false)
+    pub fn pin_whole_as_is(&mut self, need: Need) -> Result<Pins, Miss> {
+        self.pin_joined(&[need], Patience::UntilDone, false)
+    }
+
+    fn pin_joined(
+        &mut self,
+        needs: &[Need],
+        patience: Patience,
+        fills: bool,
+    ) -> Result<Pins, Miss> {
+        loop {
+            let pins = self.pin(needs, patience, fills)?;
+            let split =
+                |it: &Need| pages(it.extent, it.pages & self.memory.holdings(it.extent).split);
+            let Some(page) = needs.iter().flat_map(split).next() else { return Ok(pins) };
+            drop(pins);
+            self.splitter.join(&self.mailbox, page, patience)?;
+        }
     }
 
     fn pin(&mut self, needs: &[Need], patience: Patience, fills: bool) -> Result<Pins, Miss> {
         loop {
-            let mut pins =
-                Pins { memory: self.memory, set: PinSet::default(), were_unpopulated: false };
+            let (set, were_unpopulated, waited, are_fought) = Default::default();
+            let mut pins = Pins { memory: self.memory, set, were_unpopulated, waited, are_fought };
             let attempt = needs.iter().try_for_each(|&need| {
                 if self.acquire(need, &mut pins, patience)? && fills {
-                    pins.were_unpopulated |= self.fill_all(need)?;
+                    pins.were_unpopulated |= need.extent.is_parts() || self.fill_all(need)?;
                 }
                 Ok(())
             });
@@ -144,7 +173,7 @@ impl Pinner {
                 }
                 Setback::Remapped => {
                     for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {
-                        self.region_allowing(page.addr(), Access::Read, false)?;
+                        self.region_allowing(page.addr().in_guest(), Access::Read, false)?;
                     }
                 }
                 Setback::Final(miss) => return Err(miss),
@@ -167,7 +196,9 @@ impl Pinner {
         let is_fought = memory.with_actions(|actions| {
             let mut shard = memory.shard(need.extent);
             shard.heat_mut(need.extent).on_fault(need.pages, access, began);
-            for page in pages(need.extent, need.pages) {
+            // The parts of one access come and go together, so the first stands for all.
+            let counted = if need.extent.is_parts() { need.pages.take(1) } else { need.pages };
+            for page in pages(need.extent, counted) {
                 shard.contention().on_miss(page, self.is_spinning, began);
             }
             shard.step(actions, |shard, host| shard.acquire(host, ticket, need));
@@ -180,7 +211,7 @@ impl Pinner {
                 let _stalled = self.mailbox.status.stall();
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
-                let _shown = self.mailbox.status.show(doing, self.exactly(page));
+                let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
                 let mail = self
                     .mailbox
                     .wait_with(patience)
@@ -189,6 +220,9 @@ impl Pinner {
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 stats.remote_fault(ended.since(began));
+                stats.part_misses.add(need.extent.is_parts().into());
+                pins.waited += ended.since(began);
+                pins.are_fought |= is_fought;
                 self.meter.iter().for_each(|meter| meter.on_fetch(need, began, ended));
                 mail
             }

@@ -6,8 +6,8 @@
 
 use smallvec::SmallVec;
 use tessellate_protocol::coherence::{Need, PinSet};
-use tessellate_sys::PageFault;
-use tessellate_types::{Access, Page, Registers};
+use tessellate_sys::{Cause, PageFault};
+use tessellate_types::{Access, Page, Registers, Span};
 
 /// An unlucky instruction faults this often even when nobody is fighting it for its pages.
 const TOLERATED_FAULTS: u32 = 4;
@@ -21,6 +21,8 @@ pub struct Stall {
     faults: u32,
     /// Oldest first.
     pages: Vec<(Page, Access)>,
+    /// Of split pages.
+    parts: Vec<(Page, Access)>,
 }
 
 impl Stall {
@@ -31,6 +33,16 @@ impl Stall {
         }
         self.faults += 1;
         let entry = (fault.addr.page(), fault.access);
+        // A page may be split or joined meanwhile, and only the latest news of it counts.
+        if let Cause::Parts { len } = fault.cause {
+            self.pages.retain(|(page, _)| *page != entry.0);
+            for (extent, parts) in Span::at(fault.addr, len.into()).parts() {
+                self.parts.extend(parts.slots().map(|slot| (extent.page(slot), fault.access)));
+            }
+            self.parts.sort_unstable();
+            return self.parts.dedup();
+        }
+        self.parts.retain(|(part, _)| part.extent().split_page() != Some(entry.0));
         if !self.pages.contains(&entry) {
             if self.pages.len() == MOST_PAGES {
                 self.pages.remove(0);
@@ -49,15 +61,16 @@ impl Stall {
     }
 
     pub fn needs(&self) -> SmallVec<[Need; 2]> {
-        PinSet::needs(self.pages.iter().map(|&(page, access)| (page, access.into())))
+        PinSet::needs(self.pages().into_iter().map(|(page, access)| (page, access.into())))
     }
 
-    pub fn pages(&self) -> &[(Page, Access)] {
-        &self.pages
+    pub fn pages(&self) -> Vec<(Page, Access)> {
+        [&self.pages[..], &self.parts].concat()
     }
 
     pub fn reset(&mut self) {
         self.faults = 0;
         self.pages.clear();
+        self.parts.clear();
     }
 }

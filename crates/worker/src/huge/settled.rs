@@ -46,6 +46,6 @@ pub fn make_huge_pages(link: &Link, memory: &'static Memory, fresh: &HugeFrames)
 fn is_whole(memory: &'static Memory, block: Addr) -> bool {
     Extent::covering(Span::at(block, HUGE_PAGE_SIZE)).all(|extent| {
         let has = memory.holdings(extent);
-        has.resident & has.writable == PageSet::ALL
+        has.framed() & has.writable == PageSet::ALL
     })
 }

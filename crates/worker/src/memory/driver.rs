@@ -1,12 +1,11 @@
 //! The protocol's [`Host`]: its wishes, as page-table calls and questions to policy.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessellate_protocol::coherence::{Action, Goal, Host, Message, NoRoom};
 use tessellate_trace::Work;
-use tessellate_types::{Access, Addr, Extent, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, Page, PageSet, Span};
 
 use super::shard::Notes;
 use super::{Actions, Memory};
@@ -24,8 +23,8 @@ pub struct Driver<'a> {
     to_self: SmallVec<[Message<Content>; 2]>,
 }
 
-fn spans(extent: Extent, pages: PageSet) -> impl Iterator<Item = Span> {
-    pages.runs().map(move |run| extent.span_of(run))
+fn spans(extent: Extent, pages: PageSet) -> SmallVec<[Span; 4]> {
+    extent.guest_spans(pages).collect()
 }
 
 impl<'a> Driver<'a> {
@@ -59,8 +58,17 @@ impl<'a> Driver<'a> {
     }
 
     fn note_writable(&mut self, extent: Extent, pages: PageSet) {
-        self.memory.unsettled.note(extent);
+        if !extent.is_parts() {
+            self.memory.unsettled.note(extent);
+        }
         self.notes.contention.on_writable(extent, pages, |word| self.memory.peek(word));
+    }
+
+    fn install_parts(&mut self, extent: Extent, parts: PageSet, content: &Content, access: Access) {
+        let (split, shadows) = (self.memory.window.split(), &mut self.notes.shadows);
+        shadows.add_users(split, extent.split_page().expect("they are parts"), parts.count());
+        shadows.part_use(extent).expect("it has a shadow").on_installed(parts);
+        content.install_parts(split, extent, parts, access);
     }
 }
 
@@ -83,7 +91,13 @@ impl Host for Driver<'_> {
     }
 
     fn reserve(&mut self, least: u32, most: u32) -> Result<u32, NoRoom> {
-        if self.in_place { Ok(most) } else { self.memory.frames.reserve(least, most) }
+        let frames = &self.memory.frames;
+        match self.in_place {
+            true => Ok(most),
+            // No node takes pages off another before a cut, so a join cannot wait for room.
+            false if self.memory.is_refusing_offers() => Ok(frames.overdraw(least)),
+            false => frames.reserve(least, most),
+        }
     }
 
     fn unreserve(&mut self, frames: u32) {
@@ -92,11 +106,14 @@ impl Host for Driver<'_> {
 
     fn install(&mut self, extent: Extent, pages: PageSet, content: &Content, access: Access) {
         let _span = tracing::work(Work::Install, extent);
-        self.memory.frames.occupy(pages.count());
+        self.memory.frames.occupy(if extent.is_parts() { 0 } else { pages.count() });
         if std::mem::take(&mut self.in_place) {
             return assert_eq!((pages, access), (PageSet::ALL, Access::Write));
         }
-        content.install(self.memory.window, extent, pages, access);
+        match extent.is_parts() {
+            true => self.install_parts(extent, pages, content, access),
+            false => content.install(self.memory.window, extent, pages, access),
+        }
         if access == Access::Write {
             self.note_writable(extent, pages);
         }
@@ -105,35 +122,77 @@ impl Host for Driver<'_> {
     fn protect(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Protect, extent);
         self.note_taken(extent, pages);
-        spans(extent, pages).for_each(|span| self.memory.window.write_protect(span));
+        let window = self.memory.window;
+        match extent.is_parts() {
+            true => window.split().revoke(&spans(extent, pages), Some(Access::Read)),
+            false => extent.guest_spans(pages).for_each(|span| window.write_protect(span)),
+        }
     }
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Unprotect, extent);
-        spans(extent, pages).for_each(|span| self.memory.window.unprotect(span));
+        let window = self.memory.window;
+        extent.guest_spans(pages).for_each(|span| match extent.is_parts() {
+            true => window.split().allow(span, Access::Write),
+            false => window.unprotect(span),
+        });
         self.note_writable(extent, pages);
     }
 
     fn copy(&mut self, extent: Extent, pages: PageSet) -> Content {
         let _span = tracing::work(Work::Copy, extent);
-        Content::copy(self.memory.window, extent, pages)
+        match extent.is_parts() {
+            true => Content::copy_parts(self.memory.window.split(), extent, pages),
+            false => Content::copy(self.memory.window, extent, pages),
+        }
     }
 
     fn remove(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Remove, extent);
         self.note_taken(extent, pages);
-        self.memory.window.drop_many(&spans(extent, pages).collect::<SmallVec<[_; 4]>>());
+        let window = self.memory.window;
+        if let Some(page) = extent.split_page() {
+            window.split().revoke(&spans(extent, pages), None);
+            return self.notes.shadows.remove_users(window.split(), page, pages.count());
+        }
+        window.drop_many(&spans(extent, pages));
         self.memory.frames.vacate(pages.count());
     }
 
     fn load(&mut self, word: Addr) -> u32 {
         // One load, since other threads may be storing to the word. If the host's protection is
         // in the way they cannot be, and a copy is as good.
-        self.memory.window.try_load_u32(word).unwrap_or_else(|_| {
+        let window = self.memory.window;
+        window.try_load_u32(word.in_guest()).unwrap_or_else(|_| {
             let mut bytes = [0; 4];
-            self.memory.window.copy_out(word, &mut bytes);
+            match word.page().is_part() {
+                true => window.split().read(word.in_guest(), &mut bytes),
+                false => window.copy_out(word, &mut bytes),
+            }
             u32::from_ne_bytes(bytes)
         })
+    }
+
+    fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
+        let (Memory { frames, window, .. }, now) = (self.memory, self.memory.now());
+        for page in pages.slots().map(|slot| extent.page(slot)) {
+            if is_marked {
+                frames.occupy(1);
+                self.notes.shadows.add_users(window.split(), page, 1);
+                self.notes.splitting.on_found_split(page, now);
+            } else {
+                frames.vacate(1);
+                self.notes.shadows.remove_users(window.split(), page, 1);
+            }
+        }
+    }
+
+    fn parts_from_page(page: &Content, parts: Extent) -> Content {
+        page.to_parts(parts)
+    }
+
+    fn page_from_parts(page: Page, parts: Vec<Content>) -> Content {
+        Content::joined(page, parts)
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
@@ -142,6 +201,10 @@ impl Host for Driver<'_> {
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
+        if extent.is_parts() {
+            let used = self.notes.shadows.part_use(extent);
+            return used.map_or(PageSet::EMPTY, |it| wanted & it.withheld(self.memory.now()));
+        }
         self.notes.heat.entry(extent).or_default().withhold(wanted, self.memory.link.now())
             | wanted & self.notes.contention.hot_pages(extent)
     }
@@ -149,7 +212,7 @@ impl Host for Driver<'_> {
     fn hold(&mut self, extent: Extent, needed: PageSet, _: Goal) -> Duration {
         let memory = self.memory;
         // Threads have stopped for a checkpoint, perhaps with a mutex locked.
-        if memory.refusing_offers.load(Relaxed) {
+        if memory.is_refusing_offers() {
             return Duration::ZERO;
         }
         self.notes.contention.hold(extent, needed, memory.link.now(), |word| memory.peek(word))

@@ -47,6 +47,12 @@ impl Frames {
         before.map(|_| granted as u32).map_err(|_| NoRoom)
     }
 
+    /// Whatever the budget says.
+    pub fn overdraw(&self, frames: u32) -> u32 {
+        self.reserved.fetch_add(frames.into(), Relaxed);
+        frames
+    }
+
     pub fn unreserve(&self, frames: u32) {
         let before = self.reserved.fetch_sub(frames.into(), Relaxed);
         assert!(before >= frames.into(), "gave back frames that were never reserved");

@@ -2,6 +2,7 @@
 //!
 //! - Each step runs in a locked [`shard`], and the [`driver`] carries out what it asks for.
 //! - The [`cached_mappings`] say which addresses may be touched, and [`frames`] how many pages may be here.
+//! - The parts of split pages are kept in [`shadows`].
 //! - What else follows from a step are its [`actions`], among them [`timers`].
 //! - A message about many pages waits its turn in the [`bulk`] queue.
 
@@ -10,6 +11,7 @@ mod bulk;
 mod cached_mappings;
 mod driver;
 mod frames;
+mod shadows;
 mod shard;
 mod timers;
 mod unsettled;
@@ -23,7 +25,7 @@ pub use actions::Actions;
 use antidote::Mutex;
 use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
-use driver::Driver;
+pub use driver::Driver;
 use frames::Frames;
 pub use shard::Locked;
 use shard::ShardState;
@@ -33,7 +35,7 @@ use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
-use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, PageSet, Region, WINDOW};
+use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region, WINDOW};
 use tessellate_wire::{Placement, Plan};
 use timers::Timers;
 use unsettled::Unsettled;
@@ -213,7 +215,7 @@ impl Memory {
 
     /// For policy, to which a mutex that cannot be read is as good as free.
     pub fn peek(&self, word: Addr) -> u32 {
-        self.window.try_load_u32(word).unwrap_or(FREE)
+        self.window.try_load_u32(word.in_guest()).unwrap_or(FREE)
     }
 
     /// For pages that no thread here asked for. Returns `None` while a cut is being made.
@@ -224,12 +226,21 @@ impl Memory {
         pages: PageSet,
     ) -> Option<PageSet> {
         self.step(extent, |shard, host| {
-            (!self.refusing_offers.load(SeqCst)).then(|| shard.prefetch(host, extent, goal, pages))
+            (!self.is_refusing_offers()).then(|| shard.prefetch(host, extent, goal, pages))
         })
     }
 
     pub fn refuse_offers(&self, refuse: bool) {
         self.refusing_offers.store(refuse, SeqCst);
+    }
+
+    pub fn is_refusing_offers(&self) -> bool {
+        self.refusing_offers.load(SeqCst)
+    }
+
+    pub fn owned_markers(&self) -> Vec<Page> {
+        let of_shard = |shard: &mut Shard<Content>| Vec::from_iter(shard.owned_markers());
+        (0..SHARDS).flat_map(|index| self.with_shard(index, of_shard)).collect()
     }
 
     pub fn awaits_nothing(&self) -> bool {

@@ -5,11 +5,13 @@ use std::time::Duration;
 use antidote::MutexGuard;
 use rustc_hash::FxHashMap;
 use tessellate_policy::contention::Contention;
+use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::coherence::{Holdings, Shard};
-use tessellate_types::{Extent, PageSet};
+use tessellate_types::{Addr, Extent, PageSet};
 
 use super::driver::Driver;
+use super::shadows::Shadows;
 use super::{Actions, Memory};
 use crate::messages::Content;
 
@@ -29,6 +31,8 @@ pub(super) struct Notes {
     pub(super) worth: FxHashMap<Extent, Worth>,
     pub(super) heat: FxHashMap<Extent, Heat>,
     pub(super) contention: Contention,
+    pub(super) splitting: Splitting,
+    pub(super) shadows: Shadows,
 }
 
 /// One shard, locked.
@@ -68,6 +72,19 @@ impl Locked {
 
     pub fn contention(&mut self) -> &mut Contention {
         &mut self.state.notes.contention
+    }
+
+    pub fn splitting(&mut self) -> &mut Splitting {
+        &mut self.state.notes.splitting
+    }
+
+    pub fn part_use(&mut self, extent: Extent) -> Option<&mut PartUse> {
+        self.state.notes.shadows.part_use(extent)
+    }
+
+    /// The word's name in its part if its page seems to be split, and otherwise the word.
+    pub fn place_of(&self, word: Addr) -> Addr {
+        self.state.protocol.place_of(word)
     }
 
     pub fn worth(&mut self, extent: Extent) -> &mut Worth {

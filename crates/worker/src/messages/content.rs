@@ -1,12 +1,14 @@
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_sys::Window;
-use tessellate_types::{Access, Extent, PAGE_SIZE, PageSet};
+use tessellate_sys::{SplitPages, Window};
+use tessellate_types::{Access, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 const PAGE: usize = PAGE_SIZE as usize;
+const PART: usize = PART_SIZE as usize;
 
-/// The bytes of some pages of one extent. Pages of zeroes take no room.
+/// The bytes of some pages or parts of one extent. Pages of zeroes take no room.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Content {
     stored: PageSet,
@@ -53,13 +55,52 @@ impl Content {
     pub fn install(&self, window: &Window, extent: Extent, pages: PageSet, access: Access) {
         let writable = access == Access::Write;
         for run in (pages & self.stored).runs() {
-            let earlier = (self.stored & PageSet::run(0..run.start)).count() as usize;
-            let bytes = &self.bytes[earlier * PAGE..][..run.len() * PAGE];
-            window.install(extent.page(run.start).addr(), bytes, writable);
+            window.install(extent.page(run.start).addr(), self.run(run, PAGE), writable);
         }
         for run in (pages - self.stored).runs() {
             window.install_zeroes(extent.span_of(run), writable);
         }
+    }
+
+    pub fn copy_parts(split: &SplitPages, extent: Extent, parts: PageSet) -> Content {
+        let mut bytes = Vec::new();
+        for span in extent.guest_spans(parts) {
+            let start = bytes.len();
+            bytes.resize(start + span.len() as usize, 0);
+            split.read(span.start, &mut bytes[start..]);
+        }
+        Content { stored: parts, bytes }
+    }
+
+    pub fn install_parts(
+        &self,
+        split: &SplitPages,
+        extent: Extent,
+        parts: PageSet,
+        access: Access,
+    ) {
+        assert!(self.stored.covers(parts));
+        for (run, span) in parts.runs().zip(extent.guest_spans(parts)) {
+            split.write(span.start, self.run(run, PART));
+            split.allow(span, access);
+        }
+    }
+
+    /// This is one page. Returns one extent of its parts.
+    pub fn to_parts(&self, extent: Extent) -> Content {
+        let len = PAGE / PART_EXTENTS;
+        let bytes = self.bytes.chunks(len).nth(extent.0 as usize % PART_EXTENTS);
+        Content { stored: PageSet::ALL, bytes: bytes.map_or_else(|| vec![0; len], <[u8]>::to_vec) }
+    }
+
+    pub fn joined(page: Page, parts: Vec<Content>) -> Content {
+        Content::from_parts(page.as_set(), parts.into_iter().flat_map(|it| it.bytes).collect())
+    }
+
+    /// The bytes of these stored slots, each of `size` bytes.
+    fn run(&self, slots: Range<u32>, size: usize) -> &[u8] {
+        let earlier = (self.stored & PageSet::run(0..slots.start)).count() as usize;
+        &self.bytes[earlier * size..][..slots.len() * size]
     }
 }
 

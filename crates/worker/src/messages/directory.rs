@@ -10,7 +10,7 @@ pub const SHARDS: usize = 128;
 
 /// The home takes the hash's high bits, so one home's extents still use every shard.
 pub fn shard_index(extent: Extent) -> usize {
-    (extent.hash() >> 24) as usize % SHARDS
+    (extent.whole().hash() >> 24) as usize % SHARDS
 }
 
 #[derive(Debug, Serialize, Deserialize)]

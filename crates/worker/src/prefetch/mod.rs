@@ -149,7 +149,7 @@ impl Prefetcher {
     }
 
     /// A load may be served as the store that is about to follow it.
-    fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
+    pub fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
         let (page, is_store) = (fault.addr.page(), fault.access == Access::Write);
         let updates = &self.shared.updates;
         if let Some((loaded, load)) = self.last_load.take() {

@@ -96,7 +96,9 @@ impl Step<'_> {
     fn follow(&mut self, id: ThreadId, step: futex::Step) {
         match step {
             futex::Step::Sleep => {}
-            futex::Step::Cancel(word) => self.futex(self.wait_ticket(id), word, Op::Cancel),
+            futex::Step::Cancel(word) => {
+                self.futex(self.wait_ticket(id), word.in_guest(), Op::Cancel)
+            }
             futex::Step::End(end) => self.end_wait(id, end),
         }
     }

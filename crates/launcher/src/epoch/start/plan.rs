@@ -65,6 +65,9 @@ pub fn make(
     let capacity = |(report, &memory_bytes)| Capacity { cores: cpus(report), memory_bytes };
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
 
+    let mut shortcuts = recipe.shortcuts;
+    shortcuts.split_pages &= reports.len() > 1 && reports.iter().all(|it| it.can_split_pages);
+
     Ok(Plan {
         nodes: reports.len() as u16,
         cluster,
@@ -72,7 +75,7 @@ pub fn make(
         memory_budget_bytes: budgets[0],
         capacities,
         placement: recipe.placement,
-        shortcuts: recipe.shortcuts,
+        shortcuts,
         consistency: recipe.consistency,
         fan_out: recipe.fan_out,
         is_traced,
