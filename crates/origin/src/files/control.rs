@@ -40,7 +40,9 @@ impl Request<'_> {
             F_SETPIPE_SZ => pipe::fcntl_setpipe_size(file, argument as usize)? as u64,
             F_GET_SEALS => fs::fcntl_get_seals(file)?.bits().into(),
             F_ADD_SEALS => {
-                return done(fs::fcntl_add_seals(file, SealFlags::from_bits_retain(argument)));
+                let seals = SealFlags::from_bits_retain(argument);
+                self.will_seal(&file, seals)?;
+                return done(fs::fcntl_add_seals(file, seals));
             }
             _ => return Err(Errno::EINVAL.into()),
         };

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{MemfdFlags, OFlags, fcntl_getfl, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
-use tessellate_types::{FileId, PAGE_SIZE, Tid};
+use tessellate_types::{FileId, PAGE_SIZE, Sharing, Tid};
 
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
@@ -31,6 +31,7 @@ const CANCEL_POLL: Duration = Duration::from_millis(10);
 /// A sweep is due when this many are open, and twice as many as the last one left.
 const LEAST_SWEPT: usize = 64;
 
+const WRITE_SEALS: SealFlags = SealFlags::WRITE.union(SealFlags::FUTURE_WRITE);
 const ZERO_DEVICE: u32 = 5;
 
 #[derive(Default)]
@@ -74,6 +75,11 @@ impl MappedFiles {
         if access == OFlags::WRONLY || (shared && write && !writable) {
             return Err(Errno::EACCES.into());
         }
+        let is_sealed = shared && fcntl_get_seals(file).is_ok_and(|it| it.intersects(WRITE_SEALS));
+        if is_sealed && write {
+            return Err(Errno::EPERM.into());
+        }
+        let writable = writable && !is_sealed;
         let id = match file.kind {
             Kind::Regular(inode) if file.made_up.is_none() || (is_allocator(file) && !shared) => {
                 Some(self.register(thread, inode, file, shared, writable)?)
@@ -229,6 +235,27 @@ impl Request<'_> {
             mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
         }
         Ok(reply)
+    }
+
+    /// The kernel knows nothing of the guest's mappings, and would let them be sealed out.
+    pub fn will_seal(&self, file: &Description, seals: SealFlags) -> Outcome<()> {
+        let is_sealable = fcntl_get_seals(file).is_ok_and(|it| !it.contains(SealFlags::SEAL));
+        let shared = self.files.mapped.shared(file.kind);
+        let Some(id) = shared.filter(|_| is_sealable && seals.intersects(WRITE_SEALS)) else {
+            return Ok(());
+        };
+        let mut mappings =
+            self.survey.as_ref().ok_or(Stop::NeedsSurvey)?.regions.iter().map(|it| it.mapping);
+        match mappings.any(|it| {
+            it.sharing == Sharing::Shared && it.shared_file().is_some_and(|it| it.0 == id)
+        }) {
+            false => Ok(()),
+            true if seals.contains(SealFlags::WRITE) => Err(Errno(libc::EBUSY).into()),
+            true => Err(Stop::Refused(
+                "sealing a file that is mapped for writing".into(),
+                Errno::EINVAL,
+            )),
+        }
     }
 
     pub fn begin_sweep(&self) -> Outcome {
