@@ -35,12 +35,14 @@ as it runs. So it needs no model of Linux and no word of when a restore happened
 
 Listing what can be observed found more than running it did. These were fixed before it first ran: `F_GETFL` and
 `/proc/self/fd` changed after a restore; a pending `ECONNRESET`, a datagram socket's shutdown and a lone packet's boundary were lost; a memfd's seals
-depended on a writable descriptor; and an open file that somebody had renamed came back without a name. Running it found two more:
+depended on a writable descriptor; and an open file that somebody had renamed came back without a name. Running it found four more:
 
 - The process group and session changed at a resume. They are now the first launcher's, as the pid is. The parent's id is not
   compared: it can change on Linux too, and a program that signalled a remembered one might hit a stranger.
 - For an ordinary user, saving a file of mode 0 changed its time of change, because we widen the mode to read it. Root never needs to, and
   the campaign runs as root. The program now sees neither the wider mode nor the new time.
+- A memfd could be sealed against writes while it was mapped for them, which Linux refuses. The job halted when the mapping was saved.
+- A resume without the undo log lists files to remove, and names with spaces or odd bytes could not be read from that list. They are now quoted.
 
 My first version observed the crowded items in turn with the others, and made as few as 60 steps in about 15 s. They now have threads of their own.
 

@@ -1,8 +1,7 @@
 //! Starts launchers, and listens to them.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,6 +12,7 @@ use anyhow::Result;
 use super::Job;
 use super::workload::{STDOUT, WORK};
 use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Event};
+use crate::shell;
 
 #[derive(Clone, Copy)]
 pub struct Launcher {
@@ -104,9 +104,12 @@ impl Job {
         if last_words.contains(ASKS_FOR_COUNT) {
             self.resume(&[ASKS_FOR_COUNT, &self.piped_bytes.load(SeqCst).to_string()])?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
-            let listed = last_words.split([':', ',']).map(|word| Path::new(word.trim()));
-            for path in listed.filter(|path| path.starts_with(self.path(WORK))) {
-                fs::remove_file(path).or_else(|_| fs::remove_dir_all(path))?;
+            // They are quoted for a shell.
+            let remove = r#"eval "path=$1"; [[ $path != "$2"/* ]] || rm -r -- "$path""#;
+            for word in last_words.rsplit(": ").next().unwrap_or_default().split(", ") {
+                shell::run(
+                    Command::new("bash").args(["-c", remove, "bash", word]).arg(self.path(WORK)),
+                )?;
             }
             self.resume(&[ASKS_FOR_REMOVAL])?;
         }

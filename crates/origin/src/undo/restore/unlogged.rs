@@ -25,7 +25,7 @@ impl Plan<'_> {
         let is_searched = |path: &Path| directories.iter().any(|it| it.starts_with(path));
         let new = listings.map(|entry| entry.path());
         let new = new.filter(|path| !is_searched(path) && self.is_new(image, path));
-        let list = new.map(|path| path.display().to_string()).collect::<Vec<_>>().join(", ");
+        let list = new.map(|path| shell_word(&path)).collect::<Vec<_>>().join(", ");
         if list.is_empty() {
             return Ok(());
         }
@@ -44,4 +44,16 @@ impl Plan<'_> {
         let changed = (status.st_ctime, status.st_ctime_nsec as i64);
         !is_known && !is_ours && changed >= image.cut_at
     }
+}
+
+/// The user must be able to remove what is listed, whatever bytes its name has.
+fn shell_word(path: &Path) -> String {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-+".contains(byte);
+    let spell = |byte: &u8| match is_plain(byte) {
+        true => char::from(*byte).to_string(),
+        false => format!("\\x{byte:02x}"),
+    };
+    let bytes = path.as_os_str().as_encoded_bytes();
+    let word = String::from_iter(bytes.iter().map(spell));
+    if bytes.iter().all(is_plain) { word } else { format!("$'{word}'") }
 }

@@ -245,9 +245,11 @@ fn without_the_log_a_name_made_after_the_checkpoint_stops_a_resume() {
     job.make("early", b"A");
     job.checkpoint();
     job.make("late", b"C");
+    job.make("odd, ", b"G");
     job.kill_launcher();
     fs::remove_dir_all(job.undo.path()).unwrap();
     assert_fails(job.resume(Vec::new()), "/late");
+    assert_fails(job.resume(Vec::new()), r"/odd\x2c\x20'");
     job.settings.keep_new_files = true;
     job.resume(Vec::new()).unwrap();
 }
