@@ -90,10 +90,13 @@ impl SplitPages {
         self.code.forget(spans);
     }
 
-    /// From one page. There is no fault if the page is not fit to be translated.
+    /// From one page. There is no fault if the page can be run but not translated.
     fn fetch(&self, from: Addr, into: &mut [u8]) -> Result<(), Option<PageFault>> {
-        if !is_fixed_code(self.table.read().prot(from)) {
-            return Err(None);
+        let prot = self.table.read().prot(from);
+        if !is_fixed_code(prot) {
+            // The host may not have been told yet.
+            let denied = PageFault { fetch: true, ..PageFault::denied(from, Access::Read) };
+            return Err((!prot.covers(Prot::EXEC)).then_some(denied));
         }
         access::read(WINDOW, from, into)
             .map_err(|copy| Some(PageFault { fetch: true, ..copy.fault }))
