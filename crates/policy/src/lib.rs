@@ -11,6 +11,7 @@ mod heat;
 mod huge;
 pub mod placement;
 pub mod scheduler;
+pub mod spin;
 pub mod splitting;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};

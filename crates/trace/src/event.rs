@@ -71,6 +71,11 @@ pub enum Event {
     Arrival {
         thread: Tid,
     },
+    /// What the placement controller was told of the last tick, with the threads on so many nodes.
+    Placement {
+        nodes: u16,
+        reading: Box<str>,
+    },
     /// For experiments: anything else that is worth seeing beside the rest.
     Note {
         text: Box<str>,
@@ -163,6 +168,7 @@ impl Event {
             Event::Call { number, .. } => format!("slow system call {number}"),
             Event::Departure { .. } => "departure".into(),
             Event::Arrival { .. } => "arrival".into(),
+            Event::Placement { .. } => "placement".into(),
             Event::Note { text, .. } => format!("note: {text}"),
         };
         title.to_lowercase()

@@ -14,9 +14,6 @@ pub struct Shortcuts {
     /// Leave glibc's code as it is, so that each of its system calls is a signal
     #[arg(long = "no-direct-calls", action = SetFalse, hide = true)]
     pub direct_calls: bool,
-    /// Try spreading with all threads at once
-    #[arg(long = "no-scouts", action = SetFalse)]
-    pub scouts: bool,
     /// Evict the extents that have gone longest without a fault, whatever they are worth
     #[arg(long = "no-ranked-eviction", action = SetFalse, hide = true)]
     pub ranked_eviction: bool,
@@ -54,6 +51,9 @@ pub enum Placement {
     Spread,
     /// For testing: gather and spread them several times a second
     Restless,
+    /// For recording how each phase behaves: gather and spread them in turn, for a second or so
+    #[value(hide = true)]
+    Alternating,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]

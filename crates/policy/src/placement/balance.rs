@@ -3,14 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Capacity, NodeId};
 
-/// Between nodes with no idle core, a smaller difference in load is not worth a thread's pages.
-pub const TOLERATED_RATIO: f64 = 1.25;
-/// A node with this many threads for each core stays busy, so more would gain nothing yet.
+/// A node with this many threads for each core hides their misses, so more would gain nothing.
 const SATURATED: f64 = 1.5;
-/// An imbalance is left alone until it has lasted this long.
-const LASTING: f64 = 0.06;
-/// Samples take this long to show the effect of a move.
-const SETTLING: f64 = 0.1;
 
 /// Deals threads round the nodes. The main thread is number zero.
 pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
@@ -33,35 +27,10 @@ pub struct Move {
     pub threads: u32,
 }
 
-/// Evens out a new layout at once, and an old one only if it stays uneven.
-#[derive(Default)]
-pub struct Balancer {
-    not_before: f64,
-}
-
-impl Balancer {
-    pub fn on_tick(
-        &mut self,
-        now: f64,
-        busy: Vec<u32>,
-        nodes: &[Capacity],
-        is_new: bool,
-    ) -> Vec<Move> {
-        let moves = balance(busy, nodes, if is_new { 1.0 } else { TOLERATED_RATIO });
-        if moves.is_empty() {
-            self.not_before = self.not_before.max(now + LASTING);
-        } else if is_new || now >= self.not_before {
-            self.not_before = now + SETTLING;
-            return moves;
-        }
-        Vec::new()
-    }
-}
-
-/// The moves that even out `busy` threads. None leaves a node where it has a core to itself,
-/// or joins a full node unless its own is `tolerance` times as loaded. With any tolerance, none
-/// joins a saturated node.
-pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], tolerance: f64) -> Vec<Move> {
+/// The moves that even out `busy` threads. None leaves a node where it has a core to itself. Unless
+/// the layout `is_new`, a thread's pages are moved only for an idle core or from a saturated node
+/// to one that is not.
+pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move> {
     let load = |node: usize, threads: u32| f64::from(threads) / f64::from(nodes[node].cores);
     let mut moves: Vec<Move> = Vec::new();
     loop {
@@ -74,8 +43,8 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], tolerance: f64) -> Vec<Mo
         let from = (0..nodes.len()).max_by(by_load(0)).expect("there is a node");
         let to = (0..nodes.len()).min_by(by_load(1)).expect("there is a node");
         let (here, there) = (load(from, busy[from]), load(to, busy[to] + 1));
-        let margin = if there > 1.0 { tolerance } else { 1.0 };
-        if here <= 1.0 || here <= there * margin || (margin > 1.0 && there > SATURATED) {
+        let is_worth_it = is_new || there <= 1.0 || (there <= SATURATED && here > SATURATED);
+        if here <= there.max(1.0) || !is_worth_it {
             return moves;
         }
         busy[from] -= 1;

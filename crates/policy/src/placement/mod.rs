@@ -1,49 +1,37 @@
-//! Where threads should run: gathered on the first node, or spread over all of them.
+//! Where threads should run: gathered on the first node, or spread over several.
 //!
-//! A job starts gathered, where it runs as it would on one machine, and the other nodes only hold
-//! the pages that do not fit. When more threads could work than there are cores, a few go ahead as
-//! *scouts*, and if they do no harm the job is spread on trial. From then on each tick compares the *useful* CPU time with what the same threads could do
-//! if gathered, and books the difference as seconds won or lost. A run of losses gathers the job
-//! again: soon if the same pages keep coming back, and later if nodes are only getting their first
-//! copies. The code that was running is then barred for a while, and twice as long each time.
+//! A job starts gathered, where it runs as it would on one machine. Nothing about a program says
+//! whether it would gain by being spread, so the [`Controller`] tries, by one rule:
 //!
-//! Losses are paid from a *credit* that grows with the run time and with what spreading has won, and
-//! a trial needs credit. So whatever the program does, failed trials take a bounded share of the run.
+//! > When threads queue for cores, spread them over as many nodes as they can fill. Gather them
+//! > when they have fallen a *stake* behind what one node would have done. If the trial lost time
+//! > in all, that phase of the program runs gathered for twice as long before its next.
 //!
-//! All times here are in seconds.
+//! A phase is known by the code that it runs, so it is recognised when it comes round again. The
+//! stake grows with a phase's age, so a long phase can afford a long warm-up, and all its failed
+//! trials together still cost a small share of it. Times are in seconds.
 
 mod balance;
-mod blame;
 mod controller;
-mod credit;
 mod fetches;
-mod regret;
-mod restless;
+mod phases;
 mod sample;
-mod scouts;
-mod spin;
+mod script;
 #[cfg(test)]
 mod tests;
-mod trial;
 
 use std::time::Duration;
 
-pub use balance::{Move, deal, spread};
+pub use balance::{Move, balance, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;
-pub use restless::Restless;
-pub use sample::{Sample, Spot};
-pub use spin::{Spinning, has_pause, stood_still};
+pub use sample::{Reading, Sample, Spot};
+pub use script::Script;
 
-/// How often nodes take a [`Sample`] and the controller looks at them.
+/// How often nodes take a [`Sample`]: a few of the kernel's ticks, at which CPU time is booked.
 pub const TICK: Duration = Duration::from_millis(20);
-
-/// What the nodes should do now.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Orders {
-    pub layout: Option<Layout>,
-    pub moves: Vec<Move>,
-}
+/// Enough samples to tell one phase from another, and time for them to show the effect of a move.
+pub const WINDOW: Duration = Duration::from_millis(100);
 
 /// From now on threads, old and new, belong on the first `width` nodes.
 #[derive(Clone, Debug, PartialEq)]

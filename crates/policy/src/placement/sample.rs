@@ -1,36 +1,35 @@
-//! What a node tells the controller about its threads.
+//! What the nodes tell the controller about their threads.
 
-use std::iter::Sum;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tessellate_types::Capacity;
 
-/// A kilobyte of the program's code. A phase is known by where its threads are found.
+/// A kilobyte of the program's code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Spot(pub u64);
+pub struct Spot(pub u32);
 
 impl Spot {
     pub fn of(rip: u64) -> Spot {
-        Spot(rip >> 10)
+        Spot((rip >> 10) as u32)
     }
 }
 
 /// One node's last tick. Times are divided by its length, so 2.0 is two cores' or threads' worth.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
-    /// Spent in the program's own code, getting somewhere.
+    /// CPU time in the program's own code, getting somewhere.
     pub useful: f64,
-    /// Spent spinning, polling, or in the runtime on a thread's behalf.
+    /// CPU time spent spinning, polling, or in the runtime.
     pub wasted: f64,
-    /// Threads that are running or waiting for a core.
-    pub awake: f64,
-    /// Threads that are waiting for another node.
-    pub stalled: f64,
-    /// Waits for pages that the node had not asked for lately. These come to an end.
+    /// Waits for pages that the node had not fetched lately. These come to an end.
     pub cold_waits: f64,
-    /// The part of those that brought whole extents of a table.
-    pub table_waits: f64,
     /// Waits for pages that it had fetched and lost again. These do not.
     pub repeat_waits: f64,
+    /// Threads that are running or waiting for a core.
+    pub awake: u32,
+    /// Threads that are waiting for another node.
+    pub stalled: u32,
     /// Threads that have been awake or stalled for most of the last few ticks.
     pub busy: u32,
     /// Threads that nobody put there by hand.
@@ -41,54 +40,45 @@ pub struct Sample {
     pub spots: Vec<Spot>,
 }
 
-impl Sample {
-    pub fn cpu(&self) -> f64 {
-        self.useful + self.wasted
-    }
+/// The whole job's last tick.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Reading {
+    pub seconds: f64,
+    /// Threads that have a core.
+    pub running: f64,
+    /// Whether any thread is on another node than the first.
+    pub has_threads_away: bool,
+    pub all: Sample,
+}
 
-    pub fn useful_share(&self) -> f64 {
-        share(self.useful, self.wasted)
-    }
-
-    pub fn repeat_share(&self) -> f64 {
-        share(self.repeat_waits, self.cold_waits)
-    }
-
-    pub fn is_copying_tables(&self) -> bool {
-        self.table_waits > (self.cold_waits + self.repeat_waits) / 2.0
-    }
-
-    /// Threads that are awake, less those that are polling for a page and so never seem to stall.
-    pub fn running(&self) -> f64 {
-        let unseen = (self.cold_waits + self.repeat_waits - self.stalled).max(0.0);
-        (self.awake - unseen).max(0.0)
-    }
-
-    /// The threads that would get something done if each had a core.
-    pub fn demand(&self) -> f64 {
-        self.awake * self.useful_share()
+impl Reading {
+    pub fn of(seconds: f64, samples: &[Sample], nodes: &[Capacity]) -> Reading {
+        let has_threads_away = samples[1..].iter().any(|node| node.movable > 0);
+        let (mut running, mut all) = (0.0, Sample::default());
+        for (sample, node) in samples.iter().zip(nodes) {
+            running += f64::from(sample.awake.min(node.cores));
+            all.useful += sample.useful;
+            all.wasted += sample.wasted;
+            all.cold_waits += sample.cold_waits;
+            all.repeat_waits += sample.repeat_waits;
+            all.awake += sample.awake;
+            all.stalled += sample.stalled;
+            all.busy += sample.busy;
+            all.movable += sample.movable;
+            all.owned_bytes += sample.owned_bytes;
+            all.spots.extend(&sample.spots);
+        }
+        Reading { seconds, running, has_threads_away, all }
     }
 }
 
-fn share(part: f64, rest: f64) -> f64 {
-    if part > 0.0 { part / (part + rest) } else { 0.0 }
-}
-
-impl<'a> Sum<&'a Sample> for Sample {
-    fn sum<I: Iterator<Item = &'a Sample>>(nodes: I) -> Sample {
-        nodes.fold(Sample::default(), |mut all, node| {
-            all.useful += node.useful;
-            all.wasted += node.wasted;
-            all.awake += node.awake;
-            all.stalled += node.stalled;
-            all.cold_waits += node.cold_waits;
-            all.table_waits += node.table_waits;
-            all.repeat_waits += node.repeat_waits;
-            all.busy += node.busy;
-            all.movable += node.movable;
-            all.owned_bytes += node.owned_bytes;
-            all.spots.extend(&node.spots);
-            all
-        })
+/// A line of a recording, which the tests replay.
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Reading { seconds, running, all, .. } = self;
+        let Sample { useful, wasted, cold_waits, repeat_waits, awake, stalled, busy, .. } = all;
+        write!(f, "{seconds:.3} {useful:.1} {wasted:.1} {cold_waits:.1} {repeat_waits:.1} ")?;
+        write!(f, "{running} {awake} {stalled} {busy} {}", all.movable)?;
+        all.spots.iter().try_for_each(|spot| write!(f, " {:x}", spot.0))
     }
 }

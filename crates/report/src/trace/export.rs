@@ -90,6 +90,7 @@ fn details(event: &Event, names: &Names) -> String {
         Event::Call { code, .. } => names.code(code),
         Event::Departure { to, .. } => format!("to {to}"),
         Event::Arrival { .. } => String::new(),
+        Event::Placement { nodes, ref reading } => format!("{nodes} {reading}"),
         Event::Note { value, .. } => value.to_string(),
     }
 }

@@ -17,7 +17,7 @@ fn run_through_phases(options: &str) {
     assert_eq!(outcome.stdout, PHASES, "{outcome}");
     let mut widths: Vec<_> =
         outcome.stats().unwrap().placements.iter().map(|it| it.nodes).collect();
-    // Scouts go to the second node, and may come back.
+    // Threads that are still being made may fill only two nodes.
     widths.retain(|nodes| *nodes != 2);
     widths.dedup();
     assert!(widths.starts_with(&[3, 1, 3, 1]), "{widths:?}");

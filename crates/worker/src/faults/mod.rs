@@ -20,7 +20,7 @@ use split::pin_parts;
 use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
-use tessellate_policy::placement::has_pause;
+use tessellate_policy::spin::has_pause;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
@@ -106,11 +106,7 @@ impl Faults {
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
         let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
-        let began = self.parts.link.now();
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
-        if let Some(meter) = self.parts.meter.filter(|_| plan.copies_table) {
-            meter.on_table_copy(self.parts.link.now().since(began));
-        }
         pins.resume(&[(fault.addr.page(), access)]);
         Ok(())
     }

@@ -167,7 +167,6 @@ impl Guest {
             }
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
-                self.profile.iter_mut().for_each(|it| it.sample_fault(&thread.registers));
                 match self.faults.on_fault(&thread.registers, fault) {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_policy::placement::{Spinning, has_pause, stood_still};
+use tessellate_policy::spin::{Spinning, has_pause, stood_still};
 use tessellate_sys::Window;
 use tessellate_types::{Addr, Registers};
 

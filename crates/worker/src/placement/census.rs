@@ -19,8 +19,8 @@ impl Census {
             let awake = !thread.status.is_dozing();
             let stalled = !awake && thread.status.is_stalled();
             thread.on_tick(awake || stalled);
-            sample.awake += f64::from(awake);
-            sample.stalled += f64::from(stalled);
+            sample.awake += u32::from(awake);
+            sample.stalled += u32::from(stalled);
             sample.busy += u32::from(thread.is_busy() && !thread.is_leaving());
             sample.movable += u32::from(!thread.placed_by_hand.load(SeqCst));
         }

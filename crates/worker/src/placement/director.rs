@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tessellate_policy::placement::{Controller, Layout, Orders, Restless, Sample, TICK};
+use tessellate_policy::placement::{Controller, Layout, Reading, Sample, Script, WINDOW, balance};
+use tessellate_trace::{self as trace, Event};
+use tessellate_types::Capacity;
 use tessellate_wire::{Decision, Placement};
 
 use super::Placer;
@@ -11,12 +13,9 @@ use crate::link::Link;
 use crate::messages::PlacementMessage;
 use crate::sampler::Sampler;
 
-/// A longer tick means that this node was paused, or had no core for us.
-const LONGEST_TICK: Duration = TICK.saturating_mul(5);
-
 enum Policy {
     Measured(Box<Controller>),
-    Restless(Restless),
+    Scripted(Script),
 }
 
 pub struct Director {
@@ -25,9 +24,13 @@ pub struct Director {
     directory: &'static Directory,
     sampler: &'static Sampler,
     policy: Policy,
+    /// As far as balancing goes.
+    nodes: Vec<Capacity>,
     latest: Vec<Sample>,
     began: Instant,
     width: u16,
+    /// When the threads were last seen to be even, or made so.
+    even_at: Instant,
 }
 
 impl Director {
@@ -37,21 +40,19 @@ impl Director {
         sampler: &'static Sampler,
     ) -> Director {
         let link = placer.link;
-        let nodes = link.plan.capacities.clone();
+        let mut nodes = link.plan.capacities.clone();
         let policy = match link.plan.placement {
-            Placement::Restless => Policy::Restless(Restless::new(nodes)),
-            _ => Policy::Measured(Box::new(Controller::new(nodes, link.plan.shortcuts.scouts))),
+            Placement::Restless => {
+                // So that even a few threads are spread.
+                nodes.iter_mut().for_each(|node| node.cores = 1);
+                Policy::Scripted(Script::restless(link.plan.nodes))
+            }
+            Placement::Alternating => Policy::Scripted(Script::alternating(link.plan.nodes)),
+            _ => Policy::Measured(Box::new(Controller::new(nodes.clone()))),
         };
-        Director {
-            link,
-            placer,
-            directory,
-            sampler,
-            policy,
-            latest: vec![Sample::default(); link.plan.nodes.into()],
-            began: Instant::now(),
-            width: 1,
-        }
+        let (latest, began) = (vec![Sample::default(); nodes.len()], Instant::now());
+        let (width, even_at) = (1, began);
+        Director { link, placer, directory, sampler, policy, nodes, latest, began, width, even_at }
     }
 
     pub fn on_tick(&mut self, elapsed: Duration) {
@@ -59,37 +60,45 @@ impl Director {
         for (from, sample) in std::mem::take(&mut *placer.reports.lock()) {
             self.latest[from.index()] = sample;
         }
-        let Orders { layout, moves } = match &mut self.policy {
-            Policy::Measured(it) => it.on_tick(elapsed.min(LONGEST_TICK), &self.latest),
-            Policy::Restless(it) => it.on_tick(&self.latest),
+        // A longer tick means that this node was paused, or had no core for us.
+        let seconds = elapsed.min(WINDOW).as_secs_f64();
+        let reading = Reading::of(seconds, &self.latest, &link.plan.capacities);
+        trace::emit(|| Event::Placement { nodes: self.width, reading: reading.to_string().into() });
+        let layout = match &mut self.policy {
+            Policy::Measured(it) => it.on_tick(&reading),
+            Policy::Scripted(it) => it.on_tick(&reading),
         };
+        let is_new = layout.is_some();
         self.width = layout.as_ref().map_or(self.width, |layout| layout.width);
-        self.place_directory();
-        if let Some(Layout { width, reason }) = layout {
-            placer.on_message(PlacementMessage::Width(width));
-            sampler.note_layout(tessellate_figures::Layout {
-                at: link.now(),
-                nodes: width,
-                reason: reason.clone(),
-            });
-            placer.decisions.lock().push(Decision {
-                at: self.began.elapsed(),
-                nodes: width,
-                reason,
-            });
+        self.place_directory(&reading.all);
+        if let Some(Layout { width: nodes, reason }) = layout {
+            placer.on_message(PlacementMessage::Width(nodes));
+            let at = self.began.elapsed();
+            placer.decisions.lock().push(Decision { at, nodes, reason: reason.clone() });
+            sampler.note_layout(tessellate_figures::Layout { at: link.now(), nodes, reason });
         }
-        moves.into_iter().for_each(|it| placer.on_message(PlacementMessage::Move(it)));
+        self.even_out(is_new);
     }
 
-    /// The directory is with the threads while most are here, if their pages fit too.
-    fn place_directory(&self) {
-        let (plan, nodes) = (&self.link.plan, &self.latest);
-        let heap: u64 = nodes.iter().map(|node| node.owned_bytes).sum();
-        let has_begun = nodes.iter().any(|node| node.movable > 0);
+    /// A new layout at once, and an old one only if it stays uneven.
+    fn even_out(&mut self, is_new: bool) {
+        let width = self.width.into();
+        let busy = self.latest[..width].iter().map(|node| node.busy).collect();
+        let moves = balance(busy, &self.nodes[..width], is_new);
+        if is_new || moves.is_empty() || self.even_at.elapsed() >= WINDOW {
+            self.even_at = Instant::now();
+            moves.into_iter().for_each(|it| self.placer.on_message(PlacementMessage::Move(it)));
+        }
+    }
+
+    /// The directory is with the threads while they are gathered, if their pages fit too.
+    fn place_directory(&self, all: &Sample) {
+        let plan = &self.link.plan;
         // Taking it needs a connection to every node.
         let is_few = plan.nodes <= self.link.mesh.limits().connections;
-        if is_few && has_begun {
-            self.directory.keep_here(self.width < plan.nodes && heap <= plan.memory_budget_bytes);
+        if is_few && all.movable > 0 {
+            let fits = all.owned_bytes <= plan.memory_budget_bytes;
+            self.directory.keep_here(self.width == 1 && fits);
         }
     }
 }

@@ -14,7 +14,6 @@ pub struct Meter {
     useful: Nanoseconds,
     wasted: Nanoseconds,
     cold_waits: Nanoseconds,
-    table_waits: Nanoseconds,
     repeat_waits: Nanoseconds,
     spots: Mutex<Vec<Spot>>,
     fetches: Fetches,
@@ -49,11 +48,6 @@ impl Meter {
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
-    /// One of those waits was for a whole extent of a table.
-    pub fn on_table_copy(&self, waited: Duration) {
-        self.table_waits.add(waited);
-    }
-
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
         self.fetches.forget();
@@ -65,7 +59,6 @@ impl Meter {
             useful: self.useful.take_over(elapsed),
             wasted: self.wasted.take_over(elapsed),
             cold_waits: self.cold_waits.take_over(elapsed),
-            table_waits: self.table_waits.take_over(elapsed),
             repeat_waits: self.repeat_waits.take_over(elapsed),
             spots: std::mem::take(&mut self.spots.lock()),
             ..sample

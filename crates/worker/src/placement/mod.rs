@@ -85,9 +85,7 @@ impl Placer {
         let width = self.width.load(SeqCst).into();
         match self.link.plan.placement {
             Placement::Spread => policy::spread(ordinal, self.link.plan.nodes),
-            Placement::Auto | Placement::Restless => {
-                policy::deal(ordinal, &self.link.plan.capacities[..width])
-            }
+            _ => policy::deal(ordinal, &self.link.plan.capacities[..width]),
         }
     }
 

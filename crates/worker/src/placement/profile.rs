@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessellate_policy::placement::{Spot, TICK};
-use tessellate_types::{JobTime, Registers};
+use tessellate_policy::placement::Spot;
+use tessellate_types::Registers;
 
 use super::{Meter, Placer};
 use crate::mailbox::Mailbox;
@@ -23,7 +23,6 @@ pub struct Profile {
     was_useful: bool,
     /// A thread that is watched closely must not outweigh the others.
     next_sample: Duration,
-    next_fault_sample: JobTime,
 }
 
 impl Profile {
@@ -42,7 +41,6 @@ impl Profile {
             booked: Duration::ZERO,
             was_useful: false,
             next_sample: Duration::ZERO,
-            next_fault_sample: JobTime(0),
         })
     }
 
@@ -50,24 +48,18 @@ impl Profile {
     pub fn on_kick(&mut self, found: &Registers, is_useful: bool) {
         self.was_useful = is_useful;
         self.book_cpu_time();
-        if self.booked >= self.next_sample {
+        // Phases are recognised only while the job is gathered.
+        if !self.placer.is_spread() && self.booked >= self.next_sample {
             self.next_sample = self.booked + BETWEEN_SAMPLES;
             self.meter.on_sample(Spot::of(found.rip));
         }
     }
 
-    /// A thread that only waits for pages uses no CPU time, and would never be found.
-    pub fn sample_fault(&mut self, registers: &Registers) {
-        if self.placer.is_spread() && self.placer.link.now() >= self.next_fault_sample {
-            self.next_fault_sample = self.placer.link.now() + TICK;
-            self.meter.on_sample(Spot::of(registers.rip));
-        }
-    }
-
     pub fn book_cpu_time(&mut self) {
         let before = std::mem::replace(&mut self.booked, self.thread.cpu_time());
-        let used =
-            (self.booked - before).saturating_sub(self.mailbox.admission().take_borrowed_time());
-        self.meter.on_cpu(used, self.was_useful);
+        let used = self.booked - before;
+        let borrowed = self.mailbox.admission().take_borrowed_time().min(used);
+        self.meter.on_cpu(used - borrowed, self.was_useful);
+        self.meter.on_cpu(borrowed, false);
     }
 }

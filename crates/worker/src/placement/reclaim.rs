@@ -18,9 +18,12 @@ const PAGES_IN_FLIGHT: u32 = 2048;
 const GIVE_UP: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_micros(250);
 
-/// Spare copies and unpopulated pages too: either would cost their next writer a round trip.
+/// Spare copies and unpopulated pages too: either would cost their next writer a round trip. But
+/// an extent that this node has only read is probably a table, and stays for the next trial.
 pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
-    let mut held = memory.survey(|extent, has, at| Some((Reverse(at), extent, has.held)));
+    let mut held = memory.survey(|extent, has, at| {
+        (!has.owned.is_empty()).then_some((Reverse(at), extent, has.held))
+    });
     held.sort_unstable();
     held.into_iter().map(|(_, extent, pages)| (extent, pages)).collect()
 }

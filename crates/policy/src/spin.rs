@@ -54,3 +54,16 @@ pub fn stood_still(before: &Registers, after: &Registers) -> bool {
 pub fn has_pause(code: &[u8]) -> bool {
     code.windows(2).any(|pair| pair == [0xf3, 0x90])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spinning_is_told_from_work() {
+        let before = Registers { rax: 0x7000_0000, rbx: 5000, ..Registers::default() };
+        assert!(stood_still(&before, &Registers { rip: 4, rax: 0x7000_0001, ..before }));
+        assert!(!stood_still(&before, &Registers { rbx: 900_000, ..before }));
+        assert!(!stood_still(&before, &Registers { rcx: 1, rdx: 1, ..before }));
+    }
+}

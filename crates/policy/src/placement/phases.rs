@@ -1,0 +1,53 @@
+//! Recognising a phase of the program by where its threads are found.
+
+use std::collections::BTreeMap;
+
+use super::Spot;
+
+/// Two profiles are of one phase if their cosine is at least this. Sampling noise alone can bring
+/// it down to about 0.7, and phases that only share some routines stay well below.
+const SIMILAR: f64 = 0.5;
+
+/// How often threads were found at each spot.
+#[derive(Default)]
+struct Profile(BTreeMap<Spot, f64>);
+
+impl Profile {
+    fn add(&mut self, spots: &[Spot]) {
+        spots.iter().for_each(|&spot| *self.0.entry(spot).or_default() += 1.0);
+    }
+
+    fn dot(&self, other: &Profile) -> f64 {
+        self.0.iter().filter_map(|(spot, count)| Some(count * other.0.get(spot)?)).sum()
+    }
+
+    fn cosine(&self, other: &Profile) -> f64 {
+        self.dot(other) / (self.dot(self) * other.dot(other)).sqrt()
+    }
+}
+
+#[derive(Default)]
+pub struct Phase {
+    profile: Profile,
+    /// How long its threads have queued for one node's cores, since a trial of it last gained,
+    /// times the urgency of spreading them.
+    pub age: f64,
+    /// Its age at its last trial.
+    pub tried_at: Option<f64>,
+    /// What that trial gained, or lost if negative, with the return of its pages.
+    pub gain: f64,
+}
+
+/// Returns the index of the phase in which threads were found at `spots`, which may be a new one.
+pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot]) -> usize {
+    let mut seen = Profile::default();
+    seen.add(spots);
+    let likeness = phases.iter().map(|phase| seen.cosine(&phase.profile)).enumerate();
+    let nearest = likeness.filter(|it| it.1 >= SIMILAR).max_by(|a, b| a.1.total_cmp(&b.1));
+    let index = nearest.map_or(phases.len(), |it| it.0);
+    if nearest.is_none() {
+        phases.push(Phase::default());
+    }
+    phases[index].profile.add(spots);
+    index
+}

@@ -1,0 +1,3 @@
+//! The controller against models of programs.
+
+mod models;
