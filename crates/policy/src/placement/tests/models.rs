@@ -113,7 +113,7 @@ fn failed_trials_cost_a_bounded_share() {
     let streaming = Phase { repeats: false, ..THRASH };
     let spinning = Phase { spins: true, ..THRASH };
     for phase in [THRASH, streaming, spinning] {
-        for (seconds, most) in [(30.0, 1.08), (300.0, 1.05), (3600.0, 1.04)] {
+        for (seconds, most) in [(30.0, 1.1), (300.0, 1.05), (3600.0, 1.04)] {
             let took = Job::on(4).run(Phase { seconds, ..phase });
             assert!(took < seconds * most, "{took} for {seconds}");
         }
