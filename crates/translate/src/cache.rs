@@ -5,12 +5,12 @@
 //! keeps loops in one piece, and is how an instruction gets its check. The old copy stays correct: if
 //! it touches a split page it faults, and its thread then goes on in the new one.
 
-use iced_x86::{DecoderError, Instruction, InstructionInfoFactory};
+use iced_x86::{DecoderError, InstructionInfoFactory};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Addr, PAGE_SIZE, Page, WINDOW};
+use tessellate_types::{Addr, WINDOW};
 
 use crate::assembler::{Assembler, JUMP, Link, distance};
-use crate::form::{decoder, relative_load};
+use crate::form::decoder;
 use crate::instruction::{Translation, go_native};
 use crate::layout::slot;
 use crate::{CODE_LEN, Layout, Point, branch};
@@ -32,8 +32,6 @@ pub trait GuestCode {
     /// Copies as many bytes as it can, and says how many. They must be executable, and the cache
     /// must be dropped before they change.
     fn fetch(&self, from: Addr, into: &mut [u8]) -> usize;
-    /// Copies a page if it is here and cannot be written. The cache must be dropped before it changes.
-    fn fetch_constants(&self, page: Page, into: &mut [u8]) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,8 +77,6 @@ pub struct Cache<M> {
     /// The first pad of each chain.
     chains: FxHashMap<u16, u32>,
     singles: FxHashMap<Entrance, u32>,
-    /// Copies of read-only pages, which a relative address can reach. They fill the cache from its end.
-    constants: FxHashMap<Page, u32>,
 }
 
 impl<M: CodeMemory> Cache<M> {
@@ -98,7 +94,6 @@ impl<M: CodeMemory> Cache<M> {
             padded,
             chains,
             singles,
-            constants: FxHashMap::default(),
         };
         let mut a = cache.assembler();
         branch::last_resort(&mut a);
@@ -188,42 +183,12 @@ impl<M: CodeMemory> Cache<M> {
             }
             entries.push((rip, Entry { offset: a.offset(), run }));
             let (bytes, is_checked) = (&bytes[start..decoder.position()], self.is_checked(rip));
-            let constant = self.copy_of_operand(&instruction, &mut info, code);
-            if !(Translation {
-                a: &mut a,
-                info: &mut info,
-                instruction,
-                bytes,
-                is_checked,
-                constant,
-            })
-            .emit()
+            if !(Translation { a: &mut a, info: &mut info, instruction, bytes, is_checked }).emit()
             {
                 break;
             }
         }
         self.append(a, &entries)
-    }
-
-    /// Where the instruction can read its operand without needing a register for the address.
-    fn copy_of_operand(
-        &mut self,
-        instruction: &Instruction,
-        info: &mut InstructionInfoFactory,
-        code: &impl GuestCode,
-    ) -> Option<u64> {
-        let operand = relative_load(instruction, info)?;
-        let (page, mut bytes) = (operand.page(), [0; PAGE_SIZE as usize]);
-        if !self.constants.contains_key(&page) {
-            let offset = self.end().checked_sub(PAGE_SIZE as u32).filter(|&it| it >= self.len)?;
-            code.fetch_constants(page, &mut bytes).then(|| self.memory.write(offset, &bytes))?;
-            self.constants.insert(page, offset);
-        }
-        Some(self.layout.code + u64::from(self.constants[&page]) + operand.offset_in_page())
-    }
-
-    fn end(&self) -> u32 {
-        CODE_LEN - self.constants.len() as u32 * PAGE_SIZE as u32
     }
 
     fn add_pad(&mut self, target: u64) -> Result<(), Untranslated> {
@@ -250,8 +215,7 @@ impl<M: CodeMemory> Cache<M> {
         }
         a.reach(rip);
         let (info, bytes) = (&mut InstructionInfoFactory::new(), &bytes[..instruction.len()]);
-        let mut translation =
-            Translation { a: &mut a, info, instruction, bytes, is_checked: true, constant: None };
+        let mut translation = Translation { a: &mut a, info, instruction, bytes, is_checked: true };
         if entrance == Entrance::Bounce(rip) {
             translation.with_operand(slot::bounce());
             a.exit();
@@ -275,7 +239,7 @@ impl<M: CodeMemory> Cache<M> {
                 a.exit();
             }
         }
-        if a.offset() > self.end() {
+        if a.offset() > CODE_LEN {
             return Err(Untranslated::CacheIsFull);
         }
         self.memory.write(a.start, &a.bytes);

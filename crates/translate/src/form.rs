@@ -117,18 +117,6 @@ pub fn memory_operand(instruction: &Instruction) -> MemoryOperand {
     )
 }
 
-/// The address of an operand that is relative to the instruction, only read, and in one page.
-pub fn relative_load(instruction: &Instruction, info: &mut InstructionInfoFactory) -> Option<Addr> {
-    if !instruction.is_ip_rel_memory_operand() || instruction.has_segment_prefix() {
-        return None;
-    }
-    let Form::Operand { len, access: Access::Read } = Form::of(instruction, info) else {
-        return None;
-    };
-    let operand = Span::at(Addr(instruction.ip_rel_memory_address()), len);
-    operand.start.page().span().covers(operand).then_some(operand.start)
-}
-
 pub fn decoder(code: &[u8], rip: u64) -> Decoder<'_> {
     Decoder::with_ip(64, code, rip, DecoderOptions::NONE)
 }

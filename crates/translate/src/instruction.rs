@@ -18,8 +18,6 @@ pub struct Translation<'a> {
     pub instruction: Instruction,
     pub bytes: &'a [u8],
     pub is_checked: bool,
-    /// A copy of its operand, in the cache.
-    pub constant: Option<u64>,
 }
 
 impl Translation<'_> {
@@ -69,9 +67,6 @@ impl Translation<'_> {
         let instruction = self.instruction;
         if !has_memory_operand(&instruction) || !instruction.is_ip_rel_memory_operand() {
             return self.a.raw(self.bytes);
-        }
-        if let Some(constant) = self.constant {
-            return self.with_operand(at(Register::RIP, constant as i64));
         }
         // The cache is too far from the guest's memory for a relative address.
         let operand = memory_operand(&instruction);

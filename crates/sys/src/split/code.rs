@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tessellate_translate::{
     CODE_LEN, Cache, CodeMemory, Entrance, GuestCode, Layout, Point, TABLE_LEN, Untranslated,
 };
-use tessellate_types::{Addr, Page, Prot, Span};
+use tessellate_types::{Addr, Page, Span};
 
 use super::runners;
 use crate::HUGE_PAGE_SIZE;
@@ -78,7 +78,7 @@ impl Translations {
     pub fn enter(
         &self,
         entrance: Entrance,
-        fetch: impl Fn(Addr, &mut [u8], Prot) -> bool,
+        fetch: impl Fn(Addr, &mut [u8]) -> bool,
     ) -> Result<u64, Untranslated> {
         let found = self.cache.read().find(entrance);
         let source = Source { pages: &self.pages, fetch };
@@ -104,23 +104,15 @@ struct Source<'a, F> {
     fetch: F,
 }
 
-impl<F: Fn(Addr, &mut [u8], Prot) -> bool> Source<'_, F> {
-    fn copy(&self, from: Addr, into: &mut [u8], needed: Prot) -> bool {
-        // The lock is held, so that a change either comes before the copy or finds the page.
-        let mut pages = self.pages.lock();
-        let is_fetched = (self.fetch)(from, into, needed);
-        pages.extend(is_fetched.then_some(from.page()));
-        is_fetched
-    }
-}
-
-impl<F: Fn(Addr, &mut [u8], Prot) -> bool> GuestCode for Source<'_, F> {
+impl<F: Fn(Addr, &mut [u8]) -> bool> GuestCode for Source<'_, F> {
     fn fetch(&self, from: Addr, into: &mut [u8]) -> usize {
-        fetch_by_pages(from, into, |at, piece| self.copy(at, piece, Prot::EXEC))
-    }
-
-    fn fetch_constants(&self, page: Page, into: &mut [u8]) -> bool {
-        self.copy(page.addr(), into, Prot::READ)
+        fetch_by_pages(from, into, |at, piece| {
+            // The lock is held, so that a change either comes before the copy or finds the page.
+            let mut pages = self.pages.lock();
+            let is_fetched = (self.fetch)(at, piece);
+            pages.extend(is_fetched.then_some(at.page()));
+            is_fetched
+        })
     }
 }
 

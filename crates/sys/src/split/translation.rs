@@ -66,7 +66,7 @@ impl SplitPages {
     ) -> Result<(Arc<Translations>, u64), Untranslated> {
         let code =
             self.code.current(|| (self.layout(), self.always.get() == Some(&Translate::Checked)));
-        let address = code.enter(entrance, |at, into, needed| self.fetch(at, into, needed).is_ok());
+        let address = code.enter(entrance, |at, into| self.fetch(at, into).is_ok());
         if address == Err(Untranslated::CacheIsFull) {
             self.code.flush_if(|current| std::ptr::eq(current, &*code));
         }
@@ -80,9 +80,8 @@ impl SplitPages {
         into: &mut [u8],
     ) -> (usize, Option<PageFault>) {
         let obstacle = Cell::new(None);
-        let fetch = |at, into: &mut [u8]| {
-            self.fetch(at, into, Prot::EXEC).map_err(|it| obstacle.set(it)).is_ok()
-        };
+        let fetch =
+            |at, into: &mut [u8]| self.fetch(at, into).map_err(|it| obstacle.set(it)).is_ok();
         (fetch_by_pages(rip, into, fetch), obstacle.get())
     }
 
@@ -92,12 +91,12 @@ impl SplitPages {
     }
 
     /// From one page. There is no fault if the page can be run but not translated.
-    fn fetch(&self, from: Addr, into: &mut [u8], needed: Prot) -> Result<(), Option<PageFault>> {
+    fn fetch(&self, from: Addr, into: &mut [u8]) -> Result<(), Option<PageFault>> {
         let prot = self.table.read().prot(from);
-        if !prot.covers(needed) || prot.covers(Prot::WRITE) {
+        if !is_fixed_code(prot) {
             // The host may not have been told yet.
             let denied = PageFault { fetch: true, ..PageFault::denied(from, Access::Read) };
-            return Err((!prot.covers(needed)).then_some(denied));
+            return Err((!prot.covers(Prot::EXEC)).then_some(denied));
         }
         access::read(WINDOW, from, into)
             .map_err(|copy| Some(PageFault { fetch: true, ..copy.fault }))
