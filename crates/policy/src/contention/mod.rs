@@ -10,21 +10,24 @@
 //! the one that could unlock it queued behind them all. Nearly all mutexes are a futex word that is
 //! 0 when free, 1 when locked and 2 when also wanted, and that is how they are recognised.
 
+mod streak;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+pub use streak::Streak;
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet};
 
 pub const FREE: u32 = 0;
 pub const CONTENDED: u32 = 2;
 
-/// Time to get from the runtime back to the instruction that missed, or to wake a thread. A miss
-/// within two of these after a page left shows that it was still in use.
+/// Time to get from the runtime back to the instruction that missed, or to wake a thread.
 const SHORTEST_RESIDENCE: Duration = Duration::from_micros(75);
+/// A miss this soon after a page left shows that it was still in use.
+const AT_ONCE: Duration = SHORTEST_RESIDENCE.saturating_mul(2);
 /// However often it is renewed, so that a page gets round dozens of nodes within a second.
-const LONGEST_RESIDENCE: Duration = Duration::from_millis(10);
+const LONGEST_RESIDENCE: Duration = Duration::from_millis(30);
 /// A page that is not missed for this long was only passing through.
 const COOLED: Duration = Duration::from_secs(2);
 /// A few misses on a slow network. After such a wait in vain, the page's words are not taken for
@@ -69,13 +72,14 @@ struct Mutex {
 }
 
 impl Contention {
-    /// `is_spinning` says that the thread is only waiting for another node to change the page.
-    pub fn on_miss(&mut self, page: Page, is_spinning: bool, now: JobTime) {
+    /// `wanted_since` is from the thread's [`Streak`], or `None` if it is only spinning until another
+    /// node changes the page.
+    pub fn on_miss(&mut self, page: Page, wanted_since: Option<JobTime>, now: JobTime) {
         let record = self.track(page, now);
         if let Visit::Left(left_at) = record.visit {
             let away = now.since(left_at);
             record.returns = if away < COOLED { record.returns.saturating_add(1) } else { 0 };
-            record.residence = match away < 2 * SHORTEST_RESIDENCE && !is_spinning {
+            record.residence = match wanted_since.is_some_and(|it| it.since(left_at) < AT_ONCE) {
                 true => LONGEST_RESIDENCE.min(record.residence * 2),
                 false => SHORTEST_RESIDENCE.max(record.residence / 2),
             };

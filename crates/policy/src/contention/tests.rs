@@ -7,10 +7,10 @@ const MS: Duration = Duration::from_millis(1);
 fn visit_often(it: &mut Contention, away: Duration, is_spinning: bool) -> JobTime {
     let (page, mut now) = (WORD.page(), JobTime(0));
     for _ in 0..20 {
-        now = now + 20 * MS;
+        now = now + 50 * MS;
         it.on_taken(page.extent(), page.as_set(), now);
         now = now + away;
-        it.on_miss(page, is_spinning, now);
+        it.on_miss(page, (!is_spinning).then_some(now), now);
         it.on_resume(page, Access::Write, now);
     }
     now
@@ -31,6 +31,28 @@ fn only_a_page_in_constant_use_stays_long() {
     assert_eq!(residence(MS / 50, false), LONGEST_RESIDENCE);
     assert_eq!(residence(5 * MS, false), SHORTEST_RESIDENCE);
     assert_eq!(residence(MS / 50, true), SHORTEST_RESIDENCE);
+}
+
+/// A thread uses four pages in turn, with `work` between them. Each takes 2 ms to come, and leaves
+/// while it waits for the next.
+fn residence_in_a_loop(work: Duration) -> Duration {
+    let (mut it, mut streak, mut now) = (Contention::default(), Streak::default(), JobTime(0));
+    let mut last = Page(0);
+    for page in (0..4).map(|n| Page(WORD.page().0 + n)).cycle().take(81) {
+        now = now + work;
+        it.on_miss(page, Some(streak.on_miss(page, now)), now);
+        it.on_taken(last.extent(), last.as_set(), now + MS);
+        (now, last) = (now + 2 * MS, page);
+        streak.on_arrival(page, now);
+        it.on_resume(page, Access::Write, now);
+    }
+    hold(&mut it, now, FREE)
+}
+
+#[test]
+fn a_thread_that_does_nothing_but_go_round_some_pages_gets_to_have_them_all() {
+    assert_eq!(residence_in_a_loop(MS / 100), LONGEST_RESIDENCE);
+    assert_eq!(residence_in_a_loop(MS), SHORTEST_RESIDENCE);
 }
 
 #[test]
@@ -72,7 +94,7 @@ fn a_wait_in_vain_is_not_soon_repeated() {
 fn a_flood_of_other_misses_does_not_hide_a_hot_page() {
     let mut it = Contention::default();
     let now = visit_often(&mut it, MS, false);
-    (1000..2000).for_each(|page| it.on_miss(Page(page), false, now + MS));
+    (1000..2000).for_each(|page| it.on_miss(Page(page), None, now + MS));
     assert_eq!(it.hot_pages(WORD.page().extent()), WORD.page().as_set());
     assert_eq!(it.records.len(), TRACKED_PAGES);
 }

@@ -7,6 +7,7 @@ use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
+use tessellate_policy::contention::Streak;
 use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
@@ -83,6 +84,7 @@ pub struct Pinner {
     origin: OriginClient,
     /// Names the thread to the origin.
     caller: Caller,
+    streak: Streak,
     pub(super) last_fault: Addr,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     pub(super) is_spinning: bool,
@@ -101,6 +103,7 @@ impl Pinner {
             origin: OriginClient::new(parts.origin, mailbox.clone()),
             mailbox,
             caller,
+            streak: Streak::default(),
             last_fault: Addr::NULL,
             is_spinning: false,
         }
@@ -199,7 +202,9 @@ impl Pinner {
             // The parts of one access come and go together, so the first stands for all.
             let counted = if need.extent.is_parts() { need.pages.take(1) } else { need.pages };
             for page in pages(need.extent, counted) {
-                shard.contention().on_miss(page, self.is_spinning, began);
+                let wanted_since = self.streak.on_miss(page, began);
+                let wanted_since = (!self.is_spinning).then_some(wanted_since);
+                shard.contention().on_miss(page, wanted_since, began);
             }
             shard.step(actions, |shard, host| shard.acquire(host, ticket, need));
             shard.contention().hot_pages(need.extent).overlaps(need.pages)
@@ -219,6 +224,7 @@ impl Pinner {
                 let (thread, addr) = (self.caller.thread, self.exactly(page));
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
+                self.streak.on_arrival(page, ended);
                 stats.remote_fault(ended.since(began));
                 stats.part_misses.add(need.extent.is_parts().into());
                 pins.waited += ended.since(began);
