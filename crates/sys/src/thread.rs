@@ -25,9 +25,12 @@ pub fn mark_batch() {
     set_policy(libc::SCHED_BATCH, Duration::ZERO);
 }
 
-/// Undoes either mark's effect, for a thread that inherited one. Best effort.
-pub fn mark_ordinary() {
-    set_policy(libc::SCHED_OTHER, Duration::ZERO);
+/// For a thread that runs guest code, in place of any mark that it inherited. Its slice is a little
+/// longer than the kernel's usual one, so whatever else wakes on its core goes first (from Linux
+/// 6.12): the launcher, or a process that carries the network. It keeps its share. Best effort.
+pub fn mark_computing() {
+    const SLICE: Duration = Duration::from_micros(3200);
+    set_policy(libc::SCHED_OTHER, SLICE);
     set_timer_slack(TIMER_SLACK);
 }
 

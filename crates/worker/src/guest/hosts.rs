@@ -30,7 +30,7 @@ pub(super) struct HostThread {
 impl HostThread {
     /// Sets up the calling thread.
     pub fn new(link: &Link) -> HostThread {
-        sys::thread::mark_ordinary();
+        sys::thread::mark_computing();
         let (all, consistency) = (link.cores.allowed(), link.plan.consistency);
         // Its creator may have been confined to one for a moment.
         let cores = if consistency == Consistency::Sequential { &all[..1] } else { all };
