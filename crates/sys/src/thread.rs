@@ -30,7 +30,8 @@ pub fn mark_batch() {
 /// 6.12): the launcher, or a process that carries the network. It keeps its share. Best effort.
 pub fn mark_computing() {
     const SLICE: Duration = Duration::from_micros(3200);
-    set_policy(libc::SCHED_OTHER, SLICE);
+    // Or it would take the core from the thread that hands it over, before that has sent its messages.
+    set_policy(libc::SCHED_BATCH, SLICE);
     set_timer_slack(TIMER_SLACK);
 }
 
