@@ -52,6 +52,8 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 
 ## Speed on several
 
+- [scheduling](scheduling.md): running no more threads than cores, and handling messages in interrupts
+- [residence](residence.md): one rule for how long a contended page stays
 - [fault-path](fault-path.md): where a fault's milliseconds went on busy nodes
 - [reading-ahead](reading-ahead.md): what to fetch with a fault
 - [hot-pages](hot-pages.md): the few pages that stopped a whole job, and holds

@@ -54,3 +54,6 @@ So the tail fell more than ten times, and the median rose a little, since a sign
 - **Separate virtual machines gain little.** Their packets pass through a process of the host's, which needs a core too. With all 8 cores computing, a miss
   there took 2.2 to 2.8 ms at the median, before and after, and about 10 ms at the 99th percentile. Since Linux 6.12 a thread with a shorter slice goes first when
   it wakes, so we gave the program's threads a slice a little longer than the usual one. In two pairs of runs the 99th percentile went from 10.2 and 9.8 ms to 10.1 and 5.9.
+- **A thread that was handed a core could take it from the one that was handing it over**, which might still have had messages to send. The program's threads
+  now never preempt anything when they wake. With four threads a core, on one virtual machine, the median load went from 173-181 us to 153-172, and its 99th percentile
+  from 301-1,565 us to 287-407. Stores went from 441-782 us to 338-2,083, so a stray tick remains that we have not traced.
