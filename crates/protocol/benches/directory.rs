@@ -29,7 +29,7 @@ impl Host for Post {
     fn parts_from_page(_: &(), _: Extent) {}
     fn page_from_parts(_: Page, _: Vec<()>) {}
     fn preserve(&mut self, _: Extent, _: PageSet) {}
-    fn withhold(&mut self, _: Extent, _: PageSet) -> PageSet { PageSet::EMPTY }
+    fn withhold(&mut self, _: Extent, _: PageSet, _: Goal) -> PageSet { PageSet::EMPTY }
     fn hold(&mut self, _: Extent, _: PageSet, _: Goal) -> Duration { Duration::ZERO }
 }
 

@@ -12,7 +12,7 @@ use antidote::Mutex;
 use tessellate_linux::Interrupted;
 use tessellate_protocol::coherence::{Need, Outcome, PinSet, conversion_needs};
 use tessellate_sys::MOST_SPLIT_PAGES;
-use tessellate_types::{JobTime, Page};
+use tessellate_types::{Addr, JobTime, Page};
 
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
@@ -47,23 +47,34 @@ impl Splitter {
         Splitter { link, memory, stats, thread, suggestions, terms }
     }
 
-    /// A thread has waited for a page, which was whole.
-    pub fn on_page_wait(&self, page: Page, waited: Duration, is_fought: bool) {
-        let (shortcuts, now) = (self.link.plan.shortcuts, self.link.now());
-        let judge = || self.memory.shard(page.extent()).splitting().on_page_wait(page, waited, now);
+    /// A thread has waited to use `addr`, and now has its page pinned and whole.
+    pub fn on_page_wait(&self, addr: Addr, waited: Duration, is_fought: bool) {
+        let shortcuts = self.link.plan.shortcuts;
         let is_due = match shortcuts.split_on_evidence {
-            true => shortcuts.split_pages && is_fought && judge(),
+            true => shortcuts.split_pages && is_fought && self.weigh(addr, waited),
             false => shortcuts.split_pages && rand::random_ratio(1, RANDOM_SPLITS),
         };
         if is_due {
-            self.suggest(Conversion::Split, page);
+            self.suggest(Conversion::Split, addr.page());
         }
     }
 
-    /// A thread has waited for parts that it has had before.
-    pub fn on_part_wait(&self, page: Page, waited: Duration) {
+    fn weigh(&self, addr: Addr, waited: Duration) -> bool {
+        let (page, part, mut bytes) = (addr.page(), addr.part().guest_span().start, [0; _]);
+        let is_read = self.memory.window.try_read(part, &mut bytes).is_ok();
+        let mut shard = self.memory.shard(page.extent());
+        // A mutex mostly comes back as it left.
+        let is_false = match shard.contention().is_mutex(addr) {
+            true => Some(false),
+            false => shard.splitting().is_unchanged(part, bytes).filter(|_| is_read),
+        };
+        shard.splitting().on_page_wait(page, waited, is_false, self.link.now())
+    }
+
+    /// `is_repeat` says that this node has missed these parts before.
+    pub fn on_part_wait(&self, page: Page, waited: Duration, is_repeat: bool) {
         let now = self.link.now();
-        if self.memory.shard(page.extent()).splitting().on_part_wait(page, waited, now) {
+        if self.memory.shard(page.extent()).splitting().on_part_wait(page, waited, is_repeat, now) {
             self.suggest(Conversion::Join, page);
         }
     }
@@ -110,7 +121,7 @@ impl Splitter {
             Conversion::Split if is_done => {
                 let now = self.link.now();
                 let term = match plan.shortcuts.split_on_evidence {
-                    true => self.memory.shard(page.extent()).splitting().begin_trial(page, now),
+                    true => self.memory.shard(page.extent()).splitting().term(page),
                     false => TICK.mul_f64(2.0 * rand::random::<f64>()),
                 };
                 terms.insert(page, now + term);

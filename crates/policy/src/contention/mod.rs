@@ -17,10 +17,12 @@ mod tests;
 use std::time::Duration;
 
 pub use streak::Streak;
-use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet};
+use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
 pub const FREE: u32 = 0;
 pub const CONTENDED: u32 = 2;
+/// glibc's, which starts with that word.
+const MUTEX_SIZE: u64 = 40;
 
 /// Time to get from the runtime back to the instruction that missed, or to wake a thread.
 const SHORTEST_RESIDENCE: Duration = Duration::from_micros(75);
@@ -167,6 +169,17 @@ impl Contention {
     /// A copy of such a page would be of use only to look at the mutex before locking it.
     pub fn has_hot_mutex(&self, page: Page) -> bool {
         self.records.iter().any(|it| it.page == page && it.is_hot() && it.mutexes[0].is_some())
+    }
+
+    /// Whether a thread that misses a page this long after it last got it can have used it all along.
+    pub fn is_constant_use(&mut self, page: Page, gap: Duration) -> bool {
+        self.find(page).is_some_and(|record| gap < record.residence + 4 * SHORTEST_RESIDENCE)
+    }
+
+    /// Whether `addr` lies in what seems to be a mutex.
+    pub fn is_mutex(&mut self, addr: Addr) -> bool {
+        let mut mutexes = self.find(addr.page()).into_iter().flat_map(|it| it.mutexes).flatten();
+        mutexes.any(|mutex| Span::at(mutex.word, MUTEX_SIZE).contains(addr))
     }
 
     fn find(&mut self, page: Page) -> Option<&mut Record> {

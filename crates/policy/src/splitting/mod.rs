@@ -1,10 +1,10 @@
 //! When a page is split, and when it is joined again.
 //!
-//! Only a trial shows whether sharing is false. **A page is split once this node's threads have
-//! waited for it about as long as a trial would cost. It stays split for a term, provided that they
-//! wait less than half as much for its parts.**
+//! A miss is *false* if the word that it was for comes back as it left. **A page is split once its
+//! false misses have cost this node more than its true ones, by about the cost of a trial. It stays
+//! split for a term, provided that threads wait less than half as much for its parts.**
 //!
-//! A page that is soon whole again must cost twice as much before its next trial. One that lasts its
+//! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
 //! share of their time to trials. Terms are needed because a page that has gone calm cannot be told
 //! from one that is split well: neither causes any misses.
@@ -13,19 +13,27 @@ mod parts;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub use parts::PartUse;
-use tessellate_types::{JobTime, Page};
+use tessellate_types::{Addr, Extent, JobTime, PART_SIZE, Page, PageSet};
 
 /// A split, a join, and some dozens of misses in between.
 const TRIAL_COST: Duration = Duration::from_millis(8);
+/// About how long it takes to see that a split has gained nothing.
+const TRIAL_LENGTH: Duration = Duration::from_millis(30);
 /// Waiting for this share of one thread's time is tolerated for ever.
 const TOLERATED: f64 = 0.05;
+/// For a node that hardly waited for the whole page, or came only after it was split.
+const LEAST_ALLOWANCE: f64 = 0.25;
 const FIRST_TERM: Duration = Duration::from_secs(1);
 const MOST_RENEWALS: u32 = 3;
-const MOST_FAILURES: u32 = 10;
+const MOST_FAILURES: u32 = 5;
+/// A node that misses this many parts for the first time is going through the whole page.
+const MOST_FIRST_MISSES: u32 = 96;
+/// For one shard: about as many as a node's threads can be waiting for.
+const MOST_COPIES: usize = 32;
 /// A page that has not been fought over for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(20);
 
@@ -33,17 +41,22 @@ const MEMORY: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct Splitting {
     records: BTreeMap<Page, Record>,
+    /// Costly pages as they were when they last left, oldest first.
+    copies: VecDeque<(Page, Vec<u8>)>,
     swept_at: JobTime,
 }
 
 #[derive(Default)]
 struct Record {
-    /// For the whole page or, during this node's trial, for its parts.
+    /// For the whole page or, while it is split, for its parts.
     waits: Waits,
+    /// How far the false misses among them outweigh the true ones.
+    evidence: Duration,
+    first_misses: u32,
     /// When this node learnt that it was split, until it finds it whole.
     split_at: Option<JobTime>,
-    /// During this node's trial: how many threads may be waiting, on average.
-    allowance: Option<f64>,
+    /// While it is split: how many threads may be waiting, on average.
+    allowance: f64,
     failures: u32,
     renewals: u32,
 }
@@ -59,14 +72,13 @@ struct Waits {
 }
 
 impl Waits {
-    fn add(&mut self, waited: Duration, leak: f64, now: JobTime) -> Duration {
+    fn add(&mut self, waited: Duration, limit: Duration, leak: f64, now: JobTime) -> Duration {
         self.level = self.level.saturating_sub(now.since(self.last).mul_f64(leak));
         if self.level.is_zero() {
             (self.since, self.total) =
                 (JobTime(now.0.saturating_sub(nanos(waited))), Duration::ZERO);
         }
-        // One long wait may be a node that was paused, which is no evidence.
-        self.level += waited.min(TRIAL_COST / 4);
+        self.level += weight(waited, limit);
         self.total += waited;
         self.last = now;
         self.level
@@ -78,13 +90,41 @@ impl Waits {
     }
 }
 
+/// One long wait may be for a node that was paused, which says little about the page.
+fn weight(waited: Duration, limit: Duration) -> Duration {
+    waited.min(limit / 4)
+}
+
 fn nanos(time: Duration) -> u64 {
     time.as_nanos() as u64
 }
 
 impl Splitting {
+    /// These pages are about to leave this node.
+    pub fn on_leaving(&mut self, extent: Extent, pages: PageSet, copy: impl Fn(Page) -> Vec<u8>) {
+        for (&page, record) in self.records.range(extent.page(0)..=extent.page(63)) {
+            if pages.contains(page.slot()) && record.waits.level >= TRIAL_COST / 8 {
+                self.copies.retain(|(copied, _)| *copied != page);
+                self.copies.drain(..self.copies.len().saturating_sub(MOST_COPIES - 1));
+                self.copies.push_back((page, copy(page)));
+            }
+        }
+    }
+
+    /// Whether the part at `addr` holds the same `bytes` as when its page left, if that is known.
+    pub fn is_unchanged(&self, addr: Addr, bytes: [u8; PART_SIZE as usize]) -> Option<bool> {
+        let (_, copy) = self.copies.iter().find(|(page, _)| *page == addr.page())?;
+        Some(copy[addr.offset_in_page() as usize..].starts_with(&bytes))
+    }
+
     /// A thread has waited for a whole page that keeps coming back. Returns whether to split it.
-    pub fn on_page_wait(&mut self, page: Page, waited: Duration, now: JobTime) -> bool {
+    pub fn on_page_wait(
+        &mut self,
+        page: Page,
+        waited: Duration,
+        is_false: Option<bool>,
+        now: JobTime,
+    ) -> bool {
         if now.since(self.swept_at) > MEMORY {
             self.records.retain(|_, record| now.since(record.waits.last) < MEMORY);
             self.swept_at = now;
@@ -93,27 +133,47 @@ impl Splitting {
         if let Some(split_at) = record.split_at.take() {
             record.end_split(now.since(split_at));
         }
-        record.waits.add(waited, TOLERATED, now) >= TRIAL_COST * (1 << record.failures)
+        let limit = TRIAL_COST * 4u32.pow(record.failures);
+        let evidence = match is_false {
+            Some(true) => record.evidence + weight(waited, limit),
+            Some(false) => record.evidence.saturating_sub(weight(waited, limit)),
+            None => record.evidence,
+        };
+        record.evidence = evidence.min(record.waits.add(waited, limit, TOLERATED, now));
+        record.evidence >= limit
     }
 
-    /// Some node has split the page.
+    /// Some node has split the page. Every node that uses it judges the trial for itself.
     pub fn on_found_split(&mut self, page: Page, now: JobTime) {
-        self.records.entry(page).and_modify(|record| _ = record.split_at.get_or_insert(now));
-    }
-
-    /// This node has, so it judges the trial. Returns the term.
-    pub fn begin_trial(&mut self, page: Page, now: JobTime) -> Duration {
         let record = self.records.entry(page).or_default();
-        record.allowance = Some((record.waits.waiters() / 2.0).max(TOLERATED));
-        record.waits = Waits { last: now, ..Waits::default() };
-        FIRST_TERM * (1 << record.renewals)
+        if record.split_at.is_none() {
+            record.split_at = Some(now);
+            record.allowance = (record.waits.waiters() / 2.0).max(LEAST_ALLOWANCE);
+            record.waits = Waits { last: now, ..Waits::default() };
+        }
     }
 
-    /// A thread has waited for parts that it has had before. Returns whether to join their page.
-    pub fn on_part_wait(&mut self, page: Page, waited: Duration, now: JobTime) -> bool {
-        let Some(record) = self.records.get_mut(&page) else { return false };
-        let has_failed = |leak: &mut f64| record.waits.add(waited, *leak, now) >= 2 * TRIAL_COST;
-        record.allowance.take_if(has_failed).is_some()
+    /// For a page that this node has just split.
+    pub fn term(&self, page: Page) -> Duration {
+        FIRST_TERM * (1 << self.records.get(&page).map_or(0, |record| record.renewals))
+    }
+
+    /// A thread has waited for parts. Returns whether to join their page.
+    pub fn on_part_wait(
+        &mut self,
+        page: Page,
+        waited: Duration,
+        is_repeat: bool,
+        now: JobTime,
+    ) -> bool {
+        self.on_found_split(page, now);
+        let record = self.records.get_mut(&page).expect("it is there now");
+        if !is_repeat {
+            record.first_misses += 1;
+            return record.first_misses.is_multiple_of(MOST_FIRST_MISSES);
+        }
+        let limit = TRIAL_COST + TRIAL_LENGTH.mul_f64(record.allowance);
+        record.waits.add(waited, limit, record.allowance, now) >= limit
     }
 }
 
@@ -123,6 +183,6 @@ impl Record {
             true => (MOST_FAILURES.min(self.failures + 1), 0),
             false => (0, MOST_RENEWALS.min(self.renewals + 1)),
         };
-        (self.waits, self.allowance) = Default::default();
+        (self.waits, self.evidence, self.first_misses) = Default::default();
     }
 }

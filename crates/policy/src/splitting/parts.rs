@@ -9,7 +9,9 @@ use std::time::Duration;
 use tessellate_types::{Access, JobTime, PageSet};
 
 /// A part that is missed twice counts as moving for between one and two of these.
-const PERIOD: Duration = Duration::from_millis(20);
+const PERIOD: Duration = Duration::from_millis(200);
+/// A store asks for up to this many parts on either side, as being of the same record.
+const REACH: u32 = 8;
 
 /// What this node has done with one extent of parts since their page was split.
 #[derive(Clone, Copy, Default)]
@@ -19,8 +21,6 @@ pub struct PartUse {
     missed: [PageSet; 2],
     moving: [[PageSet; 2]; 2],
     period: u64,
-    /// Where the last run of first stores ended, and its length.
-    run: (u32, u32),
 }
 
 impl PartUse {
@@ -36,15 +36,17 @@ impl PartUse {
         self.missed[access as usize] |= parts;
         let want = match access {
             Access::Read => moving | (PageSet::ALL - self.seen),
-            Access::Write if again.is_empty() => self.run_on(parts),
-            Access::Write => moving,
+            Access::Write if again.is_empty() => neighbours(parts) - self.missed[access as usize],
+            Access::Write => moving & neighbours(parts),
         };
         (want, !again.is_empty())
     }
 
-    /// The parts not to give to a node that does not need them.
-    pub fn withheld(&mut self, now: JobTime) -> PageSet {
-        self.missed[Access::Write as usize] - self.moving(Access::Write, now)
+    /// The parts not to give to a node that would like them for `access`, and does not need them.
+    pub fn withheld(&mut self, access: Access, now: JobTime) -> PageSet {
+        let [read, written] = self.missed;
+        let used = if access == Access::Write { read | written } else { written };
+        used - self.moving(Access::Write, now)
     }
 
     fn moving(&mut self, access: Access, now: JobTime) -> PageSet {
@@ -55,12 +57,8 @@ impl PartUse {
         self.period = self.period.max(period);
         self.moving[0][access as usize] | self.moving[1][access as usize]
     }
+}
 
-    /// Stores that go up through the page ask for twice as much each time.
-    fn run_on(&mut self, parts: PageSet) -> PageSet {
-        let start = parts.slots().next().unwrap_or(0);
-        let length = if start == self.run.0 { 2 * self.run.1 } else { 0 }.max(parts.count());
-        self.run = (start + length, length);
-        PageSet::run(start..start + length)
-    }
+fn neighbours(parts: PageSet) -> PageSet {
+    parts.runs().map(|run| PageSet::run(run.start.saturating_sub(REACH)..run.end + REACH)).collect()
 }

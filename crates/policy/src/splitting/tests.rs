@@ -5,6 +5,10 @@ use super::*;
 const PAGE: Page = Page(7);
 const MS: Duration = Duration::from_millis(1);
 
+type Judge = fn(&mut Splitting, Duration, JobTime) -> bool;
+const FALSE: Judge = |policy, waited, now| policy.on_page_wait(PAGE, waited, Some(true), now);
+const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, true, now);
+
 struct Node {
     policy: Splitting,
     now: JobTime,
@@ -16,29 +20,25 @@ impl Node {
     }
 
     /// One thread waits this much in each millisecond. Returns how many it took to get a verdict.
-    fn wait(
-        &mut self,
-        judge: fn(&mut Splitting, Page, Duration, JobTime) -> bool,
-        waited: Duration,
-    ) -> Option<u32> {
+    fn wait(&mut self, judge: Judge, waited: Duration) -> Option<u32> {
         (1..900).find(|_| {
             self.now = self.now + MS;
-            judge(&mut self.policy, PAGE, waited, self.now)
+            judge(&mut self.policy, waited, self.now)
         })
     }
 
     /// Returns how long it fought first, and the term.
     fn fight_and_split(&mut self) -> (u32, Duration) {
-        let fought = self.wait(Splitting::on_page_wait, MS).expect("it should be split");
+        let fought = self.wait(FALSE, MS).expect("it should be split");
         self.policy.on_found_split(PAGE, self.now);
-        (fought, self.policy.begin_trial(PAGE, self.now))
+        (fought, self.policy.term(PAGE))
     }
 }
 
 #[test]
 fn a_page_that_costs_little_is_never_split() {
-    assert_eq!(Node::new().wait(Splitting::on_page_wait, MS / 25), None);
-    assert!(!Node::new().policy.on_page_wait(PAGE, 5000 * MS, JobTime(0) + 9000 * MS));
+    assert_eq!(Node::new().wait(FALSE, MS / 25), None);
+    assert!(!FALSE(&mut Node::new().policy, 5000 * MS, JobTime(0) + 9000 * MS));
 }
 
 #[test]
@@ -46,10 +46,10 @@ fn trials_of_a_truly_shared_page_become_ever_rarer() {
     let mut node = Node::new();
     let fights = [(); 4].map(|()| {
         let (fought, _) = node.fight_and_split();
-        assert!(node.wait(Splitting::on_part_wait, MS).is_some_and(|lasted| lasted < 40));
+        assert!(node.wait(PARTS, MS).is_some_and(|lasted| lasted < 60));
         fought
     });
-    assert_eq!(fights, [9, 17, 34, 68]);
+    assert_eq!(fights, [9, 34, 135, 539]);
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn a_page_that_is_better_split_gets_ever_longer_terms() {
     let mut node = Node::new();
     let terms = [(); 5].map(|()| {
         let (_, term) = node.fight_and_split();
-        assert_eq!(node.wait(Splitting::on_part_wait, MS / 3), None);
+        assert_eq!(node.wait(PARTS, MS / 3), None);
         term.as_secs()
     });
     assert_eq!(terms, [1, 2, 4, 8, 8]);
@@ -66,20 +66,41 @@ fn a_page_that_is_better_split_gets_ever_longer_terms() {
 #[test]
 fn parts_that_move_travel_together_and_a_private_one_stays() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
-    let [mutex, data, private] = [3, 9, 20].map(PageSet::single);
+    let [mutex, data, private] = [3, 9, 11].map(PageSet::single);
     for parts in [mutex, data, private, mutex, data] {
         used.on_miss(parts, Access::Write, now);
     }
     assert_eq!(used.on_miss(mutex, Access::Write, now), (mutex | data, true));
-    assert_eq!(used.withheld(now), private);
-    assert_eq!(used.withheld(now + 100 * MS), mutex | data | private);
+    assert_eq!(used.withheld(Access::Read, now), private);
+    assert_eq!(used.withheld(Access::Read, now + 1000 * MS), mutex | data | private);
 }
 
 #[test]
-fn first_uses_run_ahead() {
+fn first_uses_ask_for_more_and_readers_keep_what_they_missed() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
-    let mut store = |slot| used.on_miss(PageSet::single(slot), Access::Write, now).0.count();
-    assert_eq!([8, 9, 11, 15, 40].map(&mut store), [1, 2, 4, 8, 1]);
+    let store = used.on_miss(PageSet::single(3), Access::Write, now);
+    assert_eq!(store, (PageSet::run(0..12) - PageSet::single(3), false));
     used.on_installed(PageSet::run(0..60));
     assert_eq!(used.on_miss(PageSet::single(0), Access::Read, now).0, PageSet::run(60..64));
+    assert_eq!(used.withheld(Access::Write, now), PageSet(0b1001));
+}
+
+#[test]
+fn misses_for_a_word_that_changed_count_against_a_split() {
+    let mut node = Node::new();
+    let mixed: Judge = |policy, waited, now| {
+        policy.on_page_wait(PAGE, waited, Some(now.0 / 1_000_000 % 2 == 0), now)
+    };
+    assert_eq!(node.wait(mixed, MS), None);
+
+    assert_eq!(node.policy.is_unchanged(PAGE.addr(), [1; 8]), None);
+    node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
+    let verdicts = [[1; 8], [2; 8]].map(|bytes| node.policy.is_unchanged(PAGE.addr() + 8, bytes));
+    assert_eq!(verdicts, [Some(true), Some(false)]);
+}
+
+#[test]
+fn a_node_that_goes_through_the_whole_page_has_it_joined() {
+    let first: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, false, now);
+    assert_eq!(Node::new().wait(first, MS), Some(MOST_FIRST_MISSES));
 }

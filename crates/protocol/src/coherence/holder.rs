@@ -94,7 +94,7 @@ impl<C> ExtentState<C> {
         let in_use = pinned | self.asked();
         let kept = match optional.is_empty() {
             true => optional,
-            false => optional & (in_use | cx.host.withhold(cx.extent, optional)),
+            false => optional & (in_use | cx.host.withhold(cx.extent, optional, grant.goal)),
         };
         let pages = recall.pages - kept;
 

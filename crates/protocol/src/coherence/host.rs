@@ -46,9 +46,9 @@ pub trait Host {
     /// Saves these pages for the checkpoint that is being written. They are write-protected.
     fn preserve(&mut self, extent: Extent, pages: PageSet);
 
-    /// Policy: which of these pages, wanted but not needed elsewhere, this node would rather keep
+    /// Policy: which of these pages, wanted for `goal` but not needed, this node would rather keep
     /// as they are.
-    fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet;
+    fn withhold(&mut self, extent: Extent, wanted: PageSet, goal: Goal) -> PageSet;
     /// Policy: how much longer this node would rather keep these pages, which another node needs
     /// for `goal`. It is asked again then, until [`LONGEST_HOLD`](super::LONGEST_HOLD) is used up.
     fn hold(&mut self, extent: Extent, needed: PageSet, goal: Goal) -> Duration;

@@ -91,9 +91,11 @@ impl Faults {
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
         if let Some(span) = self.missing_parts(fault) {
+            // A load that a store to its page follows need not have one to its part follow it.
+            let instruction = Addr(registers.rip).in_parts();
             let in_parts = PageFault { addr: fault.addr.in_parts(), ..fault };
             let access = match region.mapping.prot.allows(Access::Write) {
-                true => self.prefetcher.foresee_store(Addr(registers.rip), in_parts),
+                true => self.prefetcher.foresee_store(instruction, in_parts),
                 false => fault.access,
             };
             if let Some(pins) = pin_parts(self, span, access, Patience::UntilWanted)? {
@@ -125,7 +127,7 @@ impl Faults {
             false => self.pinner.pin_filled(&[plan.need], patience)?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
-            splitter.on_page_wait(page, pins.waited, pins.are_fought);
+            splitter.on_page_wait(fault.addr, pins.waited, pins.are_fought);
         }
         if fault.access == Access::Write {
             self.undo.before_store(self.parts.memory, fault.addr.page(), region);

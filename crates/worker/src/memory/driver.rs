@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tessellate_protocol::coherence::{Action, Goal, Host, Message, NoRoom};
 use tessellate_trace::Work;
-use tessellate_types::{Access, Addr, Extent, Page, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, Page, PageSet, Span};
 
 use super::shard::Notes;
 use super::{Actions, Memory};
@@ -155,6 +155,11 @@ impl Host for Driver<'_> {
             window.split().revoke(&spans(extent, pages), None);
             return self.notes.shadows.remove_users(window.split(), page, pages.count());
         }
+        self.notes.splitting.on_leaving(extent, pages, |page| {
+            let mut bytes = vec![0; PAGE_SIZE as usize];
+            window.copy_out(page.addr(), &mut bytes);
+            bytes
+        });
         window.drop_many(&spans(extent, pages));
         self.memory.frames.vacate(pages.count());
     }
@@ -200,10 +205,12 @@ impl Host for Driver<'_> {
         saving(extent, pages, self.copy(extent, pages));
     }
 
-    fn withhold(&mut self, extent: Extent, wanted: PageSet) -> PageSet {
+    fn withhold(&mut self, extent: Extent, wanted: PageSet, goal: Goal) -> PageSet {
         if extent.is_parts() {
+            let access = if goal == Goal::Read { Access::Read } else { Access::Write };
             let used = self.notes.shadows.part_use(extent);
-            return used.map_or(PageSet::EMPTY, |it| wanted & it.withheld(self.memory.now()));
+            return used
+                .map_or(PageSet::EMPTY, |it| wanted & it.withheld(access, self.memory.now()));
         }
         self.notes.heat.entry(extent).or_default().withhold(wanted, self.memory.link.now())
             | wanted & self.notes.contention.hot_pages(extent)

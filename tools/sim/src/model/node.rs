@@ -280,7 +280,7 @@ impl Host for ModelHost<'_> {
         vec![(page.slot(), std::array::from_fn(word))]
     }
 
-    fn withhold(&mut self, _: Extent, wanted: PageSet) -> PageSet {
+    fn withhold(&mut self, _: Extent, wanted: PageSet, _: Goal) -> PageSet {
         wanted & self.driver.withhold()
     }
 
