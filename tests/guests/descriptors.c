@@ -49,10 +49,13 @@ static void closing_any_duplicate_releases_a_lock(void) {
     struct flock lock = {.l_type = F_WRLCK, .l_start = 3, .l_len = 4}, found = {.l_type = F_WRLCK};
     OK(fcntl(fd, F_SETLK, &lock));
     OK(system("true"));
+    OK(truncate("locked", 5));
+    int emptier = MUST(open("locked", O_RDONLY | O_TRUNC));
     OK(fcntl(other, F_OFD_GETLK, &found));
     CHECK(found.l_start == 3 && found.l_len == 4 && found.l_pid == getpid());
     OK(close(MUST(dup(fd))));
     OK(fcntl(other, F_OFD_SETLK, &lock));
+    OK(close(emptier));
 }
 
 static void copies_move_the_right_offsets(void) {

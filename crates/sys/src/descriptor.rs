@@ -76,3 +76,11 @@ pub fn set_thread_umask(mask: u32) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// It opens nothing, so it releases none of this process's `fcntl` locks.
+pub fn truncate_by_path(path: &str, len: u64) -> rustix::io::Result<()> {
+    let path = std::ffi::CString::new(path).map_err(|_| rustix::io::Errno::INVAL)?;
+    // SAFETY: the path is a C string that outlives the call.
+    let outcome = checked(unsafe { truncate(path.as_ptr(), len as off_t) });
+    outcome.map(drop).map_err(|it| rustix::io::Errno::from_io_error(&it).expect("the kernel's"))
+}

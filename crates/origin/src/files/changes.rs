@@ -12,7 +12,7 @@ use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
 use tessellate_types::PAGE_SIZE;
 
-use super::description::{Kind, reopen};
+use super::description::Kind;
 use super::guard::{Extent, Intent};
 use super::look::locate;
 use super::request::{DONE, Outcome, Request, Stop, done};
@@ -108,11 +108,10 @@ impl Request<'_> {
         match file.kind {
             Kind::Directory => return Err(Errno::EISDIR.into()),
             Kind::Regular(_) if flags.contains(OFlags::TRUNC) => {
-                let writer = match flags.intersects(OFlags::ACCMODE) {
-                    true => file.clone(),
-                    false => Description::new(reopen(&file, OFlags::WRONLY)?)?,
+                match flags.intersects(OFlags::ACCMODE) {
+                    true => self.files.truncate(&file, 0)?,
+                    false => self.files.truncate_unopened(&file, 0)?,
                 };
-                self.files.truncate(&writer, 0)?;
             }
             _ => {}
         }
@@ -203,12 +202,13 @@ impl Request<'_> {
             let old_len = place.len()?;
             Ok(len.min(old_len)..old_len.next_multiple_of(PAGE_SIZE))
         })?;
-        let writer = match (subject, place.kind) {
-            (Subject::Open(_), _) => name.from,
+        match (subject, place.kind) {
+            (Subject::Open(_), _) => self.files.truncate(&name.from, len)?,
+            (_, Kind::Regular(_)) => self.files.truncate_unopened(&place, len)?,
+            (_, Kind::Directory) => return Err(Errno::EISDIR.into()),
             (_, Kind::Device | Kind::Stream) => return Err(Errno::EINVAL.into()),
-            _ => Description::new(reopen(place, OFlags::WRONLY)?)?,
         };
-        self.files.truncate(&writer, len).map(|_| DONE)
+        Ok(DONE)
     }
 
     /// A name in a directory, not what it leads to.

@@ -6,10 +6,11 @@ use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::Arc;
 
-use rustix::fs::{self, AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{self, Access, AtFlags, FileType, Mode, OFlags};
 use tessellate_linux::Errno;
+use tessellate_sys::descriptor::truncate_by_path;
 
-use super::description::Kind;
+use super::description::{Kind, magic_link, reopen};
 use super::look::locate;
 use super::request::Outcome;
 use super::resolve::Name;
@@ -111,6 +112,15 @@ impl Files {
 
     /// `None` if what is written through this descriptor is not rolled back.
     pub fn ready_to_write<'a>(&self, file: &'a Description) -> Result<Option<&'a Held>, Errno> {
+        let is_read_only = |flags: OFlags| !flags.intersects(OFlags::ACCMODE);
+        self.track_writes(file, || !fs::fcntl_getfl(file).is_ok_and(is_read_only))
+    }
+
+    fn track_writes<'a>(
+        &self,
+        file: &'a Description,
+        can_write: impl FnOnce() -> bool,
+    ) -> Result<Option<&'a Held>, Errno> {
         let (Some(Rollback { host, tracker }), Kind::Regular(inode)) = (&self.rollback, file.kind)
         else {
             return Ok(None);
@@ -120,8 +130,8 @@ impl Files {
             Some(Some(known)) if known.state.lock().is_writable => return Ok(Some(known)),
             _ => {}
         }
-        let is_read_only = fs::fcntl_getfl(file).is_ok_and(|it| !it.intersects(OFlags::ACCMODE));
-        let tracked = match is_read_only || host.given.passed(inode).is_some() {
+        let can_write = file.tracked.get().is_some() || can_write();
+        let tracked = match !can_write || host.given.passed(inode).is_some() {
             true => None,
             false => tracker.or_halt(|| tracker.will_write(file))?,
         };
@@ -157,6 +167,18 @@ impl Files {
     pub fn truncate(&self, file: &Description, len: u64) -> Outcome<u64> {
         let extent = || Ok(Extent::Bytes(len..EVERYTHING.end));
         self.on_content(file, extent, || fs::ftruncate(file, len).map(|()| 0))
+    }
+
+    /// For a file that need not be open for writing. To open it so and close it again would
+    /// release the guest's `fcntl` locks.
+    pub fn truncate_unopened(&self, file: &Description, len: u64) -> Outcome<u64> {
+        let place = Description::new(reopen(file, OFlags::PATH)?)?;
+        let path = magic_link(&place);
+        // A file that the guest may not write must not be taken for one that it wrote.
+        fs::accessat(fs::CWD, &path, Access::WRITE_OK, AtFlags::EACCESS)?;
+        self.track_writes(&place, || true)?;
+        let extent = || Ok(Extent::Bytes(len..EVERYTHING.end));
+        self.on_content(&place, extent, || truncate_by_path(&path, len).map(|()| 0))
     }
 
     /// Lets `change` alter names, which it must reach by the paths that it is given.
