@@ -80,5 +80,19 @@ one more case: a standby with a directory of its own, and no checkpoint yet, ran
 We timed `tessellate checkpoint` on an idle job of 512 MiB on two local nodes, on half of a shared host. The medians of 20 were 75, 68 and
 67 ms before, and 75, 103 and 61 ms with the witnesses and [the check for damage](latent-damage.md), run in turn. The cost is lost in the noise.
 
-Two cases remain. A directory that lacks only its last 2 s is not noticed. Nor is one that holds the stores as well, which is the
-default under Slurm: everything that could bear witness is then equally old. The simulator does not model old directories.
+## When the stores are in the directory too
+
+That is the default under Slurm and ssh, so the witnesses were missing just where most jobs run. A test that puts such a directory
+back found that `resume` went on from it without a word. We reasoned about these options, and built the last.
+
+| Option | |
+|---|---|
+| Compare the files in the checkpoint with the time of the record | The files that go wrong are those that the checkpoint does not know |
+| Halt when the job first changes a file that was last changed while no known launcher ran | It needs no witness. But it misses a file that is only read, looked for or deleted, it trusts a file server's clock, and it halts a sound job days later because somebody touched a log |
+| Keep a mark beside the job's files | It would share their fate, which is what we want. But programs list and remove their own directories, and extended attributes are missing on most NFS mounts |
+| **Keep the revision in the user's state directory** | The same counter and the same rule as for a store, so it cannot halt a sound job |
+
+The file is kept after the job ends, because a directory that comes back then would run the last part of the program again.
+
+Some cases remain. A directory that lacks only its last 2 s is not noticed. Nor is one that comes back together with the state
+directory, while the job's files stay new: nothing that we wrote is then newer than it. The simulator does not model old directories.

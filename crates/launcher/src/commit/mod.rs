@@ -7,6 +7,7 @@ mod opening;
 mod roll_call;
 mod salvage;
 mod scribe;
+mod state_file;
 mod witness;
 
 pub use bulk::Stored;

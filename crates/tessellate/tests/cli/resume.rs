@@ -250,6 +250,30 @@ fn a_directory_from_an_old_disk_is_not_gone_on_from() {
 }
 
 #[test]
+fn nor_is_one_that_holds_the_stores_too() {
+    for (before, after) in [(0, 0), (1, 1)] {
+        let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
+        let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
+        (0..before).for_each(|_| bank.order("checkpoint"));
+        Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+        (0..after).for_each(|_| bank.order("checkpoint"));
+        if after == 0 {
+            sleep(Duration::from_secs(5));
+        }
+        bank.kill_launcher();
+        fs::rename(&bank.job_dir, &newer).unwrap();
+        fs::rename(&backup, &bank.job_dir).unwrap();
+        for _ in 0..2 {
+            bank.launcher = bank.start_resuming("");
+            bank.assert_halts("older than the job's last run");
+        }
+        fs::remove_dir_all(&bank.job_dir).and_then(|()| fs::rename(&newer, &bank.job_dir)).unwrap();
+        bank.resume(&format!("--output-received {}", bank.received()));
+        bank.close();
+    }
+}
+
+#[test]
 fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
     if EtcdCluster::is_missing() {
         return;
