@@ -117,8 +117,10 @@ pub fn memory_operand(instruction: &Instruction) -> MemoryOperand {
     )
 }
 
+/// AMD obeys an operand-size prefix on a branch, and Intel ignores it. Read as AMD does, such a
+/// branch is [`Form::Native`], so either CPU decides for itself.
 pub fn decoder(code: &[u8], rip: u64) -> Decoder<'_> {
-    Decoder::with_ip(64, code, rip, DecoderOptions::NONE)
+    Decoder::with_ip(64, code, rip, DecoderOptions::AMD)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,6 +9,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tessellate_types::{Addr, PAGE_SIZE, Registers, Span, VectorState};
 
+use crate::cpu::host;
+
 pub const DATA_LEN: u64 = 3 * PAGE_SIZE;
 /// Each has code in its first page, and data in three that follow a gap and cross a granule's edge.
 /// One can be reached by a 32-bit address.
@@ -36,7 +38,7 @@ impl Case {
         let (mut bytes, instruction) = loop {
             let mut bytes = draw_bytes(rng);
             aim_displacement(&mut bytes, rip, pointer(rng, data));
-            let instruction = Decoder::with_ip(64, &bytes, rip, DecoderOptions::NONE).decode();
+            let instruction = decoder(&bytes, rip).decode();
             if is_fit(&instruction) {
                 break (bytes, instruction);
             }
@@ -119,6 +121,13 @@ fn pointer(rng: &mut StdRng, data: Span) -> u64 {
     data.start.0 + (offset & !*[0, 0, 7, 63].choose(rng).unwrap())
 }
 
+/// Reads as this CPU does. With an operand-size prefix, a branch's length depends on the vendor.
+fn decoder(bytes: &[u8], rip: u64) -> Decoder<'_> {
+    let is_intel = host::cpuid(0, 0)[1].to_le_bytes() == *b"Genu";
+    let options = if is_intel { DecoderOptions::NONE } else { DecoderOptions::AMD };
+    Decoder::with_ip(64, bytes, rip, options)
+}
+
 fn draw_bytes(rng: &mut StdRng) -> Vec<u8> {
     let mut bytes = Vec::new();
     while rng.random_ratio(1, 3) {
@@ -146,7 +155,7 @@ fn draw_bytes(rng: &mut StdRng) -> Vec<u8> {
 
 /// Points an operand at `to`, if it has no base register that could do that.
 fn aim_displacement(bytes: &mut [u8], rip: u64, to: u64) {
-    let mut decoder = Decoder::with_ip(64, bytes, rip, DecoderOptions::NONE);
+    let mut decoder = decoder(bytes, rip);
     let instruction = decoder.decode();
     let offsets = decoder.get_constant_offsets(&instruction);
     if !instruction.memory_base().is_gpr() {
