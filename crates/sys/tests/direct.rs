@@ -5,7 +5,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{fs, thread};
 
-use tessellate_sys::{Deadline, Trap, Vcpu, uptime, vdso};
+use tessellate_sys::{Deadline, Trap, Vcpu, interrupt, uptime, vdso};
 use tessellate_types::{CpuModel, Registers};
 
 /// A guest that makes direct calls for ever, and counts their returns in `r8`.
@@ -21,9 +21,13 @@ fn caller() -> (Vcpu, Registers) {
 
 /// A signal leaves kicks blocked, and a direct call does not.
 fn came_directly() -> bool {
+    !is_blocked(libc::SIGURG)
+}
+
+fn is_blocked(signal: i32) -> bool {
     let status = fs::read_to_string("/proc/thread-self/status").unwrap();
     let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:\t")).unwrap();
-    u64::from_str_radix(mask, 16).unwrap() & 1 << (libc::SIGURG - 1) == 0
+    u64::from_str_radix(mask, 16).unwrap() & 1 << (signal - 1) != 0
 }
 
 #[test]
@@ -92,4 +96,15 @@ fn every_deadline_stops_a_guest_that_keeps_calling() {
             assert!(uptime() < end + PATIENCE, "deadline {round} was lost");
         }
     }
+}
+
+/// The last guest's thread went to sleep in a call, and so stopped taking interrupts.
+#[test]
+fn the_next_guest_takes_interrupts_again() {
+    let (mut vcpu, mut registers) = caller();
+    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+    interrupt::accept(false);
+    vcpu.start_afresh();
+    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+    assert!(!is_blocked(libc::SIGIO));
 }

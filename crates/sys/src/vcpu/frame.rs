@@ -116,6 +116,15 @@ impl Frame {
         unsafe { (&raw mut (*self.switch.as_ptr()).way_out).replace(plain) != plain }
     }
 
+    /// Has the guest entered through the kernel next, which sets its signal mask. Returns whether a
+    /// kick is owed.
+    pub fn end_direct_call(&mut self) -> bool {
+        std::mem::take(&mut self.is_open_to_kicks) && {
+            signals::replace_mask(signals::runtime_mask());
+            self.take_owed_kick()
+        }
+    }
+
     /// Without the kernel, only what an ordinary call leaves behind can be put back.
     fn can_go_back(&self, registers: &Registers) -> bool {
         let flags = self.context().gregs[libc::REG_EFL as usize] as u64;
@@ -146,11 +155,8 @@ impl Frame {
     pub fn run(&mut self, registers: &mut Registers) -> Arrival {
         assert!(self.accepts(registers));
         let goes_back = self.can_go_back(registers);
-        if std::mem::take(&mut self.is_open_to_kicks) && !goes_back {
-            signals::replace_mask(signals::runtime_mask());
-            if self.take_owed_kick() {
-                return Arrival::OwedKick;
-            }
+        if !goes_back && self.end_direct_call() {
+            return Arrival::OwedKick;
         }
         if registers.gs_base != self.gs_base {
             self.set_gs_base(registers.gs_base);

@@ -106,6 +106,8 @@ impl Vcpu {
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
         self.pace = Pace::default();
+        // Or it would run with whatever the last guest's thread had blocked.
+        self.frame.end_direct_call();
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.
