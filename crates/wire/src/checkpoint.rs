@@ -4,6 +4,7 @@
 //!
 //! | Step | Answer | Once all have answered |
 //! |---|---|---|
+//! | `Begin` | `Begun` | nothing from here to `Resume` has to wait for a disk |
 //! | `Stop` | `Stopped` | no thread runs, though some may be on their way to another node |
 //! | `Settle` | `Settled` | every thread has arrived, and every page has exactly one owner |
 //! | `Cut` | `Cut` | the moment is fixed |
@@ -24,7 +25,8 @@ use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorS
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    Stop(Checkpoint),
+    Begin(Checkpoint),
+    Stop,
     /// How many threads all nodes together said that they have sent to this one.
     Settle {
         arrivals: u64,
@@ -46,6 +48,7 @@ pub enum Step {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Progress {
+    Begun,
     /// How many threads this node has sent to each node in this epoch, itself included. On the way
     /// up the tree these are added into one, which leaves the others empty.
     Stopped {

@@ -2,13 +2,13 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::thread::sleep;
+use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
 use crate::live::{DAEMON, LiveJob, WORKER, signal};
-use crate::support::is_alive;
+use crate::support::{is_alive, tessellate};
 
 #[test]
 fn a_killed_worker_halts_the_job() {
@@ -46,6 +46,24 @@ fn a_short_pause_only_stalls_the_job() {
         sleep(Duration::from_secs(5));
         paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
     }
+    job.assert_finishes();
+}
+
+/// A daemon that is paused without its worker is as silent as one whose disk is stuck.
+#[test]
+fn threads_run_on_while_a_checkpoint_waits_for_a_store() {
+    let mut job = LiveJob::start(&["--nodes", "3", "--checkpoint-every", "1000h"]);
+    signal(job.pids[1][DAEMON], Signal::STOP);
+    let job_dir = job.job_dir.clone();
+    let checkpoint = spawn(move || tessellate(["checkpoint", &job_dir]));
+    sleep(Duration::from_secs(1));
+    let asked = Instant::now();
+    signal(job.launcher.0.id(), Signal::USR1);
+    job.await_output("ready\nUSR1\n");
+    // A store is given up after 10 s.
+    assert!(asked.elapsed() < Duration::from_secs(6));
+    signal(job.pids[1][DAEMON], Signal::CONT);
+    assert!(checkpoint.join().unwrap().succeeded());
     job.assert_finishes();
 }
 

@@ -1,5 +1,6 @@
 //! This node's part in saving and restoring the job: see [`tessellate_wire::Step`].
 
+mod backlog;
 mod index;
 mod load;
 mod save;
@@ -53,7 +54,7 @@ pub fn serve(parts: &'static Parts, store: Home, steps: Receiver<Step>) {
 struct Checkpointer {
     parts: &'static Parts,
     store: Home,
-    /// From `Stop` until `Cut`.
+    /// From `Begin` until `Cut`.
     round: Option<(Checkpoint, Result<Writer, String>)>,
     /// From `Shares` until `Load`.
     shares: Vec<Share>,
@@ -65,11 +66,12 @@ impl Checkpointer {
     fn take(&mut self, step: Step) {
         let Parts { link, relay, memory, splitter, mappings, threads, hosts, .. } = self.parts;
         match step {
-            Step::Stop(checkpoint) => {
+            Step::Begin(checkpoint) => {
                 let writer = self.store.writer(checkpoint).map_err(|error| error.to_string());
                 self.round = Some((checkpoint, writer));
-                report(relay, Progress::Stopped { sent: threads.stop_all() });
+                report(relay, Progress::Begun);
             }
+            Step::Stop => report(relay, Progress::Stopped { sent: threads.stop_all() }),
             Step::Settle { arrivals } => {
                 threads.await_arrivals(arrivals);
                 memory.refuse_offers(true);

@@ -1,4 +1,6 @@
 use std::sync::OnceLock;
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_net::{Packing, pack};
@@ -7,6 +9,7 @@ use tessellate_store::Writer;
 use tessellate_types::{Extent, PAGE_SIZE, PageSet};
 use tessellate_wire::SavedPages;
 
+use super::backlog::Backlog;
 use super::in_parallel;
 use super::index::{Chunk, Index};
 use crate::link::Link;
@@ -15,21 +18,24 @@ use crate::messages::Content;
 
 /// Saving takes one core in this many from the guest.
 const CORES_PER_SAVER: usize = 4;
-/// Copies that wait for a saver: 16 MiB at most.
+/// Copies that wait for a writer: 16 MiB at most.
 const MOST_WAITING: usize = 64;
+/// A disk that takes no copy for this long is stuck. It is well short of the silence that loses a
+/// node, since whoever waits for it may be handling messages.
+const DISK_PATIENCE: Duration = Duration::from_secs(4);
 /// A smaller part takes neither the link nor the disk for long enough to be worth packing.
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
 
 /// A cut on its way to disk.
 ///
-/// Pages are copied under their shard's lock, and a few copies may wait to be written outside it.
-/// Beyond that, whoever forces a copy writes it, so however fast the guest stores, copies never
-/// pile up outside the node's budget.
+/// Pages are copied under their shard's lock, and written by threads that take no such lock. Whoever
+/// forces a copy waits for room, so however fast the guest stores, copies never pile up outside the
+/// node's budget. If the disk is stuck, the checkpoint is given up and the guest goes on.
 pub struct Saving {
     writer: Writer,
     /// Known once the cut is made.
     packs: OnceLock<bool>,
-    waiting: Mutex<Vec<Copied>>,
+    waiting: Backlog<Copied>,
     /// The first error spoils the checkpoint, but never disturbs the job.
     chunks: Mutex<Result<Vec<(Extent, Chunk)>, String>>,
 }
@@ -42,21 +48,14 @@ struct Copied {
 
 impl Saving {
     pub(super) fn new(writer: Writer) -> Saving {
-        let (packs, waiting) = Default::default();
+        let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING, DISK_PATIENCE));
         Saving { writer, packs, waiting, chunks: Mutex::new(Ok(Vec::new())) }
     }
 
     pub fn add(&self, extent: Extent, pages: PageSet, content: Content) {
-        let (copied, mut waiting) = (Copied { extent, pages, content }, self.waiting.lock());
-        if waiting.len() < MOST_WAITING {
-            return waiting.push(copied);
+        if self.waiting.push(Copied { extent, pages, content }).is_err() {
+            *self.chunks.lock() = Err("a node's disk is stuck".into());
         }
-        drop(waiting);
-        self.write(copied);
-    }
-
-    fn write_waiting(&self) {
-        std::iter::from_fn(|| self.waiting.lock().pop()).for_each(|copied| self.write(copied));
     }
 
     fn write(&self, Copied { extent, pages, content }: Copied) {
@@ -90,13 +89,22 @@ impl Saving {
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
         self.packs.get_or_init(|| is_large);
 
-        // Each extent is last copied before its own turn here ends, so none is left waiting.
-        in_parallel(link.cores.allowed().len().div_ceil(CORES_PER_SAVER), &changed, |snapshot| {
-            let extent = snapshot.extent;
-            memory.step(extent, |shard, host| shard.preserve(host, extent));
-            self.write_waiting();
-            self.writer.pace();
-            Ok(())
+        let savers = link.cores.allowed().len().div_ceil(CORES_PER_SAVER);
+        thread::scope(|scope| {
+            // Savers keep half of them busy, and the rest are for copies that the guest forces.
+            for _ in 0..2 * savers {
+                scope.spawn(|| self.waiting.serve(|copied| self.write(copied)));
+            }
+            let saved = in_parallel(savers, &changed, |snapshot| {
+                let extent = snapshot.extent;
+                self.waiting.await_fewer_than(savers);
+                memory.step(extent, |shard, host| shard.preserve(host, extent));
+                self.writer.pace();
+                Ok(())
+            });
+            // Each extent was last copied before its own turn ended, so no more can come.
+            self.waiting.close();
+            saved
         })
     }
 

@@ -1,4 +1,4 @@
-//! One checkpoint: stop, settle, cut, save and commit.
+//! One checkpoint: begin, stop, settle, cut, save and commit.
 
 use std::time::Instant;
 
@@ -34,6 +34,8 @@ impl Rounds {
         self.attempt.0 += 1;
         let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
         let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
+        self.tell_all(Step::Begin(self.attempt));
+        self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         let started = Instant::now();
         let snapshot = self.cut(&replicas);
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
@@ -49,7 +51,7 @@ impl Rounds {
     }
 
     fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
-        self.tell_all(Step::Stop(self.attempt));
+        self.tell_all(Step::Stop);
         let sent = self.gather(|progress| match progress {
             Progress::Stopped { sent } => Some(sent),
             _ => None,
