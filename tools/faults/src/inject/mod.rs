@@ -81,6 +81,7 @@ fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     let mut options = vec![format!("--checkpoint-every={}ms", plan.checkpoint_every_ms)];
     options.extend(plan.migrates.then(|| "--migrate-every=20ms".into()));
     options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
+    options.extend(plan.splits_at_random().then(|| "--split-at-random".into()));
     options.extend(plan.tree.options().iter().map(|&option| option.into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));
     options
@@ -127,6 +128,9 @@ impl Trial {
     fn suffer(&mut self, blow: Blow) -> Result<bool> {
         if blow.fault == Fault::OldDirectory {
             self.back_up_directory()?;
+        }
+        if let Some((machine, Fault::OldDisk)) = self.plan.stale_machine(blow.fault) {
+            self.cluster.machines[machine].disk.back_up()?;
         }
         if blow.moment != Moment::BeforeFirstCheckpoint && !self.settle() {
             return Ok(false);

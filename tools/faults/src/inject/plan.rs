@@ -135,6 +135,21 @@ impl Plan {
             && !self.needs_old_pages()
     }
 
+    /// Then pages are split, and threads run in translated code, when a cut or a fault comes.
+    pub fn splits_at_random(&self) -> bool {
+        // Moved all the time through split pages, Python takes two minutes to start.
+        let is_too_slow = self.workload == Workload::Sqlite && self.migrates;
+        self.workload.is_ledger() && self.seed.is_multiple_of(3) && !is_too_slow
+    }
+
+    /// A machine that is also back with an old or empty disk, just when its store is asked what it
+    /// knows. After those faults alone, the job has gone on without it by then.
+    pub fn stale_machine(&self, fault: Fault) -> Option<(usize, Fault)> {
+        let disk = [Some(OldDisk), Some(EmptyDisk), None][(self.seed / 3 % 3) as usize]?;
+        matches!(fault, Blackout | LoseRecord)
+            .then(|| ((self.seed / 9) as usize % self.nodes, disk))
+    }
+
     /// Damage can lie hidden only in what no checkpoint saves again.
     pub fn needs_old_pages(&self) -> bool {
         self.workload.is_ledger() && self.blows.iter().any(|blow| blow.fault == DamageThenLoss)

@@ -69,7 +69,16 @@ impl Trial {
                 self.job.must_commit("a checkpoint after the damage");
             }
             ClockJump => victim.set_clock(self.rng.random_range(-YEAR_S..YEAR_S))?,
-            KillLauncher | Rerun | LoseRecord => self.signal_launcher(launcher_pid, Signal::KILL),
+            KillLauncher | Rerun => self.signal_launcher(launcher_pid, Signal::KILL),
+            LoseRecord => {
+                self.signal_launcher(launcher_pid, Signal::KILL);
+                self.job.await_end();
+                if let Some((machine, disk)) = self.plan.stale_machine(fault) {
+                    self.cluster.machines[machine].kill();
+                    self.swap_disk(machine, disk)?;
+                    self.cluster.boot(machine)?;
+                }
+            }
             OldDirectory => {
                 self.signal_launcher(launcher_pid, Signal::KILL);
                 self.job.await_end();
@@ -139,10 +148,18 @@ impl Trial {
         self.cluster.network()?.reset_connections(machine)
     }
 
-    fn restore_power(&mut self, machine: usize) -> Result<()> {
+    fn restore_power(&mut self, machine: usize, fault: Fault) -> Result<()> {
         self.cluster.machines[machine].disk.regain_power()?;
+        if let Some((_, disk)) = self.plan.stale_machine(fault).filter(|it| it.0 == machine) {
+            self.swap_disk(machine, disk)?;
+        }
         self.cluster.network()?.mend(machine)?;
         self.cluster.boot(machine)
+    }
+
+    fn swap_disk(&self, machine: usize, fault: Fault) -> Result<()> {
+        let disk = &self.cluster.machines[machine].disk;
+        if fault == OldDisk { disk.restore_backup() } else { disk.erase() }
     }
 
     /// Kills a worker too, so that the checkpoint is needed.
@@ -175,10 +192,9 @@ impl Trial {
     pub(super) fn heal(&mut self, Wound { fault, machine, launcher_pid }: Wound) -> Result<()> {
         let victim = &self.cluster.machines[machine];
         match fault {
-            PowerLoss => self.restore_power(machine)?,
-            Blackout => (0..self.plan.nodes).try_for_each(|it| self.restore_power(it))?,
-            OldDisk => victim.disk.restore_backup()?,
-            EmptyDisk => victim.disk.erase()?,
+            PowerLoss => self.restore_power(machine, fault)?,
+            Blackout => (0..self.plan.nodes).try_for_each(|it| self.restore_power(it, fault))?,
+            OldDisk | EmptyDisk => self.swap_disk(machine, fault)?,
             ShortPause | LongPause => victim.wake(),
             FullDisk => victim.disk.make_room()?,
             SlowDisk => victim.disk.thaw()?,
