@@ -77,7 +77,7 @@ struct Saving {
     handle: Option<(OwnedFd, Arc<()>)>,
     /// Blocks that are still in the file as they were at the cut.
     in_place: RangeSet<u64>,
-    /// Where the others are in the spool.
+    /// Where the others are in the spool, unless they were holes.
     copied: BTreeMap<u64, u64>,
     spool: Arc<Spool>,
     failure: Option<String>,
@@ -129,11 +129,13 @@ impl Saving {
     fn copy_aside(&mut self, reader: &mut Reader, file: impl AsFd, blocks: Range<u64>) {
         let copy = |file: &File| {
             for run in self.in_place.overlapping(&blocks) {
-                for index in run.start.max(blocks.start)..run.end.min(blocks.end) {
+                let mut index = skip_holes(file, run.start.max(blocks.start));
+                while index < run.end.min(blocks.end) {
                     let bytes = read_block(file, index, self.len)?;
                     let at = self.spool.len.fetch_add(bytes.len() as u64, Relaxed);
                     self.spool.file.write_all_at(&bytes, at)?;
                     self.copied.insert(index, at);
+                    index = skip_holes(file, index + 1);
                 }
             }
             Ok(())
@@ -146,6 +148,15 @@ impl Saving {
         }
         self.in_place.remove(blocks);
     }
+}
+
+/// The first block from `index` on that may hold data.
+fn skip_holes(file: &File, index: u64) -> u64 {
+    let data = match seek(file, SeekFrom::Data(index * BLOCK)) {
+        Err(rustix::io::Errno::NXIO) => file.metadata().map_or(0, |it| it.len()),
+        found => found.unwrap_or(0),
+    };
+    index.max(data / BLOCK)
 }
 
 fn read_block(file: &File, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
@@ -367,11 +378,14 @@ impl Tracked {
             saving.spool.file.read_exact_at(&mut bytes, at)?;
             return Ok(bytes);
         }
+        if !saving.in_place.contains(&index) {
+            return Ok(Vec::new());
+        }
         saving.in_place.remove(index..index + 1);
         let (handle, _) = saving.handle.as_ref().expect("it was opened for saving");
-        Ok(reader.with(handle, |file| match seek(file, SeekFrom::Data(index * BLOCK)) {
-            Ok(data) if data / BLOCK > index => Ok(Vec::new()),
-            _ => read_block(file, index, saving.len),
+        Ok(reader.with(handle, |file| match skip_holes(file, index) > index {
+            true => Ok(Vec::new()),
+            false => read_block(file, index, saving.len),
         })?)
     }
 }

@@ -225,3 +225,37 @@ fn a_one_shot_watch_that_has_fired_stays_quiet_until_it_is_armed() {
     control(&job, libc::EPOLL_CTL_DEL).unwrap();
     assert_eq!(control(&job, libc::EPOLL_CTL_MOD), Err(Errno(libc::ENOENT)));
 }
+
+/// With so many deleted files open, some are copied during the cut, while all threads stand still.
+#[test]
+fn a_cut_copies_no_holes() {
+    const FAR: u64 = 32 << 20;
+    let bytes_written = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    };
+    let mut job = Job::start(Vec::new());
+    let put_at = |job: &Job, fd, offset| {
+        let (at, bytes) = (Position::At(offset), b"x".to_vec().into());
+        job.number(FileCall::Write { fd, at, bytes, total: 1 }).unwrap();
+    };
+    let files = Vec::from_iter((0..70).map(|_| {
+        let fd = job.make("sparse", b"");
+        put_at(&job, fd, FAR);
+        job.remove("sparse").unwrap();
+        fd
+    }));
+    let before = bytes_written();
+    let cut = job.origin.cut().unwrap();
+    assert!(bytes_written() - before < FAR);
+
+    files.iter().for_each(|&fd| put_at(&job, fd, FAR / 2));
+    job.store.started += 1;
+    let image = cut.save(&mut job.store).unwrap();
+    job.record(&image);
+    job.resume(Vec::new()).unwrap();
+    for fd in files {
+        let byte_at = |offset| job.bytes(FileCall::Read { fd, at: Position::At(offset), len: 1 });
+        assert_eq!([byte_at(FAR / 2), byte_at(FAR)], [b"\0", b"x"]);
+    }
+}
