@@ -116,7 +116,7 @@ impl Model for Search {
             state.cluster.lend_rights();
         }
         let mut starts = scenario.plan.first_events().map(Memo::new);
-        let plain = Scenario { want: PageSet::EMPTY, ..scenario.clone() };
+        let plain = Scenario { want: PageSet::EMPTY, holds: false, ..scenario.clone() };
         let mut parked = Vec::new();
         let preparations = scenario.preparations.iter().map(|it| Memo::new(Event::Disturb(*it)));
         for start in starts.by_ref().take(scenario.setting_up).chain(preparations) {

@@ -64,6 +64,11 @@ pub fn all() -> Vec<Scenario> {
             .thread(0, [wake(P, 1)])
             .thread(1, [Change(Exposed(P.page().span())), Swap(P, 0), timed_wait(P, 0)])
             .reaching([PartsDiscarded, Woken]),
+        // The same, but the part has moved, so that the wake can be overtaken on its way there.
+        in_parts("slow-wake-across-a-discard", 2)
+            .thread(0, [wake(P, 1)])
+            .thread(1, [Swap(P, 0), Change(Exposed(P.page().span())), Swap(P, 0), timed_wait(P, 0)])
+            .reaching([PartsDiscarded, Woken]),
         in_parts("cut-of-a-split-page", 2)
             .rounds([Fate::Committed])
             .disturbed(prefetch(1, Goal::Adopt))
