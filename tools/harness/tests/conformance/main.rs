@@ -13,6 +13,18 @@ use guest::Guest;
 
 /// One test is up to four nodes with several busy threads.
 const CORES_PER_TEST: usize = 4;
+/// They look at their own registers, stacks or code. `TESSELLATE_TRANSLATE=checked` does this to all.
+const MIGHT_NOTICE_TRANSLATION: [&str; 9] = [
+    "cancel",
+    "direct_calls",
+    "discard_code",
+    "dlopen",
+    "exceptions",
+    "jit",
+    "registers",
+    "signal_",
+    "straddle",
+];
 
 fn main() -> Result<()> {
     let mut trials = cluster::trials();
@@ -24,6 +36,12 @@ fn main() -> Result<()> {
             let guest = guest.clone();
             let name = format!("{}::{}", mode.name(), guest.name);
             add(trial(name, move || agrees_with_linux(&guest, mode)));
+        }
+        if MIGHT_NOTICE_TRANSLATION.iter().any(|name| guest.name.starts_with(name)) {
+            let guest = guest.clone();
+            add(trial(format!("translated::{}", guest.name), move || {
+                agrees_when_translated(&guest)
+            }));
         }
         add(trial(format!("recovery::{}", guest.name), move || survives(&guest)));
     }
@@ -49,6 +67,12 @@ fn agrees_with_linux(guest: &Guest, mode: Mode) -> Result<()> {
     let native = on_linux(guest)?;
     let actual = guest.run()?.under_tessellate(mode.options(&guest.memory)).finish()?;
     compare(guest, &actual, &native)
+}
+
+fn agrees_when_translated(guest: &Guest) -> Result<()> {
+    let options = [Mode::Churn.options(&guest.memory), vec!["--split-at-random"]].concat();
+    let run = guest.run()?.env("TESSELLATE_TRANSLATE", "checked").under_tessellate(options);
+    compare(guest, &run.finish()?, &on_linux(guest)?)
 }
 
 /// Going back past the start of a child process halts the job. Nothing else may.
