@@ -58,9 +58,11 @@ impl Form {
 }
 
 /// It uses GS, which is ours, or changes a segment, or could turn on single steps or alignment checks.
+/// Or its address is relative to `eip`, and so wraps as no other would.
 fn needs_native_code(instruction: &Instruction) -> bool {
     use Mnemonic::*;
     instruction.segment_prefix() == Register::GS
+        || instruction.memory_base() == Register::EIP
         || instruction.op0_register().is_segment_register()
         || matches!(instruction.mnemonic(), Popf | Popfq | Wrfsbase | Wrgsbase | Lfs | Lgs | Lss)
 }

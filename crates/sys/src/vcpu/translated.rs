@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
-use tessellate_types::{Addr, Registers};
+use tessellate_types::{Addr, Exception, Registers, WINDOW};
 
 use super::frame::Arrival;
 use super::{
@@ -76,21 +76,31 @@ impl Vcpu {
                     next = Next::Enter(entrance);
                     continue;
                 }
-                // For a wild address, the CPU's answer depends on which register held it.
-                Stay::Trap(ours @ Trap::Exception(it))
-                    if it.trap_number == GENERAL_PROTECTION_VECTOR =>
-                {
-                    match self.step_natively(window, registers) {
-                        Trap::Fault(_) => ours,
-                        Trap::Stepped => Trap::Kicked,
-                        trap => trap,
-                    }
+                Stay::Trap(Trap::Exception(it)) if it.trap_number == GENERAL_PROTECTION_VECTOR => {
+                    self.raise_natively(window, registers, it)
                 }
                 Stay::Trap(trap) => trap,
                 Stay::Refused if watcher.is_some() => self.step_natively(window, registers),
                 Stay::Refused => self.run(registers),
             };
             next = self.use_parts(window, registers, trap);
+        }
+    }
+
+    /// For a wild address, the CPU's answer depends on which register held it. So we ask it again.
+    fn raise_natively(
+        &mut self,
+        window: &Window,
+        registers: &mut Registers,
+        ours: Exception,
+    ) -> Trap {
+        match self.step_natively(window, registers) {
+            Trap::Fault(fault) if window.split().contains(fault.addr.page()) => {
+                Trap::Fault(PageFault { cause: Cause::NeedsWholePage, ..fault })
+            }
+            Trap::Fault(_) if !WINDOW.contains(Addr(registers.rip)) => Trap::Exception(ours),
+            Trap::Stepped => Trap::Kicked,
+            trap => trap,
         }
     }
 
