@@ -61,6 +61,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [lock-convoys](lock-convoys.md): one mutex among 32 machines
 - [delegation](delegation.md): bringing the access to the page, and owning a page in parts
 - [subtraction](subtraction.md): every off switch timed on real programs, and what was kept
+- [translated-code](translated-code.md): checking the parts of a split page inline, in a code cache rather than by patches
 - [deleted-mechanisms](deleted-mechanisms.md): what was taken out because it did not pay
 - [placement](placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
