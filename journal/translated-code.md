@@ -85,7 +85,7 @@ commit is the cure.
 
 A loop that does nothing but call a function which increments a counter is the worst case (`hot-page counters`, with no work). On half of a shared host, in three runs, one native thread made 390 to 400 million
 increments a second, and one thread on each of four nodes made 110 to 145 million each. Four native cores made 550 to 640 million in all, and four nodes of four cores 570 to 890 million. **That is far from the
-threefold gain that we wanted.** The loop has about three times as many stores as it has natively, and probably they queue behind the one to the counters' cache line, which the node's cores still fight over. We did not measure that.
+threefold gain that we wanted.** By our count the loop has 14 stores where natively it has 3, and probably they queue behind the one to the counters' cache line, which the node's cores still fight over. We did not measure that.
 
 The next idea, for this and for hifiasm's 14%, is to keep registers spilled across several instructions, and to check once for several accesses through the same register. It would end the rule that a thread can
 enter at any instruction, and we have not tried it.
