@@ -53,6 +53,7 @@ static void *wait_for_ever(void *unused) {
 }
 
 int main(void) {
+    void *first_break = sbrk(0);
     void *block = malloc(RECORD);
     for (int i = 0; i < THREADS; i++) records[i] = calloc(1, RECORD);
     for (int i = 0; i < THREADS; i++) CHECK(all_bytes_are(records[i], RECORD, 0));
@@ -66,4 +67,7 @@ int main(void) {
     REPEAT(THREADS) spawn(wait_for_ever, NULL);
     join(spawn(reuse, block));
     join(spawn(late_parent, NULL));
+
+    // The lock of glibc's main arena is beside the thresholds that `memcpy` reads.
+    printf("main arena %s\n", sbrk(0) == first_break ? "apart" : "shared");
 }

@@ -84,10 +84,10 @@ fn small_blocks_are_set_apart() -> Result<()> {
     let guest = Guest::named("allocator_neighbours.c")?;
     let mut options = Mode::Spread.options(&guest.memory);
     let ours = succeed(&guest, &options, &[])?;
-    ensure!(ours.stdout.matches("apart").count() == 5, "{ours}");
+    ensure!(ours.stdout.matches("apart").count() == 6, "{ours}");
     options.push("--no-allocator");
     let plain = succeed(&guest, &options, &[])?;
-    ensure!(plain.stdout.matches("share").count() == 5, "{plain}");
+    ensure!(plain.stdout.matches("share").count() == 6, "{plain}");
     Ok(())
 }
 
