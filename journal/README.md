@@ -58,6 +58,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [reading-ahead](reading-ahead.md): what to fetch with a fault
 - [hot-pages](hot-pages.md): the few pages that stopped a whole job, and holds
 - [keeping-blocks-apart](keeping-blocks-apart.md): a table that all read must share no page with a writer
+- [allocator](allocator.md): a `malloc` that keeps threads apart, and how it gets into a program
 - [lock-convoys](lock-convoys.md): one mutex among 32 machines
 - [delegation](delegation.md): bringing the access to the page, and owning a page in parts
 - [subtraction](subtraction.md): every off switch timed on real programs, and what was kept

@@ -1,5 +1,7 @@
 # Keeping a table's pages to itself
 
+The wrappers described here have since been replaced by [an allocator of our own](allocator.md).
+
 ## The problem
 
 In the main job every thread reads every page of the graph about once a millisecond. So any store to one of those pages
