@@ -1,13 +1,16 @@
 //! Without checkpoints a lost node halts the job. A pause only stalls it, and no process is left.
 
+use std::fs::File;
 use std::io::Write;
 use std::net::TcpStream;
+use std::path::Path;
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
 use crate::live::{DAEMON, LiveJob, WORKER, signal};
+use crate::recovery::segments;
 use crate::support::{is_alive, tessellate};
 
 #[test]
@@ -53,9 +56,16 @@ fn a_short_pause_only_stalls_the_job() {
 #[test]
 fn threads_run_on_while_a_checkpoint_waits_for_a_store() {
     let mut job = LiveJob::start(&["--nodes", "3", "--checkpoint-every", "1000h"]);
-    signal(job.pids[1][DAEMON], Signal::STOP);
     let job_dir = job.job_dir.clone();
+    assert!(tessellate(["checkpoint", &job_dir]).succeeded());
+    // A checkpoint first lists the stores. Node 2's holds it there, until node 1's has answered.
+    let segment = &segments(&Path::new(&job_dir).join("node-2"))[0];
+    let lock = File::open(segment.with_file_name("lock")).unwrap();
+    lock.lock().unwrap();
     let checkpoint = spawn(move || tessellate(["checkpoint", &job_dir]));
+    sleep(Duration::from_secs(1));
+    signal(job.pids[1][DAEMON], Signal::STOP);
+    lock.unlock().unwrap();
     sleep(Duration::from_secs(1));
     let asked = Instant::now();
     signal(job.launcher.0.id(), Signal::USR1);
