@@ -114,6 +114,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
             "max": percentile(&waits, 100),
         },
         "directory_requests": total(|node| node.directory_requests),
+        "prefetch_requests": total(|node| node.prefetch_requests),
         "page_transfers": total(|node| node.page_transfers),
         "split_pages": total(|node| node.split_pages),
         "part_misses": total(|node| node.part_misses),

@@ -123,6 +123,8 @@ pub struct NodeStats {
     pub fault_us: Vec<(u64, u64)>,
     /// Requests that this node's part of the directory served.
     pub directory_requests: u64,
+    /// Requests that this node made with no thread waiting for them.
+    pub prefetch_requests: u64,
     /// Pages whose content arrived from another node.
     pub page_transfers: u64,
     pub evicted_pages: u64,

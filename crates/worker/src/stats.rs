@@ -13,6 +13,7 @@ use tessellate_wire::{Decision, NodeStats};
 #[derive(Default)]
 pub struct Stats {
     pub directory_requests: Counter,
+    pub prefetch_requests: Counter,
     pub page_transfers: Counter,
     pub evicted_pages: Counter,
     pub split_pages: Counter,
@@ -67,6 +68,7 @@ impl Stats {
             remote_faults: histogram.as_ref().map_or(0, Histogram::len),
             fault_us: buckets.map(|b| (b.value_iterated_to(), b.count_at_value())).collect(),
             directory_requests: self.directory_requests.get(),
+            prefetch_requests: self.prefetch_requests.get(),
             page_transfers: self.page_transfers.get(),
             evicted_pages: self.evicted_pages.get(),
             split_pages: self.split_pages.get(),

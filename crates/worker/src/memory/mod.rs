@@ -138,7 +138,9 @@ impl Memory {
 
     /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
     pub fn prefetch(&'static self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
-        self.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages))
+        let asked = self.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
+        self.stats.prefetch_requests.add((!asked.is_empty()).into());
+        asked
     }
 
     /// For work on a whole shard, which sends nothing and changes no page.
