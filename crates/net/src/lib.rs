@@ -19,8 +19,8 @@ mod secure;
 pub use error::Error;
 pub use hatch::Hatch;
 pub use mesh::{
-    Batch, Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership,
-    Mesh, Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
+    Handler, HungUp, Introduction, IoThreads, Knock, Lane, Limits, Line, Loss, Membership, Mesh,
+    Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};
 pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};

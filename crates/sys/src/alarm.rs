@@ -21,7 +21,7 @@ impl Alarm {
     pub fn for_this_thread() -> io::Result<Alarm> {
         static HANDLER: Once = Once::new();
         HANDLER.call_once(install_handler);
-        signals::set_blocked(Alarm::signal(), false);
+        signals::set_blocked(signals::bit(Alarm::signal()), false);
         Timer::for_this_thread(libc::CLOCK_MONOTONIC, Alarm::signal()).map(Alarm)
     }
 

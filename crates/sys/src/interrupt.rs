@@ -2,13 +2,16 @@
 //!
 //! A thread that wakes to handle a message must win a core from the kernel's scheduler, and when it
 //! loses, it waits for the next tick. A thread that is running already needs only a signal. So
-//! sockets and an [`InterruptTimer`] send `SIGIO` to the whole process, and the kernel picks:
+//! sockets and an [`InterruptTimer`] send a signal to the whole process, and the kernel picks:
 //!
 //! 1. the main thread, while it [`accept`]s interrupts;
 //! 2. otherwise any thread that is running guest code, which returns [`Trap::Interrupted`];
 //! 3. otherwise the next thread to do either.
 //!
 //! Whoever gets the signal raises one flag, and must [`take`] it before sleeping.
+//!
+//! Sockets have a signal of their own, so that a process that polls them anyway can leave it
+//! pending: see [`Vcpu::ignore_arrivals`](crate::Vcpu::ignore_arrivals).
 //!
 //! [`Trap::Interrupted`]: crate::Trap::Interrupted
 
@@ -19,7 +22,7 @@ use std::time::Duration;
 use std::{io, ptr};
 
 use crate::checked;
-use crate::signals::{self, INTERRUPT};
+use crate::signals::{self, INTERRUPT, INTERRUPTS};
 use crate::timer::{Timer, timespec};
 
 /// Set by the signal handler.
@@ -30,7 +33,7 @@ pub fn take() -> bool {
     RAISED.load(SeqCst) != 0 && RAISED.swap(0, SeqCst) != 0
 }
 
-/// Interrupts some thread, as a socket would.
+/// Interrupts some thread, as a timer would.
 pub fn raise() {
     // SAFETY: the calls take only numbers.
     unsafe { libc::kill(libc::getpid(), INTERRUPT) };
@@ -39,15 +42,15 @@ pub fn raise() {
 /// Whether the calling thread takes interrupts outside guest code. Threads that it starts inherit that.
 pub fn accept(accepts: bool) {
     signals::install_handlers();
-    signals::set_blocked(INTERRUPT, !accepts);
+    signals::set_blocked(INTERRUPTS, !accepts);
 }
 
 /// For work that may sleep or start threads: a guest's direct call leaves interrupts accepted.
 pub fn masked<T>(work: impl FnOnce() -> T) -> T {
-    let was_blocked = signals::set_blocked(INTERRUPT, true);
+    let accepted = signals::set_blocked(INTERRUPTS, true);
     let result = work();
-    if !was_blocked {
-        signals::set_blocked(INTERRUPT, false);
+    if accepted != 0 {
+        signals::set_blocked(accepted, false);
     }
     result
 }

@@ -9,7 +9,7 @@
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
 //!
-//! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG` and `SIGIO` for
+//! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
 //! the whole process, and no thread may block the first two.
 //!
 //! It is no sandbox: a guest that sets out to find the worker's own memory can write to it.

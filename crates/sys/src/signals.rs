@@ -14,7 +14,10 @@ use crate::{checked, cpu, fault};
 /// Not a real-time signal, so that kicks merge and no queue can overflow.
 pub const KICK: c_int = libc::SIGURG;
 /// See [`interrupt`](crate::interrupt). It stops a guest as a kick does.
-pub const INTERRUPT: c_int = libc::SIGIO;
+pub const INTERRUPT: c_int = libc::SIGVTALRM;
+/// The interrupt that sockets raise, which a guest may be run without.
+pub const ARRIVAL: c_int = libc::SIGIO;
+pub const INTERRUPTS: u64 = bit(INTERRUPT) | bit(ARRIVAL);
 
 /// What an instruction can raise. To raise one while it is blocked kills the process.
 const TRAPS: [c_int; 6] =
@@ -27,10 +30,10 @@ pub fn runtime_mask() -> u64 {
 
 /// Blocked while guest code runs: nobody else's handler could cope with the guest's stack and TLS.
 pub fn guest_mask() -> u64 {
-    runtime_mask() & !bit(KICK) & !bit(INTERRUPT)
+    runtime_mask() & !bit(KICK) & !INTERRUPTS
 }
 
-fn bit(signal: c_int) -> u64 {
+pub const fn bit(signal: c_int) -> u64 {
     1 << (signal - 1)
 }
 
@@ -39,10 +42,10 @@ pub fn replace_mask(mask: u64) -> u64 {
     change_mask(libc::SIG_SETMASK, mask)
 }
 
-/// For the calling thread. Returns whether it was blocked.
-pub fn set_blocked(signal: c_int, blocked: bool) -> bool {
+/// For the calling thread. Returns those of `signals` that were not blocked.
+pub fn set_blocked(signals: u64, blocked: bool) -> u64 {
     let how = if blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
-    change_mask(how, bit(signal)) & bit(signal) != 0
+    signals & !change_mask(how, signals)
 }
 
 fn change_mask(how: c_int, mask: u64) -> u64 {
@@ -56,7 +59,7 @@ fn change_mask(how: c_int, mask: u64) -> u64 {
 
 pub fn install_handlers() {
     static INSTALLED: Once = Once::new();
-    INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK, INTERRUPT]).for_each(install));
+    INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK, INTERRUPT, ARRIVAL]).for_each(install));
 }
 
 fn install(signal: c_int) {
@@ -66,8 +69,9 @@ fn install(signal: c_int) {
         action.sa_sigaction = switch::on_signal as *const () as usize;
         // To the kernel the runtime is inside a handler, where it must still be able to fault.
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | libc::SA_RESTART;
-        libc::sigaddset(&mut action.sa_mask, KICK);
-        libc::sigaddset(&mut action.sa_mask, INTERRUPT);
+        for signal in [KICK, INTERRUPT, ARRIVAL] {
+            libc::sigaddset(&mut action.sa_mask, signal);
+        }
         libc::sigaction(signal, &action, std::ptr::null_mut())
     };
     checked(result).expect("these signals can be caught");
@@ -76,7 +80,7 @@ fn install(signal: c_int) {
 /// An ordinary signal handler: it may not allocate, lock or change `errno`.
 pub extern "C" fn on_host_signal(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     let context = &mut context.uc_mcontext;
-    if matches!(signal, KICK | INTERRUPT)
+    if matches!(signal, KICK | INTERRUPT | ARRIVAL)
         || access::recover(info, context)
         || cpu::answer_host(info, context)
     {

@@ -108,3 +108,24 @@ fn the_next_guest_takes_interrupts_again() {
     assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
     assert!(!is_blocked(libc::SIGIO));
 }
+
+/// Sends the calling thread what a socket would.
+#[allow(unsafe_code)]
+fn arrive() {
+    // SAFETY: the call takes only a number.
+    assert_eq!(unsafe { libc::raise(libc::SIGIO) }, 0);
+}
+
+#[test]
+fn an_ignored_arrival_waits_however_the_guest_comes_and_goes() {
+    let (mut vcpu, mut registers) = caller();
+    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+    vcpu.ignore_arrivals(true);
+    for _ in 0..3 {
+        assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+        arrive();
+    }
+    vcpu.ignore_arrivals(false);
+    assert_eq!(vcpu.run(&mut registers), Trap::Interrupted);
+    assert!(tessellate_sys::interrupt::take());
+}

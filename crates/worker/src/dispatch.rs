@@ -27,12 +27,14 @@ pub struct Inbox {
 }
 
 impl Service for Inbox {
-    fn poll(&self, caller: Poller, alarm_rang: bool) -> bool {
+    fn on_timers(&self) {
+        self.node.get().inspect(|node| node.memory.with_actions(|it| node.memory.on_alarm(it)));
+    }
+
+    fn poll(&self, caller: Poller) -> bool {
         let Some(node) = self.node.get() else { return self.receive(None) };
-        let found = node.memory.with_actions(|actions| {
-            alarm_rang.then(|| node.memory.on_alarm(actions));
-            self.receive(Some(actions))
-        });
+        let found = node.memory.with_actions(|actions| self.receive(Some(actions)));
+        node.link.mesh.send_queued();
         self.do_bulk_work(node.memory, caller) || found
     }
 }
@@ -59,7 +61,7 @@ impl Inbox {
             },
         });
         self.receiver.next_due().inspect(|&time| self.surroundings.cores.set_alarm(time));
-        if polled.left_work {
+        if polled.left_work && !self.surroundings.cores.is_coalescing() {
             interrupt::raise();
         }
         polled.found_work

@@ -1,25 +1,41 @@
 //! Several messages for the price of one system call.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use serde::Serialize;
 use tessellate_types::NodeId;
 
 use super::{Lane, Mesh, Route};
 
-/// The routes on which messages have been queued and not yet written.
-#[derive(Default)]
-pub struct Batch(Vec<Route>);
+const WORD: usize = u64::BITS as usize;
+
+/// A bit for each channel on which messages have been queued and not yet written.
+pub(super) struct Unsent(Vec<AtomicU64>);
+
+impl Unsent {
+    pub fn new(channels: usize) -> Unsent {
+        Unsent((0..channels.div_ceil(WORD)).map(|_| 0.into()).collect())
+    }
+}
 
 impl Mesh {
-    /// As [`Mesh::send`], but the message need not leave before [`Mesh::send_batch`].
-    pub fn queue(&self, batch: &mut Batch, to: NodeId, lane: Lane, message: &impl Serialize) {
+    /// As [`Mesh::send`], but the message need not leave before somebody calls [`Mesh::send_queued`].
+    pub fn queue(&self, to: NodeId, lane: Lane, message: &impl Serialize) {
         let route = Route { peer: to, lane };
         drop(self.append(route, message));
-        if !batch.0.contains(&route) {
-            batch.0.push(route);
-        }
+        let index = self.0.index(route);
+        self.0.unsent.0[index / WORD].fetch_or(1 << (index % WORD), SeqCst);
     }
 
-    pub fn send_batch(&self, batch: &mut Batch) {
-        batch.0.drain(..).for_each(|route| self.0.channel(route).outbox.lock().write_if_room());
+    /// Writes once to each route on which any thread has queued anything.
+    pub fn send_queued(&self) {
+        for (word, channels) in self.0.unsent.0.iter().zip(self.0.channels.chunks(WORD)) {
+            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
+            while bits != 0 {
+                channels[bits.trailing_zeros() as usize].outbox.lock().write_if_room();
+                bits &= bits - 1;
+            }
+        }
     }
 }

@@ -38,7 +38,6 @@ use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{JobTime, NodeId, Tree};
 
-pub use batch::Batch;
 pub use clock::monotonic_now;
 pub use connect::Introduction;
 pub use limits::Limits;
@@ -50,6 +49,7 @@ pub use slow_link::SlowLink;
 
 use crate::{Credentials, Error, Hatch, encoded_size};
 use backlog::Backlog;
+use batch::Unsent;
 use clock::Clock;
 use header::Kind;
 use inbox::{Inbox, Tally};
@@ -110,6 +110,7 @@ struct Shared {
     shaper: Option<Shaper>,
     /// Two for each node, then two for the launcher.
     channels: Vec<Channel>,
+    unsent: Unsent,
     /// The channels that upkeep has yet to hear of.
     newly_used: Mutex<Vec<usize>>,
     backlog: Arc<Backlog>,

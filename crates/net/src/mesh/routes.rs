@@ -7,6 +7,7 @@ use antidote::Mutex;
 use tessellate_types::NodeId;
 
 use super::backlog::Backlog;
+use super::batch::Unsent;
 use super::clock::Clock;
 use super::header::Kind;
 use super::inbox::Tally;
@@ -26,7 +27,7 @@ impl Shared {
         let nodes = membership.addresses.len().try_into().expect("node ids have 16 bits");
         let backlog = Arc::new(Backlog::new(membership.limits.queued_bytes));
         let outbox = |lane| Mutex::new(Outbox::new((lane == Lane::Bulk).then(|| backlog.clone())));
-        let channels = NodeId::all(nodes)
+        let channels: Vec<_> = NodeId::all(nodes)
             .chain([NodeId::LAUNCHER])
             .flat_map(|peer| Lane::ALL.map(|lane| Route { peer, lane }))
             .map(|route| Channel {
@@ -45,6 +46,7 @@ impl Shared {
             membership,
             credentials,
             clock,
+            unsent: Unsent::new(channels.len()),
             channels,
             newly_used: Mutex::default(),
             backlog,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_bytes::Bytes;
-use tessellate_net::{Batch, Handler, IoThreads, Lane, Loss, Membership, Mesh, monotonic_now};
+use tessellate_net::{Handler, IoThreads, Lane, Loss, Membership, Mesh, monotonic_now};
 use tessellate_types::{Epoch, NodeId};
 
 use crate::cluster::{Setup, credentials};
@@ -143,14 +143,13 @@ fn an_earlier_epoch_reaches_no_worker() {
 #[test]
 fn a_batch_reaches_every_peer_in_order() {
     let (_, members) = start(Setup::of(3));
-    let mut batch = Batch::default();
     // The second round finds the connections open, so only the batch can make it leave.
     for numbers in [0..50, 50..100] {
         for (number, to) in numbers.clone().flat_map(|number| [(number, 1), (number, 2)]) {
             let letter = (Lane::Urgent, number, Bytes::new(b"small"));
-            members[0].mesh.queue(&mut batch, NodeId(to), Lane::Urgent, &letter);
+            members[0].mesh.queue(NodeId(to), Lane::Urgent, &letter);
         }
-        members[0].mesh.send_batch(&mut batch);
+        members[0].mesh.send_queued();
         for member in &members[1..3] {
             numbers.clone().for_each(|number: u64| assert_eq!(member.letter().number, number));
         }

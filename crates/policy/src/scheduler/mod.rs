@@ -106,6 +106,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.replied.len() + self.fair.len()
     }
 
+    /// Whether more threads with replies are waiting than threads have been told to give way.
+    pub fn is_saturated(&self) -> bool {
+        self.replied.len() > self.victims()
+    }
+
     /// Gives the thread a core, or else queues it.
     pub fn request(
         &mut self,
@@ -141,7 +146,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.cores.swap(given, core);
         let ran = self.cores[core].take().expect("it was just found");
         let runtime = ran.runtime_at(now).min(self.floor + 2 * SLICE);
-        let next = self.next(now).map(|(thread, past)| self.seat(thread, past, core, now));
+        let next = self.next(core, now).map(|(thread, past)| self.seat(thread, past, core, now));
         (History { runtime, last_core: core }, next)
     }
 
@@ -176,7 +181,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
 
     /// `near` is the caller's core, whose thread is the cheapest to stop.
     pub fn review(&mut self, near: Option<usize>, now: JobTime) -> Review<T> {
-        let victims = self.cores.iter().flatten().filter(|it| it.is_victim).count();
+        let victims = self.victims();
         let replied = self.replied.iter().map(|_| None);
         let fair = self.fair.keys().map(|&(runtime, _)| Some(runtime));
         let Some(rival) = replied.chain(fair).nth(victims) else { return Review::Nothing };
@@ -200,11 +205,17 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         }
     }
 
-    fn next(&mut self, now: JobTime) -> Option<(T, History)> {
+    fn victims(&self) -> usize {
+        self.cores.iter().flatten().filter(|it| it.is_victim).count()
+    }
+
+    fn next(&mut self, core: usize, now: JobTime) -> Option<(T, History)> {
         // Or a stream of replies could starve the thread that they are all waiting for.
         let is_starving = !self.fair.is_empty() && now.since(self.fair_turn) >= SLICE;
         if !is_starving && !self.replied.is_empty() {
-            return self.replied.pop_front();
+            // To move a thread costs more than to run it until its next miss.
+            let stays = self.replied.iter().position(|(_, past)| past.last_core == core);
+            return self.replied.remove(stays.unwrap_or(0));
         }
         self.fair_turn = now;
         let ((runtime, _), (thread, last_core)) = self.fair.pop_first()?;

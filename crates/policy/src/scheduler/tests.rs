@@ -87,3 +87,24 @@ fn the_core_that_is_handed_on_is_the_one_that_the_host_frees() {
     assert_eq!(next, Some(Grant { thread: 2, core: 1, has_moved: true }));
     assert_eq!(scheduler.release(&1, None, at(MS)).0.last_core, 0);
 }
+
+#[test]
+fn a_node_is_saturated_only_by_replies_that_no_thread_is_making_way_for() {
+    let mut scheduler = started(1, 3);
+    assert!(!scheduler.is_saturated());
+    scheduler.request(8, History::default(), Wake::Reply, at(MS));
+    assert_eq!(scheduler.review(None, at(MS)), Review::Preempt(0));
+    assert!(!scheduler.is_saturated());
+    scheduler.request(9, History::default(), Wake::Reply, at(MS));
+    assert!(scheduler.is_saturated());
+}
+
+#[test]
+fn a_core_takes_a_reply_that_last_ran_on_it_first() {
+    let mut scheduler = started(2, 2);
+    for (thread, last_core) in [(7, 0), (8, 0), (9, 1)] {
+        scheduler.request(thread, History { last_core, ..History::default() }, Wake::Reply, at(MS));
+    }
+    assert_eq!(scheduler.release(&1, None, at(MS)).1.unwrap().thread, 9);
+    assert_eq!(scheduler.release(&9, None, at(MS)).1.unwrap().thread, 7);
+}

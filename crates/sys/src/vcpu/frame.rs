@@ -41,6 +41,10 @@ pub struct Frame {
     unused_gs: u64,
     /// The guest came by a direct call, and kicks have not been blocked since.
     is_open_to_kicks: bool,
+    /// For the guest's next run.
+    pub guest_mask: u64,
+    /// What the guest last ran with, and a direct call has left in force.
+    last_mask: u64,
     old_mask: u64,
     old_stack: stack_t,
 }
@@ -56,6 +60,8 @@ impl Frame {
             gs_base: 0,
             unused_gs: 0,
             is_open_to_kicks: false,
+            guest_mask: signals::guest_mask(),
+            last_mask: signals::guest_mask(),
             old_mask,
             old_stack,
         };
@@ -76,11 +82,9 @@ impl Frame {
         let (ss_flags, ss_size) = (SS_AUTODISARM as i32, size_of::<Switch>());
         replace_stack(Some(&stack_t { ss_sp: switch.cast(), ss_flags, ss_size }))?;
         // SAFETY: the handlers are installed and the stack is armed, so this returns, with a frame.
-        // The kernel's signal mask is the first word of libc's.
         unsafe {
             (*switch).selector = SYSCALL_DISPATCH_FILTER_BLOCK as u8;
             switch::enter(switch);
-            (&raw mut (*(*switch).context).uc_sigmask).cast::<u64>().write(signals::guest_mask());
         }
         Ok(())
     }
@@ -129,6 +133,7 @@ impl Frame {
     fn can_go_back(&self, registers: &Registers) -> bool {
         let flags = self.context().gregs[libc::REG_EFL as usize] as u64;
         self.is_open_to_kicks
+            && self.guest_mask == self.last_mask
             && (registers.rip, registers.rflags, registers.gs_base) == (registers.rcx, flags, 0)
     }
 
@@ -165,11 +170,13 @@ impl Frame {
         saved.iter_mut().zip(in_frame_order(registers)).for_each(|(slot, r)| *slot = *r as i64);
         saved[libc::REG_CSGSFS as usize] = LONG_MODE_SELECTORS;
 
+        self.last_mask = self.guest_mask;
         let switch = self.switch.as_ptr();
         // SAFETY: the frame is the kernel's own, changed only in ways that it accepts, and FS is
         // valid. Whatever the guest does ends in a signal or a direct call, and either restores the
-        // host's state.
+        // host's state. The kernel's signal mask is the first word of libc's.
         self.is_open_to_kicks = unsafe {
+            (&raw mut (*(*switch).context).uc_sigmask).cast::<u64>().write(self.guest_mask);
             (*switch).guest_fs = registers.fs_base;
             if goes_back {
                 direct::go_back(switch)

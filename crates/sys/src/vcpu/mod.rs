@@ -98,6 +98,13 @@ impl Vcpu {
         self.frame.allow_direct_calls();
     }
 
+    /// Whether the guest runs on when a socket raises an [`interrupt`](crate::interrupt), which is
+    /// then left for another thread, or for later. It takes no system call to change.
+    pub fn ignore_arrivals(&mut self, ignores: bool) {
+        let ignored = if ignores { signals::bit(signals::ARRIVAL) } else { 0 };
+        self.frame.guest_mask = signals::guest_mask() | ignored;
+    }
+
     pub fn kicker(&self) -> Kicker {
         self.kicker.clone()
     }
@@ -194,7 +201,7 @@ impl Vcpu {
         let (signal, code) = (info.si_signo, info.si_code);
         let is_bad_memory =
             signal == libc::SIGBUS && matches!(code, libc::BUS_MCEERR_AR | libc::BUS_MCEERR_AO);
-        if !matches!(signal, signals::KICK | signals::INTERRUPT)
+        if !matches!(signal, signals::KICK | signals::INTERRUPT | signals::ARRIVAL)
             && (code <= libc::SI_USER || is_bad_memory)
         {
             // It was sent by someone, or the machine is failing: the guest is not to blame.
@@ -211,7 +218,7 @@ impl Vcpu {
         }
         match signal {
             signals::KICK => Trap::Kicked,
-            signals::INTERRUPT => Trap::Interrupted,
+            signals::INTERRUPT | signals::ARRIVAL => Trap::Interrupted,
             libc::SIGSYS => syscall(info, registers),
             _ => PageFault::from_signal(info, context).map(Trap::Fault).unwrap_or_else(|| {
                 Trap::Exception(Exception {

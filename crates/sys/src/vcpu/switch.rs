@@ -88,8 +88,10 @@ global_asm!(
 
     "tessellate_on_signal:",
     "    cmp edi, {interrupt}",
+    "    je 8f",
+    "    cmp edi, {arrival}",
     "    jne 6f",
-    "    mov dword ptr [rip + {raised}], 1",
+    "8:  mov dword ptr [rip + {raised}], 1",
     "6:",
     "    test dword ptr [rdx + {stack_flags}], {armed}",
     "    jz {on_host_signal}",
@@ -116,6 +118,8 @@ global_asm!(
     // The runtime was serving a direct call.
     "5:  cmp edi, {interrupt}",
     "    je 7f",
+    "    cmp edi, {arrival}",
+    "    je 7f",
     "    cmp edi, {kick}",
     "    jne {on_host_signal}",
     "7:  lea rax, [rip + tessellate_owed_kick]",
@@ -124,6 +128,7 @@ global_asm!(
 
     kick = const signals::KICK,
     interrupt = const signals::INTERRUPT,
+    arrival = const signals::ARRIVAL,
     raised = sym interrupt::RAISED,
     way_out = const offset_of!(Switch, way_out),
     host_rsp = const offset_of!(Switch, host_rsp),

@@ -14,7 +14,7 @@ use tessellate_sys::thread::HostThread;
 use tessellate_sys::{Kicker, interrupt};
 
 use super::idle::SPIN;
-use super::{Cores, Poller, Wake};
+use super::{Cores, Wake};
 
 /// A guest thread, as those who wake or preempt it see it.
 pub struct Task {
@@ -129,7 +129,7 @@ impl Admission {
 
     pub fn take_interrupt(&self) {
         if interrupt::take() {
-            self.lend(|| self.cores.poll(Poller::Busy));
+            self.lend(|| self.cores.on_interrupt());
         }
     }
 
@@ -148,6 +148,9 @@ impl Admission {
         }
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
         interrupt::masked(|| {
+            if self.cores.is_coalescing() {
+                self.lend(|| self.cores.before_sleep());
+            }
             if !self.release(Some(why)) {
                 return;
             }

@@ -2,12 +2,14 @@
 //!
 //! No thread is woken to handle a message while cores are busy. An [`interrupt`] borrows a running
 //! guest thread for it, and a thread that waits for a reply looks for it on the core that it has
-//! given up. Only [`idle`] cores run threads of the runtime's own.
+//! given up. Only [`idle`] cores run threads of the runtime's own. A saturated node does without most
+//! interrupts, by [`coalescing`] them.
 //!
 //! A guest thread holds an [`Admission`], and others wake it through its [`Task`].
 
 mod admission;
 mod alarm;
+mod coalescing;
 mod idle;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -18,17 +20,23 @@ use std::time::Duration;
 pub use admission::{Admission, Task};
 use alarm::Alarm;
 use antidote::{Mutex, MutexGuard};
+use coalescing::Batch;
 use idle::Idle;
+use smallvec::SmallVec;
 use tessellate_net::monotonic_now;
 pub use tessellate_policy::scheduler::Wake;
 use tessellate_policy::scheduler::{Grant, Review, Scheduler};
 use tessellate_sys::interrupt;
 use tessellate_sys::thread::current_core;
+use tessellate_types::JobTime;
 
 /// What there is to do when an interrupt comes.
 pub trait Service: Sync {
-    /// Handles what is ready, without waiting. Returns whether there was anything.
-    fn poll(&self, caller: Poller, alarm_rang: bool) -> bool;
+    /// Serves those that have expired, and sets the alarm for the next.
+    fn on_timers(&self);
+    /// Handles what is ready, without waiting, and sends all that is queued. Returns whether it
+    /// found anything.
+    fn poll(&self, caller: Poller) -> bool;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +56,7 @@ pub struct Cores {
     free: AtomicUsize,
     is_taken: Vec<AtomicBool>,
     waiting: AtomicUsize,
+    batch: Batch,
     alarm: Alarm,
     idle: Idle,
     service: OnceLock<&'static dyn Service>,
@@ -61,6 +70,7 @@ impl Cores {
             free: allowed.len().into(),
             is_taken: allowed.iter().map(|_| false.into()).collect(),
             waiting: 0.into(),
+            batch: Batch::default(),
             alarm: Alarm::new()?,
             idle: Idle::default(),
             service: OnceLock::new(),
@@ -89,9 +99,16 @@ impl Cores {
         self.waiting.load(Relaxed) > 0
     }
 
-    /// Has the service polled within `time`, and told that the alarm rang.
+    /// If so, the service will be polled soon. Whoever has queued a message must ask afterwards.
+    pub fn is_coalescing(&self) -> bool {
+        self.batch.is_under_way()
+    }
+
+    /// Has the service's timers served, and the service polled, within `time` or as this batch ends.
     pub fn set_alarm(&self, time: Duration) {
-        self.alarm.set(monotonic_now() + time);
+        if !self.is_coalescing() {
+            self.alarm.set(monotonic_now() + time);
+        }
     }
 
     /// Has the service polled soon, and by another core if there is one.
@@ -140,23 +157,36 @@ impl Cores {
             .zip(scheduler.taken())
             .for_each(|(it, taken)| it.store(taken, Relaxed));
         self.waiting.store(scheduler.waiting(), Relaxed);
-        let mut victims = Vec::new();
-        let again = loop {
-            match scheduler.review(self.here(), monotonic_now()) {
-                Review::Preempt(victim) => {
-                    victim.mark_victim();
-                    victims.push(victim);
-                }
-                Review::Again(at) => break Some(at),
-                Review::Nothing => break None,
-            }
-        };
+        let mut victims = SmallVec::<[_; 2]>::new();
+        let again =
+            if self.is_coalescing() { None } else { self.review(&mut scheduler, &mut victims) };
         drop(scheduler);
         if let Some(Grant { thread, core, has_moved }) = grant {
             thread.admit((has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]));
         }
         victims.iter().for_each(|victim| victim.kick());
         again.inspect(|&at| self.alarm.set(at));
+    }
+
+    /// Names the threads that must give way, and begins a batch if that is not enough. Returns when
+    /// the alarm is next needed.
+    fn review(
+        &self,
+        scheduler: &mut Scheduler<Arc<Task>>,
+        victims: &mut impl Extend<Arc<Task>>,
+    ) -> Option<JobTime> {
+        let (here, now) = (self.here(), monotonic_now());
+        loop {
+            match scheduler.review(here, now) {
+                Review::Preempt(victim) => {
+                    victim.mark_victim();
+                    victims.extend([victim]);
+                }
+                _ if scheduler.is_saturated() => return Some(self.batch.begin(now)),
+                Review::Again(at) => return Some(at),
+                Review::Nothing => return None,
+            }
+        }
     }
 
     /// Which of the scheduler's cores the calling thread is on.
@@ -168,12 +198,33 @@ impl Cores {
         self.has_free() && self.here().is_none_or(|core| !self.is_taken[core].load(Relaxed))
     }
 
+    fn on_interrupt(&self) {
+        let now = monotonic_now();
+        // The alarm first: once it has been taken, it is the end of this batch that serves timers.
+        let rang = self.alarm.take_due(now);
+        match self.batch.on_interrupt(now) {
+            Some(deadline) => self.alarm.set(deadline),
+            None => _ = self.serve(Poller::Busy, rang),
+        }
+    }
+
+    /// For a thread that is about to give up its core.
+    fn before_sleep(&self) {
+        if self.batch.is_over_at_switch(self.is_crowded(), monotonic_now) {
+            self.poll(Poller::Busy);
+        }
+    }
+
     fn poll(&self, caller: Poller) -> bool {
         interrupt::take();
-        let rang = self.alarm.take_due(monotonic_now());
-        if rang {
+        self.serve(caller, self.alarm.take_due(monotonic_now()))
+    }
+
+    fn serve(&self, caller: Poller, alarm_rang: bool) -> bool {
+        if self.batch.end() || alarm_rang {
             self.carry_out(self.scheduler.lock(), None);
+            self.service.get().inspect(|service| service.on_timers());
         }
-        self.service.get().is_some_and(|service| service.poll(caller, rang))
+        self.service.get().is_some_and(|service| service.poll(caller))
     }
 }

@@ -149,6 +149,7 @@ impl Guest {
 
     fn run_until_trap(&mut self, thread: &mut Thread) -> Flow {
         let let_go = thread.registers;
+        self.host.vcpu.ignore_arrivals(self.link.cores.is_coalescing());
         let trap = match self.faults.is_stuck() {
             true => self.faults.force_one_instruction(&mut self.host.vcpu, &mut thread.registers),
             false => {

@@ -1,7 +1,6 @@
 //! What follows from steps of the protocol, kept until their shards are unlocked.
 
 use smallvec::SmallVec;
-use tessellate_net::Batch;
 use tessellate_protocol::coherence::Action;
 use tessellate_protocol::futex::Answer;
 
@@ -11,7 +10,7 @@ use crate::mailbox::{Mail, Mailboxes};
 use crate::messages::{Content, Peer};
 
 /// See [`Memory::with_actions`](super::Memory::with_actions).
-pub struct Actions(pub(super) SmallVec<[Action<Content>; 2]>);
+pub struct Actions(pub(super) SmallVec<[Action<Content>; 4]>);
 
 impl Actions {
     /// How many of this node's threads they wake from a futex wait.
@@ -19,9 +18,8 @@ impl Actions {
         self.0.iter().filter(|it| matches!(it, Action::Answer(_, Answer::Woken))).count()
     }
 
-    /// Each peer is written to once.
+    /// Each peer is written to once, and on a saturated node not before the next poll.
     pub(super) fn carry_out(self, link: &Link, mailboxes: &Mailboxes, timers: &Timers) {
-        let mut batch = Batch::default();
         for action in self.0 {
             match action {
                 Action::Resolve(ticket, outcome) => mailboxes.deliver(ticket, Mail::Pages(outcome)),
@@ -29,10 +27,12 @@ impl Actions {
                 Action::SetTimer(extent, time) => timers.set(extent, time),
                 Action::Send(to, message) => {
                     let message = Peer::Coherence(message);
-                    link.mesh.queue(&mut batch, to, message.lane(), &message);
+                    link.mesh.queue(to, message.lane(), &message);
                 }
             }
         }
-        link.mesh.send_batch(&mut batch);
+        if !link.cores.is_coalescing() {
+            link.mesh.send_queued();
+        }
     }
 }
