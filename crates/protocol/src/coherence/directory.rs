@@ -57,6 +57,10 @@ impl Awaited {
     }
 }
 
+/// Room for an entry's active and queued requests.
+#[derive(Debug, Default)]
+pub(super) struct Lists(Vec<Transaction>, VecDeque<(NodeId, Request)>);
+
 type Recalled = SmallVec<[(NodeId, PageSet); 4]>;
 
 impl Entry {
@@ -284,11 +288,14 @@ impl Entry {
         self.active.is_empty() && self.queued.is_empty() && self.futex_requests.is_empty()
     }
 
-    /// Most entries are used a few times and then only kept.
-    pub fn shrink(&mut self) {
-        if self.is_settled() {
-            (self.active, self.queued, self.futex_requests, self.successors) = Default::default();
-        }
+    /// Most entries are used a few times and then only kept, so a settled one has no lists.
+    pub fn open(&mut self, lists: Lists) {
+        Lists(self.active, self.queued) = lists;
+    }
+
+    pub fn close(&mut self) -> Lists {
+        (self.futex_requests, self.successors) = Default::default();
+        Lists(std::mem::take(&mut self.active), std::mem::take(&mut self.queued))
     }
 
     pub fn is_empty(&self) -> bool {

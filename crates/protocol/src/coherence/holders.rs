@@ -85,7 +85,7 @@ impl Holders {
     }
 
     fn take_away(&mut self, done: Done) {
-        for (node, owns) in self.owners.clone() {
+        for &(node, owns) in &self.owners {
             let index = self.find(node).expect("an owner has a copy");
             self.all[index].copies -= done.gained & owns;
         }
@@ -97,7 +97,7 @@ impl Holders {
             holder.copies -= done.sole;
             !holder.copies.is_empty()
         });
-        if self.all.len() * 4 < self.all.capacity() {
+        if (self.all.len() + 1) * 4 < self.all.capacity() {
             self.all.shrink_to_fit();
         }
     }

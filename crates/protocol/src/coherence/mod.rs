@@ -55,6 +55,7 @@ mod message;
 mod migration;
 mod pins;
 mod requester;
+mod spares;
 mod split;
 mod successors;
 mod supply;
@@ -63,7 +64,7 @@ mod tree;
 use std::collections::BTreeMap;
 
 pub use cut::ExtentSnapshot;
-use directory::Entry;
+use directory::{Entry, Lists};
 pub use extent_state::Holdings;
 use extent_state::{ExtentState, StableState};
 pub use holder::LONGEST_HOLD;
@@ -72,6 +73,7 @@ pub use message::{Body, Goal, Message, Need, Request};
 use migration::ServedHomes;
 pub use migration::{CENTRAL, HomeEntries, towards};
 pub use pins::PinSet;
+use spares::Spares;
 pub use split::conversion_needs;
 use tessellate_types::{Extent, FanOut, NodeId, PageSet};
 
@@ -89,9 +91,11 @@ pub struct Shard<C> {
     /// For every extent that is held. With a large heap this is most of the runtime's memory.
     stable_states: BTreeMap<Extent, StableState>,
     /// Only those with something under way. Their stable states count, rather than their own copies.
-    active: BTreeMap<Extent, ExtentState<C>>,
+    active: BTreeMap<Extent, Box<ExtentState<C>>>,
     directory: BTreeMap<Extent, Entry>,
     served_homes: ServedHomes,
+    spare_states: Spares<Box<ExtentState<C>>>,
+    spare_lists: Spares<Lists>,
 }
 
 /// A host, and what each step of the protocol needs to know about where it is.
@@ -118,8 +122,18 @@ impl<H: Host> Context<'_, H> {
 impl<C> Shard<C> {
     pub fn new(me: NodeId, nodes: u16, fan_out: FanOut) -> Self {
         let served_homes = ServedHomes::of_own(me);
-        let (stable_states, active, directory) = Default::default();
-        Shard { me, nodes, fan_out, stable_states, active, directory, served_homes }
+        let (stable_states, active, directory, spare_states, spare_lists) = Default::default();
+        Shard {
+            me,
+            nodes,
+            fan_out,
+            stable_states,
+            active,
+            directory,
+            served_homes,
+            spare_states,
+            spare_lists,
+        }
     }
 
     /// Asks for pages. The host's `resolve` tells when they are here, perhaps before this returns.
@@ -270,7 +284,7 @@ impl<C> Shard<C> {
 
     /// Whether no transfer, recall or request is under way here.
     pub fn is_settled(&self) -> bool {
-        self.active.values().all(ExtentState::is_settled)
+        self.active.values().all(|state| state.is_settled())
             && self.directory.values().all(Entry::is_settled)
     }
 
@@ -289,7 +303,7 @@ impl<C> Shard<C> {
     ) -> T {
         let cx = &mut self.cx(host, extent);
         let stable = self.stable_states.entry(extent).or_default();
-        let state = self.active.entry(extent).or_default();
+        let state = self.active.entry(extent).or_insert_with(|| self.spare_states.take());
         (state.has, state.last_cut) = (stable.has, stable.last_cut);
         let result = change(state, cx);
         state.serve_recalls(cx);
@@ -300,7 +314,7 @@ impl<C> Shard<C> {
             self.stable_states.remove(&extent);
         }
         if state.is_at_rest() {
-            self.active.remove(&extent);
+            self.spare_states.keep(self.active.remove(&extent).expect("it was just used"));
         }
         result
     }
@@ -314,14 +328,18 @@ impl<C> Shard<C> {
     ) {
         let cx = &mut self.cx(host, extent);
         let entry = self.directory.entry(extent).or_default();
+        if entry.is_settled() {
+            entry.open(self.spare_lists.take());
+        }
         change(entry);
         // Futex requests go first, or they would chase a page that is always about to leave.
         entry.route_futex_requests(cx);
         entry.start_transfers(cx);
+        if entry.is_settled() {
+            self.spare_lists.keep(entry.close());
+        }
         if entry.is_empty() {
             self.directory.remove(&extent);
-        } else {
-            entry.shrink();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The requester's side: turning waiters into requests, and responses into pages.
 
+use smallvec::SmallVec;
 use tessellate_types::PageSet;
 
 use super::extent_state::{ExtentState, Pin};
@@ -19,7 +20,7 @@ pub(super) struct Transfer<C> {
     responses: u16,
     refused: PageSet,
     still_shared: PageSet,
-    content: Vec<(PageSet, C)>,
+    content: SmallVec<[(PageSet, C); 1]>,
     split: PageSet,
     /// For a discard of split pages: its grant, and how many extents of parts are left.
     discarding_parts: Option<(Grant, usize)>,
@@ -115,7 +116,7 @@ impl<C> ExtentState<C> {
             responses: 0,
             refused: PageSet::EMPTY,
             still_shared: PageSet::EMPTY,
-            content: Vec::new(),
+            content: SmallVec::new(),
             split: PageSet::EMPTY,
             discarding_parts: None,
             queue: Queue::default(),

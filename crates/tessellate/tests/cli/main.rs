@@ -16,6 +16,7 @@ mod latent_damage;
 mod launching;
 mod lines;
 mod live;
+mod miss_cost;
 mod pid_namespace;
 mod placement;
 mod recovery;

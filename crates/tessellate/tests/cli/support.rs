@@ -13,9 +13,12 @@ use tessellate_harness::{Build, Outcome, Run, Status, ensure_no_panic};
 
 pub const TESSELLATE: &str = env!("CARGO_BIN_EXE_tessellate");
 
+pub fn source(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cli/guests").join(name).with_extension("c")
+}
+
 pub fn guest(name: &str) -> PathBuf {
-    let guests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cli/guests");
-    Build::new(guests.join(name).with_extension("c")).compile().unwrap()
+    Build::new(source(name)).compile().unwrap()
 }
 
 pub fn tessellate(args: impl IntoIterator<Item: AsRef<OsStr>>) -> Outcome {

@@ -34,6 +34,11 @@ impl Unsettled {
 
     /// Those since the last call.
     pub fn take(&self) -> Option<Changes> {
-        self.0.as_ref().map(|changes| std::mem::take(&mut *changes.lock()))
+        let mut changes = self.0.as_ref()?.lock();
+        // The set keeps its room, so that misses do not have to grow it again.
+        Some(Changes {
+            count: std::mem::take(&mut changes.count),
+            blocks: changes.blocks.drain().collect(),
+        })
     }
 }

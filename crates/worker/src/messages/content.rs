@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_sys::{SplitPages, Window};
 use tessellate_types::{Access, Extent, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
+use super::buffer::Buffer;
+
 const PAGE: usize = PAGE_SIZE as usize;
 const PART: usize = PART_SIZE as usize;
 
@@ -12,8 +14,7 @@ const PART: usize = PART_SIZE as usize;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Content {
     stored: PageSet,
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
+    bytes: Buffer,
 }
 
 impl Content {
@@ -21,12 +22,12 @@ impl Content {
     pub fn starting_at(slot: u32, mut bytes: Vec<u8>) -> Content {
         let pages = bytes.len().div_ceil(PAGE);
         bytes.resize(pages * PAGE, 0);
-        Content { stored: PageSet::run(slot..slot + pages as u32), bytes }
+        Content { stored: PageSet::run(slot..slot + pages as u32), bytes: bytes.into() }
     }
 
     pub fn from_parts(stored: PageSet, bytes: Vec<u8>) -> Content {
         assert_eq!(bytes.len(), stored.count() as usize * PAGE);
-        Content { stored, bytes }
+        Content { stored, bytes: bytes.into() }
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -40,7 +41,7 @@ impl Content {
     /// The pages must be present, and nobody able to write them.
     pub fn copy(window: &Window, extent: Extent, pages: PageSet) -> Content {
         let mut stored = PageSet::EMPTY;
-        let mut bytes = vec![0; pages.count() as usize * PAGE];
+        let mut bytes = Buffer::of_len(pages.count() as usize * PAGE);
         for slot in pages.slots() {
             let copy = &mut bytes[stored.count() as usize * PAGE..][..PAGE];
             window.copy_out(extent.page(slot).addr(), copy);
@@ -69,7 +70,7 @@ impl Content {
             bytes.resize(start + span.len() as usize, 0);
             split.read(span.start, &mut bytes[start..]);
         }
-        Content { stored: parts, bytes }
+        Content { stored: parts, bytes: bytes.into() }
     }
 
     pub fn install_parts(
@@ -90,11 +91,17 @@ impl Content {
     pub fn to_parts(&self, extent: Extent) -> Content {
         let len = PAGE / PART_EXTENTS;
         let bytes = self.bytes.chunks(len).nth(extent.0 as usize % PART_EXTENTS);
-        Content { stored: PageSet::ALL, bytes: bytes.map_or_else(|| vec![0; len], <[u8]>::to_vec) }
+        Content {
+            stored: PageSet::ALL,
+            bytes: bytes.map_or_else(|| vec![0; len], <[u8]>::to_vec).into(),
+        }
     }
 
     pub fn joined(page: Page, parts: Vec<Content>) -> Content {
-        Content::from_parts(page.as_set(), parts.into_iter().flat_map(|it| it.bytes).collect())
+        Content::from_parts(
+            page.as_set(),
+            parts.iter().flat_map(|it| it.bytes()).copied().collect(),
+        )
     }
 
     /// The bytes of these stored slots, each of `size` bytes.

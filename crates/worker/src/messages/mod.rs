@@ -1,5 +1,6 @@
 //! The messages between workers.
 
+mod buffer;
 mod content;
 mod directory;
 
