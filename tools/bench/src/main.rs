@@ -6,6 +6,7 @@ mod process;
 mod report;
 mod spread;
 mod trial;
+mod tsv;
 mod verdict;
 mod workload;
 
@@ -46,6 +47,9 @@ fn benchmark() -> Result<ExitCode> {
     if let Some(path) = &options.json {
         let record = json!({ "options": options, "summaries": summaries, "trials": trials });
         fs::write(path, format!("{record:#}\n")).with_context(|| path.display().to_string())?;
+    }
+    if let Some(path) = &options.tsv {
+        tsv::append(path, &trials, &options).with_context(|| path.display().to_string())?;
     }
     Ok(if summaries.len() == trials.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -56,6 +56,9 @@ pub struct Options {
     /// Also write every run and the summary here
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    /// Also add a line here for each side of each workload, as in results/speed.tsv
+    #[arg(long, value_name = "FILE")]
+    pub tsv: Option<PathBuf>,
     /// Where data and output go. What a failed workload left is kept
     #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
     pub scratch: PathBuf,

@@ -27,7 +27,7 @@ END
         chmod +x impostor
         bench() {{
             "$BENCH" standin-lean --seed 1 --repeats 2 --programs "$PROGRAMS" \
-                --tessellate impostor --json result.json "$@"
+                --tessellate impostor --json result.json --tsv result.tsv "$@"
         }}
         {script}"#
     ))
@@ -44,6 +44,12 @@ fn right_answers_give_figures() {
     let result: Value = serde_json::from_slice(&json).unwrap();
     assert_eq!(result["summaries"][0]["tessellate"][0]["misses_per_cpu_s"], 300.0);
     assert_eq!(result["trials"][0]["tessellate"][0][1]["stats"]["page_transfers"], 7);
+
+    let table = std::fs::read_to_string(outcome.directory().join("result.tsv")).unwrap();
+    let lines: Vec<Vec<_>> = table.lines().map(|line| line.split('\t').collect()).collect();
+    let [header, native, cluster] = &lines[..] else { panic!("{table}") };
+    assert_eq!((native[0], header[6], native[6].split(' ').count()), ("native", "runs", 2));
+    assert_eq!(cluster[7..], ["50 50", "90 90", "7 7"]);
 }
 
 #[test]
