@@ -64,11 +64,11 @@ impl Splitter {
         let is_read = self.memory.window.try_read(part, &mut bytes).is_ok();
         let mut shard = self.memory.shard(page.extent());
         // A mutex mostly comes back as it left.
-        let is_false = match shard.contention().is_mutex(addr) {
+        let is_unchanged = match shard.contention().is_mutex(addr) {
             true => Some(false),
             false => shard.splitting().is_unchanged(part, bytes).filter(|_| is_read),
         };
-        shard.splitting().on_page_wait(page, waited, is_false, self.link.now())
+        shard.splitting().on_page_wait(addr, waited, is_unchanged, self.link.now())
     }
 
     /// `is_repeat` says that this node has missed these parts before.

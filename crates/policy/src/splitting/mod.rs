@@ -1,8 +1,9 @@
 //! When a page is split, and when it is joined again.
 //!
-//! A miss is *false* if the word that it was for comes back as it left. **A page is split once its
-//! false misses have cost this node more than its true ones, by about the cost of a trial. It stays
-//! split for a term, provided that threads wait less than half as much for its parts.**
+//! A miss is *false* if a split would have saved it: the node has used that word before, and it comes
+//! back as it left. **A page is split once its false misses have cost this node more than the others,
+//! by about the cost of a trial. It stays split for a term, provided that threads wait less than half
+//! as much for its parts.**
 //!
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub use parts::PartUse;
-use tessellate_types::{Addr, Extent, JobTime, PART_SIZE, Page, PageSet};
+use tessellate_types::{Addr, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 /// A split, a join, and some dozens of misses in between.
 const TRIAL_COST: Duration = Duration::from_millis(8);
@@ -50,8 +51,10 @@ pub struct Splitting {
 struct Record {
     /// For the whole page or, while it is split, for its parts.
     waits: Waits,
-    /// How far the false misses among them outweigh the true ones.
+    /// How far the false misses among them outweigh the others.
     evidence: Duration,
+    /// The parts that those waits were for.
+    missed: [PageSet; PART_EXTENTS],
     first_misses: u32,
     /// When this node learnt that it was split, until it finds it whole.
     split_at: Option<JobTime>,
@@ -120,26 +123,34 @@ impl Splitting {
     /// A thread has waited for a whole page that keeps coming back. Returns whether to split it.
     pub fn on_page_wait(
         &mut self,
-        page: Page,
+        addr: Addr,
         waited: Duration,
-        is_false: Option<bool>,
+        is_unchanged: Option<bool>,
         now: JobTime,
     ) -> bool {
         if now.since(self.swept_at) > MEMORY {
             self.records.retain(|_, record| now.since(record.waits.last) < MEMORY);
             self.swept_at = now;
         }
-        let record = self.records.entry(page).or_default();
+        let record = self.records.entry(addr.page()).or_default();
         if let Some(split_at) = record.split_at.take() {
             record.end_split(now.since(split_at));
         }
         let limit = TRIAL_COST * 4u32.pow(record.failures);
-        let evidence = match is_false {
+        let level = record.waits.add(waited, limit, TOLERATED, now);
+        if record.waits.total == waited {
+            record.missed = Default::default();
+        }
+        let (part, parts) = (addr.part(), &mut record.missed);
+        let missed = &mut parts[part.extent().0 as usize % PART_EXTENTS];
+        let is_repeat = missed.contains(part.slot());
+        *missed |= part.as_set();
+        let evidence = match is_unchanged.map(|it| it && is_repeat) {
             Some(true) => record.evidence + weight(waited, limit),
             Some(false) => record.evidence.saturating_sub(weight(waited, limit)),
             None => record.evidence,
         };
-        record.evidence = evidence.min(record.waits.add(waited, limit, TOLERATED, now));
+        record.evidence = evidence.min(level);
         record.evidence >= limit
     }
 

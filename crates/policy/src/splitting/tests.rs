@@ -6,7 +6,8 @@ const PAGE: Page = Page(7);
 const MS: Duration = Duration::from_millis(1);
 
 type Judge = fn(&mut Splitting, Duration, JobTime) -> bool;
-const FALSE: Judge = |policy, waited, now| policy.on_page_wait(PAGE, waited, Some(true), now);
+const FALSE: Judge =
+    |policy, waited, now| policy.on_page_wait(PAGE.addr(), waited, Some(true), now);
 const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, true, now);
 
 struct Node {
@@ -89,7 +90,7 @@ fn first_uses_ask_for_more_and_readers_keep_what_they_missed() {
 fn misses_for_a_word_that_changed_count_against_a_split() {
     let mut node = Node::new();
     let mixed: Judge = |policy, waited, now| {
-        policy.on_page_wait(PAGE, waited, Some(now.0 / 1_000_000 % 2 == 0), now)
+        policy.on_page_wait(PAGE.addr(), waited, Some(now.0 / 1_000_000 % 2 == 0), now)
     };
     assert_eq!(node.wait(mixed, MS), None);
 
@@ -103,4 +104,12 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
 fn a_node_that_goes_through_the_whole_page_has_it_joined() {
     let first: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, false, now);
     assert_eq!(Node::new().wait(first, MS), Some(MOST_FIRST_MISSES));
+}
+
+#[test]
+fn an_array_whose_words_are_each_used_once_is_not_split() {
+    let sweep: Judge = |policy, waited, now| {
+        policy.on_page_wait(PAGE.addr() + now.0 / 1_000_000 % 512 * 8, waited, Some(true), now)
+    };
+    assert!(Node::new().wait(sweep, MS).is_some_and(|misses| misses > 512));
 }
