@@ -171,11 +171,6 @@ impl Contention {
         self.records.iter().any(|it| it.page == page && it.is_hot() && it.mutexes[0].is_some())
     }
 
-    /// Whether a thread that misses a page this long after it last got it can have used it all along.
-    pub fn is_constant_use(&mut self, page: Page, gap: Duration) -> bool {
-        self.find(page).is_some_and(|record| gap < record.residence + 4 * SHORTEST_RESIDENCE)
-    }
-
     /// Whether `addr` lies in what seems to be a mutex.
     pub fn is_mutex(&mut self, addr: Addr) -> bool {
         let mut mutexes = self.find(addr.page()).into_iter().flat_map(|it| it.mutexes).flatten();

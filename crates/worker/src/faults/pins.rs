@@ -11,7 +11,7 @@ use tessellate_policy::contention::Streak;
 use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Access, Addr, Backing, Extent, JobTime, Page, PageSet, Prot, Region};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
 
 use super::Parts;
 use super::miss::{Miss, Refusal};
@@ -88,7 +88,6 @@ pub struct Pinner {
     pub(super) last_fault: Addr,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     pub(super) is_spinning: bool,
-    pub(super) got_parts_at: JobTime,
 }
 
 impl Pinner {
@@ -107,7 +106,6 @@ impl Pinner {
             streak: Streak::default(),
             last_fault: Addr::NULL,
             is_spinning: false,
-            got_parts_at: JobTime(0),
         }
     }
 
@@ -204,10 +202,9 @@ impl Pinner {
             // The parts of one access come and go together, so the first stands for all.
             let counted = if need.extent.is_parts() { need.pages.take(1) } else { need.pages };
             for page in pages(need.extent, counted) {
-                // Among many threads one always misses it at once. If each uses it only now and
-                // then, a longer residence would only stop the other nodes.
-                let gap = began.since(self.got_parts_at);
-                let is_casual = page.is_part() && !shard.contention().is_constant_use(page, gap);
+                // Among many threads one always misses a counter at once, however seldom each uses
+                // it. A longer residence would let only one node work, which a split is meant to end.
+                let is_casual = page.is_part() && !shard.contention().has_hot_mutex(page);
                 let wanted_since = self.streak.on_miss(page, began);
                 let wanted_since = (!self.is_spinning && !is_casual).then_some(wanted_since);
                 shard.contention().on_miss(page, wanted_since, began);

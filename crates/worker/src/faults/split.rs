@@ -33,7 +33,6 @@ pub fn pin_parts(
         memory.prefetch(page.extent(), Goal::Read, page.as_set());
     }
     let pins = faults.pinner.pin_filled(&needs, patience)?;
-    faults.pinner.got_parts_at = memory.now();
     if !pins.waited.is_zero() {
         splitter.on_part_wait(page, pins.waited, is_repeat);
     }
