@@ -12,7 +12,7 @@ use antidote::Mutex;
 use tessellate_linux::Interrupted;
 use tessellate_protocol::coherence::{Need, Outcome, PinSet, conversion_needs};
 use tessellate_sys::MOST_SPLIT_PAGES;
-use tessellate_types::{Addr, JobTime, Page};
+use tessellate_types::{Addr, JobTime, PAGE_SIZE, Page};
 
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
@@ -60,15 +60,15 @@ impl Splitter {
     }
 
     fn weigh(&self, addr: Addr, waited: Duration) -> bool {
-        let (page, part, mut bytes) = (addr.page(), addr.part().guest_span().start, [0; _]);
-        let is_read = self.memory.window.try_read(part, &mut bytes).is_ok();
+        let (page, mut bytes) = (addr.page(), [0; PAGE_SIZE as usize]);
+        let is_read = self.memory.window.try_read(page.addr(), &mut bytes).is_ok();
         let mut shard = self.memory.shard(page.extent());
         // A mutex mostly comes back as it left.
-        let is_unchanged = match shard.contention().is_mutex(addr) {
+        let is_bystander = match shard.contention().is_mutex(addr) {
             true => Some(false),
-            false => shard.splitting().is_unchanged(part, bytes).filter(|_| is_read),
+            false => shard.splitting().is_bystander(addr, &bytes).filter(|_| is_read),
         };
-        shard.splitting().on_page_wait(addr, waited, is_unchanged, self.link.now())
+        shard.splitting().on_page_wait(addr, waited, is_bystander, self.link.now())
     }
 
     /// `is_repeat` says that this node has missed these parts before.

@@ -1,9 +1,9 @@
 //! When a page is split, and when it is joined again.
 //!
 //! A miss is *false* if a split would have saved it: the node has used that word before, and it comes
-//! back as it left. **A page is split once its false misses have cost this node more than the others,
-//! by about the cost of a trial. It stays split for a term, provided that threads wait less than half
-//! as much for its parts.**
+//! back as it left, in a page that has changed. **A page is split once its false misses have cost this
+//! node more than the others, by about the cost of a trial. It stays split for a term, provided that
+//! threads wait less than half as much for its parts.**
 //!
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
@@ -114,10 +114,14 @@ impl Splitting {
         }
     }
 
-    /// Whether the part at `addr` holds the same `bytes` as when its page left, if that is known.
-    pub fn is_unchanged(&self, addr: Addr, bytes: [u8; PART_SIZE as usize]) -> Option<bool> {
+    /// Whether only other parts than that at `addr` have changed since its page left, if that is known.
+    ///
+    /// A page that has not changed at all left for a join or a prefetch. If that counted, each join
+    /// of a page with many readers would be the evidence for its next split.
+    pub fn is_bystander(&self, addr: Addr, page: &[u8]) -> Option<bool> {
         let (_, copy) = self.copies.iter().find(|(page, _)| *page == addr.page())?;
-        Some(copy[addr.offset_in_page() as usize..].starts_with(&bytes))
+        let part = (addr.offset_in_page() / PART_SIZE * PART_SIZE) as usize;
+        Some(copy != page && copy[part..].starts_with(&page[part..][..PART_SIZE as usize]))
     }
 
     /// A thread has waited for a whole page that keeps coming back. Returns whether to split it.
@@ -125,7 +129,7 @@ impl Splitting {
         &mut self,
         addr: Addr,
         waited: Duration,
-        is_unchanged: Option<bool>,
+        is_bystander: Option<bool>,
         now: JobTime,
     ) -> bool {
         if now.since(self.swept_at) > MEMORY {
@@ -145,7 +149,7 @@ impl Splitting {
         let missed = &mut parts[part.extent().0 as usize % PART_EXTENTS];
         let is_repeat = missed.contains(part.slot());
         *missed |= part.as_set();
-        let evidence = match is_unchanged.map(|it| it && is_repeat) {
+        let evidence = match is_bystander.map(|it| it && is_repeat) {
             Some(true) => record.evidence + weight(waited, limit),
             Some(false) => record.evidence.saturating_sub(weight(waited, limit)),
             None => record.evidence,

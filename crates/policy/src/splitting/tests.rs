@@ -94,10 +94,22 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
     };
     assert_eq!(node.wait(mixed, MS), None);
 
-    assert_eq!(node.policy.is_unchanged(PAGE.addr(), [1; 8]), None);
+    assert_eq!(node.policy.is_bystander(PAGE.addr(), &[1; 4096]), None);
     node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
-    let verdicts = [[1; 8], [2; 8]].map(|bytes| node.policy.is_unchanged(PAGE.addr() + 8, bytes));
-    assert_eq!(verdicts, [Some(true), Some(false)]);
+    let verdicts = [7, 8, 15, 16].map(|changed| {
+        let mut page = [1; 4096];
+        page[changed] = 2;
+        node.policy.is_bystander(PAGE.addr() + 12, &page)
+    });
+    assert_eq!(verdicts, [true, false, false, true].map(Some));
+}
+
+#[test]
+fn a_page_that_nobody_wrote_is_not_falsely_shared() {
+    let mut policy = Splitting::default();
+    policy.on_page_wait(PAGE.addr(), 10 * MS, None, JobTime(0));
+    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
+    assert_eq!(policy.is_bystander(PAGE.addr(), &[1; 4096]), Some(false));
 }
 
 #[test]
