@@ -55,10 +55,11 @@ impl HugeFrames {
         let follows_touched = || !is_untouched(below);
         let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages
             && region.span.covers(block)
+            // Otherwise the block may well be meant for threads on several nodes. It is asked
+            // first, so that a miss in a spread job locks no shard here.
+            && self.directory.is_here()
             && (region.span.len() < SPARSE_BYTES || follows_touched())
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
-            // Otherwise the block may well be meant for threads on several nodes.
-            && self.directory.is_here()
             && memory.frames.reserved() < memory.frames.marks.roomy()
             && self.policy.lock().may_speculate(self.link.now());
         if !is_wise || !extents().all(|extent| self.claim(extent)) {
