@@ -11,6 +11,7 @@ mod admission;
 mod alarm;
 mod coalescing;
 mod idle;
+mod loops;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -22,6 +23,7 @@ use alarm::Alarm;
 use antidote::{Mutex, MutexGuard};
 use coalescing::Batch;
 use idle::Idle;
+pub use loops::{USES_LOOPS, run_apart};
 use smallvec::SmallVec;
 use tessellate_net::monotonic_now;
 pub use tessellate_policy::scheduler::Wake;
@@ -59,6 +61,8 @@ pub struct Cores {
     batch: Batch,
     alarm: Alarm,
     idle: Idle,
+    loops: Vec<loops::Loop>,
+    sleepers: loops::Sleepers,
     service: OnceLock<&'static dyn Service>,
 }
 
@@ -73,6 +77,8 @@ impl Cores {
             batch: Batch::default(),
             alarm: Alarm::new()?,
             idle: Idle::default(),
+            loops: allowed.iter().map(|_| Default::default()).collect(),
+            sleepers: Default::default(),
             service: OnceLock::new(),
             allowed,
         })
@@ -162,9 +168,13 @@ impl Cores {
             if self.is_coalescing() { None } else { self.review(&mut scheduler, &mut victims) };
         drop(scheduler);
         if let Some(Grant { thread, core, has_moved }) = grant {
-            thread.admit((has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]));
+            thread.core.store(core, SeqCst);
+            thread.admit(
+                &self.loops[core],
+                (has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]),
+            );
         }
-        victims.iter().for_each(|victim| victim.kick());
+        victims.iter().for_each(|victim| victim.kick(&self.loops[victim.core.load(SeqCst)]));
         again.inspect(|&at| self.alarm.set(at));
     }
 
@@ -223,6 +233,7 @@ impl Cores {
     fn serve(&self, caller: Poller, alarm_rang: bool) -> bool {
         if self.batch.end() || alarm_rang {
             self.carry_out(self.scheduler.lock(), None);
+            self.wake_sleepers();
             self.service.get().inspect(|service| service.on_timers());
         }
         self.service.get().is_some_and(|service| service.poll(caller))
