@@ -21,7 +21,6 @@ pub mod child;
 pub mod cpu;
 pub mod descriptor;
 mod fault;
-pub mod fiber;
 pub mod idle;
 pub mod interrupt;
 pub mod limits;

@@ -20,15 +20,6 @@ use crate::{arch, checked, signals};
 
 thread_local!(static IN_USE: Cell<bool> = const { Cell::new(false) });
 
-/// A fiber has left this thread, and taken its frame along.
-pub fn unbind_thread() {
-    if IN_USE.replace(false) {
-        let (option, off) = (PR_SET_SYSCALL_USER_DISPATCH as i32, u64::from(PR_SYS_DISPATCH_OFF));
-        // SAFETY: it takes only numbers.
-        unsafe { libc::prctl(option, off, 0_u64, 0_u64, 0_u64) };
-    }
-}
-
 /// The code and stack selectors of a 64-bit program, as a frame packs them.
 const LONG_MODE_SELECTORS: i64 = 0x33 | 0x2b << 48;
 
@@ -165,20 +156,9 @@ impl Frame {
         is_valid(registers.fs_base) && is_valid(registers.gs_base)
     }
 
-    /// A fiber's frame may have come from another thread. Entering it arms its own signal stack.
-    #[inline(never)]
-    fn bind_thread(&mut self) {
-        if !IN_USE.replace(true) {
-            self.trap_syscalls().expect("it worked on the first thread");
-            // SAFETY: the switch is ours, and the first word of thread-local storage is its address.
-            unsafe { asm!("mov {}, fs:0", out(reg)(*self.switch.as_ptr()).host_fs) };
-        }
-    }
-
     /// Runs the guest until the next signal or direct call.
     pub fn run(&mut self, registers: &mut Registers) -> Arrival {
         assert!(self.accepts(registers));
-        self.bind_thread();
         let goes_back = self.can_go_back(registers);
         if !goes_back && self.end_direct_call() {
             return Arrival::OwedKick;
@@ -294,10 +274,7 @@ impl Drop for Frame {
         unsafe { libc::prctl(option, off, 0_u64, 0_u64, 0_u64) };
         self.unused_gs = 0;
         self.set_gs_base(0);
-        // A fiber's was that of a thread which has ended.
-        if crate::fiber::current().is_none() {
-            replace_stack(Some(&self.old_stack)).expect("the old signal stack was valid");
-        }
+        replace_stack(Some(&self.old_stack)).expect("the old signal stack was valid");
         signals::replace_mask(self.old_mask);
         // SAFETY: both came from boxes, and the kernel no longer refers to them.
         unsafe {

@@ -17,7 +17,7 @@ enum Target {
 }
 
 impl Kicker {
-    pub fn for_this_thread() -> Kicker {
+    pub(super) fn for_this_thread() -> Kicker {
         // SAFETY: neither call takes an argument or can fail.
         let (process, thread) = unsafe { (libc::getpid(), libc::gettid()) };
         let used_before = thread_cpu_time(thread);

@@ -21,7 +21,6 @@ use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
-pub(crate) use frame::unbind_thread;
 use frame::{Arrival, Frame};
 pub use kicker::Kicker;
 use pace::Pace;
@@ -75,7 +74,6 @@ impl Vcpu {
     pub(crate) fn try_new(model: &CpuModel, use_fsgsbase: bool) -> Result<Vcpu, String> {
         let frame = Frame::new(use_fsgsbase)?;
         let kicker = Kicker::for_this_thread();
-        crate::fiber::current().inspect(|_| kicker.retire());
         let mut vcpu = Vcpu {
             frame,
             kicker,

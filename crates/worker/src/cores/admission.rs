@@ -2,27 +2,23 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use antidote::Mutex;
 use tessellate_net::monotonic_now;
 use tessellate_policy::scheduler::History;
-use tessellate_sys::fiber::{self, Fiber, Next};
 use tessellate_sys::thread::HostThread;
 use tessellate_sys::{Kicker, interrupt};
 
 use super::idle::SPIN;
-use super::loops::Loop;
 use super::{Cores, Wake};
 
 /// A guest thread, as those who wake or preempt it see it.
 pub struct Task {
     thread: Thread,
-    fiber: Option<Arc<Fiber>>,
-    pub(super) core: AtomicUsize,
     host: HostThread,
     kicker: Kicker,
     /// Its lock comes after the scheduler's.
@@ -72,11 +68,7 @@ impl Task {
     }
 
     /// The kernel would wake it on its last core even if that is busy, and leave ours idle.
-    pub(super) fn admit(&self, on: &Loop, steer_to: Option<usize>) {
-        if let Some(fiber) = &self.fiber {
-            self.has_core.store(true, SeqCst);
-            return on.run_next(fiber.clone());
-        }
+    pub(super) fn admit(&self, steer_to: Option<usize>) {
         let is_pinned = steer_to.is_some_and(|core| self.host.pin(&[core]).is_ok());
         self.is_pinned.store(is_pinned, Relaxed);
         self.has_core.store(true, SeqCst);
@@ -87,10 +79,8 @@ impl Task {
         self.is_victim.store(true, SeqCst);
     }
 
-    pub(super) fn kick(&self, on: &Loop) {
-        if self.fiber.is_some() {
-            on.kick();
-        } else if self.thread.id() != thread::current().id() {
+    pub(super) fn kick(&self) {
+        if self.thread.id() != thread::current().id() {
             self.kicker.kick();
         }
     }
@@ -109,8 +99,6 @@ impl Admission {
     pub fn new(cores: &'static Cores, kicker: Kicker) -> Admission {
         let task = Arc::new(Task {
             thread: thread::current(),
-            fiber: fiber::current(),
-            core: 0.into(),
             host: HostThread::current(),
             kicker,
             sleep: Mutex::new(Sleep { asleep: Some(Wake::Start), ..Sleep::default() }),
@@ -166,10 +154,6 @@ impl Admission {
             if !self.release(Some(why)) {
                 return;
             }
-            if self.task.fiber.is_some() {
-                limit.inspect(|&limit| self.cores.wake_at(&self.task, monotonic_now() + limit));
-                return self.await_core();
-            }
             if why == Wake::Reply {
                 let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
                 self.lend(|| self.cores.spin(limit, |_| self.task.has_core()));
@@ -190,7 +174,6 @@ impl Admission {
         interrupt::masked(|| {
             self.release(None);
             self.leave_interrupts();
-            self.task.fiber.as_ref().inspect(|_| fiber::suspend(Next::Block));
             let result = wait();
             self.task.sleep.lock().is_away = false;
             self.note_core();
@@ -240,12 +223,9 @@ impl Admission {
             let next = scheduler.preempt(&self.task, self.cores.here(), is_idle, monotonic_now());
             self.task.has_core.store(next.is_none(), SeqCst);
             self.task.is_victim.store(false, SeqCst);
-            let has_left = next.is_some();
             self.cores.carry_out(scheduler, next);
             self.leave_interrupts();
-            if has_left {
-                self.await_core();
-            }
+            self.await_core();
         });
     }
 
@@ -270,9 +250,6 @@ impl Admission {
     }
 
     fn await_core(&self) {
-        if self.task.fiber.is_some() {
-            return fiber::suspend(Next::Sleep);
-        }
         while !self.task.has_core() {
             thread::park();
         }

@@ -11,7 +11,6 @@ mod admission;
 mod alarm;
 mod coalescing;
 mod idle;
-mod loops;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -23,7 +22,6 @@ use alarm::Alarm;
 use antidote::{Mutex, MutexGuard};
 use coalescing::Batch;
 use idle::Idle;
-pub use loops::{USES_LOOPS, run_apart};
 use smallvec::SmallVec;
 use tessellate_net::monotonic_now;
 pub use tessellate_policy::scheduler::Wake;
@@ -61,8 +59,6 @@ pub struct Cores {
     batch: Batch,
     alarm: Alarm,
     idle: Idle,
-    loops: Vec<loops::Loop>,
-    sleepers: loops::Sleepers,
     service: OnceLock<&'static dyn Service>,
 }
 
@@ -77,8 +73,6 @@ impl Cores {
             batch: Batch::default(),
             alarm: Alarm::new()?,
             idle: Idle::default(),
-            loops: allowed.iter().map(|_| Default::default()).collect(),
-            sleepers: Default::default(),
             service: OnceLock::new(),
             allowed,
         })
@@ -168,13 +162,9 @@ impl Cores {
             if self.is_coalescing() { None } else { self.review(&mut scheduler, &mut victims) };
         drop(scheduler);
         if let Some(Grant { thread, core, has_moved }) = grant {
-            thread.core.store(core, SeqCst);
-            thread.admit(
-                &self.loops[core],
-                (has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]),
-            );
+            thread.admit((has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]));
         }
-        victims.iter().for_each(|victim| victim.kick(&self.loops[victim.core.load(SeqCst)]));
+        victims.iter().for_each(|victim| victim.kick());
         again.inspect(|&at| self.alarm.set(at));
     }
 
@@ -233,7 +223,6 @@ impl Cores {
     fn serve(&self, caller: Poller, alarm_rang: bool) -> bool {
         if self.batch.end() || alarm_rang {
             self.carry_out(self.scheduler.lock(), None);
-            self.wake_sleepers();
             self.service.get().inspect(|service| service.on_timers());
         }
         self.service.get().is_some_and(|service| service.poll(caller))

@@ -5,12 +5,10 @@ use std::sync::mpsc::{self, Sender};
 
 use parking_lot::Mutex;
 use tessellate_linux::Program;
-use tessellate_sys::fiber::Fiber;
 use tessellate_sys::{self as sys, CpuTicker, Deadline, Vcpu};
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, Services, spin};
-use crate::cores::{USES_LOOPS, run_apart};
 use crate::link::Link;
 use crate::prefetch::fetch_stack_and_tls;
 
@@ -26,7 +24,7 @@ pub struct HostThreads {
 pub(super) struct HostThread {
     pub vcpu: Vcpu,
     pub lease_end: Deadline,
-    _ticker: Option<CpuTicker>,
+    _ticker: CpuTicker,
 }
 
 impl HostThread {
@@ -45,13 +43,12 @@ impl HostThread {
         let (lease_end, _ticker) = timers.unwrap_or_else(|error| {
             link.fail(format!("cannot make a timer: {error}: raise `ulimit -i`"))
         });
-        HostThread { vcpu, lease_end, _ticker: (!*USES_LOOPS).then_some(_ticker) }
+        HostThread { vcpu, lease_end, _ticker }
     }
 }
 
 impl HostThreads {
     pub fn new(services: &'static Services) -> HostThreads {
-        USES_LOOPS.then(|| services.link.cores.start_loops());
         HostThreads { services, spares: Mutex::default() }
     }
 
@@ -59,8 +56,9 @@ impl HostThreads {
     pub fn launch(&self, program: Program) {
         let services = self.services;
         services.threads.expect(false);
-        let run = move || Guest::launch(services, HostThread::new(services.link), program);
-        if *USES_LOOPS { run_apart(Fiber::new(run)) } else { services.link.spawn("guest", run) }
+        services.link.spawn("guest", move || {
+            Guest::launch(services, HostThread::new(services.link), program)
+        });
     }
 
     /// Runs a thread that a node has sent: a new one, or one that is migrating.
@@ -82,12 +80,6 @@ impl HostThreads {
 
     /// The thread table must be expecting the thread.
     fn start(&'static self, image: ThreadImage) {
-        if *USES_LOOPS {
-            let host = || HostThread::new(self.services.link);
-            return run_apart(Fiber::new(move || {
-                drop(Guest::carry_on(self.services, host(), image))
-            }));
-        }
         let spare = self.spares.lock().pop();
         match spare {
             Some(spare) => spare.send(image).expect("a spare host waits for ever"),

@@ -73,7 +73,7 @@ impl Guest {
         moves: u64,
     ) -> Guest {
         let Services { link, faults, .. } = services;
-        if link.plan.shortcuts.direct_calls && !*crate::cores::USES_LOOPS {
+        if link.plan.shortcuts.direct_calls {
             host.vcpu.allow_direct_calls();
         }
         let mailbox = Rc::new(services.mailboxes.open_for_guest(host.vcpu.kicker()));
