@@ -156,7 +156,7 @@ impl Admission {
             }
             if why == Wake::Reply {
                 let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
-                self.lend(|| self.cores.spin(limit, |_| self.task.has_core()));
+                self.lend(|| self.cores.idle.spin(self.cores, limit, |_| self.task.has_core()));
             }
             self.leave_interrupts();
             while let Some(deadline) = deadline.filter(|_| self.task.is_asleep()) {
@@ -187,12 +187,12 @@ impl Admission {
     /// that, this thread keeps its own and calls `sleep`, which the host then gives to the other.
     pub fn wait_briefly(&self, is_done: impl Fn() -> bool, sleep: impl FnOnce(Duration)) {
         let end = Instant::now() + SPIN;
-        if !(self.cores.has_free() && self.cores.may_spin()) {
+        if !(self.cores.has_free() && self.cores.idle.may_spin()) {
             return interrupt::masked(|| sleep(SPIN));
         }
         self.lend(|| {
             while !is_done() && Instant::now() < end && !self.task.is_victim.load(Relaxed) {
-                self.cores.yield_to_host();
+                self.cores.idle.yield_to_host(self.cores);
             }
         });
     }

@@ -11,7 +11,7 @@ use antidote::Mutex;
 use tessellate_net::monotonic_now;
 use tessellate_sys::interrupt;
 
-use super::{Cores, Poller, Service};
+use super::{Cores, Poller};
 
 /// A few round trips on a fast network.
 pub const SPIN: Duration = Duration::from_micros(250);
@@ -40,21 +40,17 @@ impl Idle {
         let helper = self.sleeping_helpers.lock().pop();
         helper.inspect(Thread::unpark).is_some()
     }
-}
 
-impl Cores {
-    /// Only the main thread can do this: the kernel offers it each interrupt first.
-    pub fn listen(&'static self, service: &'static dyn Service) -> ! {
-        assert!(self.service.set(service).is_ok(), "a node has one listener");
-        self.idle.listener.get_or_init(thread::current);
+    pub fn listen(&'static self, cores: &'static Cores) -> ! {
+        self.listener.get_or_init(thread::current);
         tessellate_sys::thread::mark_latency_critical();
-        for _ in 0..MOST_HELPERS.min(self.allowed.len() - 1) {
+        for _ in 0..MOST_HELPERS.min(cores.allowed.len() - 1) {
             // The node is only slower without it.
-            let _ = thread::Builder::new().name("idle".into()).spawn(|| self.help());
+            let _ = thread::Builder::new().name("idle".into()).spawn(|| self.help(cores));
         }
         loop {
-            self.work_until_idle();
-            if self.has_free() {
+            self.work_until_idle(cores);
+            if cores.has_free() {
                 interrupt::accept(true);
                 interrupt::wait(LONGEST_SLEEP);
                 interrupt::accept(false);
@@ -64,52 +60,52 @@ impl Cores {
         }
     }
 
-    fn help(&self) {
+    fn help(&self, cores: &Cores) {
         let me = thread::current();
         loop {
-            let mut sleeping = self.idle.sleeping_helpers.lock();
+            let mut sleeping = self.sleeping_helpers.lock();
             sleeping.retain(|it| it.id() != me.id());
             sleeping.push(me.clone());
             drop(sleeping);
             thread::park();
-            while self.poll(Poller::Idle) && self.has_free() {}
+            while cores.poll(Poller::Idle) && cores.has_free() {}
         }
     }
 
-    fn work_until_idle(&self) {
-        let mut found = self.poll(Poller::Idle);
+    fn work_until_idle(&self, cores: &Cores) {
+        let mut found = cores.poll(Poller::Idle);
         while found {
-            found = self.spin(SPIN, |found| found);
+            found = self.spin(cores, SPIN, |found| found);
         }
     }
 
     /// Polls until `is_done`, which is told whether the poll found work, unless that takes longer
     /// than `limit` or somebody has a better use for the core. Interrupts must be masked.
-    pub(super) fn spin(&self, limit: Duration, is_done: impl Fn(bool) -> bool) -> bool {
+    pub fn spin(&self, cores: &Cores, limit: Duration, is_done: impl Fn(bool) -> bool) -> bool {
         let end = monotonic_now() + limit;
-        while self.is_free_here() {
-            if is_done(self.poll(Poller::Idle)) {
+        while cores.is_free_here() {
+            if is_done(cores.poll(Poller::Idle)) {
                 return true;
             }
-            if monotonic_now() >= end || !self.may_spin() || !self.is_free_here() {
+            if monotonic_now() >= end || !self.may_spin() || !cores.is_free_here() {
                 break;
             }
-            self.yield_to_host();
+            self.yield_to_host(cores);
         }
         false
     }
 
-    pub(super) fn may_spin(&self) -> bool {
-        monotonic_now().0 >= self.idle.no_spinning_until.load(Relaxed)
+    pub fn may_spin(&self) -> bool {
+        monotonic_now().0 >= self.no_spinning_until.load(Relaxed)
     }
 
-    pub(super) fn yield_to_host(&self) {
-        let (before, free) = (monotonic_now(), self.free.load(Relaxed));
+    pub fn yield_to_host(&self, cores: &Cores) {
+        let (before, free) = (monotonic_now(), cores.free.load(Relaxed));
         thread::yield_now();
         let now = monotonic_now();
         // Unless it was one of our own threads that took the core.
-        if now.since(before) > SPIN && self.free.load(Relaxed) >= free {
-            self.idle.no_spinning_until.store((now + BACK_OFF).0, Relaxed);
+        if now.since(before) > SPIN && cores.free.load(Relaxed) >= free {
+            self.no_spinning_until.store((now + BACK_OFF).0, Relaxed);
         }
     }
 }

@@ -78,6 +78,12 @@ impl Cores {
         })
     }
 
+    /// Only the main thread can do this: the kernel offers it each interrupt first.
+    pub fn listen(&'static self, service: &'static dyn Service) -> ! {
+        assert!(self.service.set(service).is_ok(), "a node has one listener");
+        self.idle.listen(self)
+    }
+
     pub fn allowed(&self) -> &[usize] {
         &self.allowed
     }
