@@ -1,0 +1,128 @@
+//! Decoded instructions, and what runs have seen each of them do.
+//!
+//! Code that changes is not noticed until the cache is next emptied. That only spoils guesses.
+
+use std::ops::{Index, IndexMut};
+
+use iced_x86::{Decoder, DecoderOptions, Instruction, InstructionInfoFactory, OpAccess, OpKind};
+use rustc_hash::FxHashMap;
+use tessellate_types::Access;
+
+use crate::memory::{Memory, Peek};
+
+/// About 2 MB, and more than the paths between one program's misses have been seen to need.
+const MOST_INSTRUCTIONS: usize = 16 << 10;
+const LONGEST_INSTRUCTION: usize = 15;
+
+#[derive(Default)]
+pub struct Code {
+    indices: FxHashMap<u64, usize>,
+    decoded: Vec<Decoded>,
+    last: usize,
+}
+
+pub struct Decoded {
+    pub instruction: Instruction,
+    /// The general registers that it writes, a bit for each.
+    pub writes: u16,
+    /// Which of its operands is in memory, and what it does there.
+    pub access: Option<(u32, Access)>,
+    /// Of its address or, for a branch, of the difference that it tests.
+    pub trend: Trend,
+    /// What last came after it, which saves looking that up.
+    next: usize,
+}
+
+/// A value that may change by the same amount at each turn of a loop.
+#[derive(Clone, Copy, Default)]
+pub struct Trend {
+    pub last: u64,
+    step: i64,
+    is_steady: bool,
+}
+
+impl Trend {
+    pub fn note(&mut self, value: Option<u64>) {
+        *self = value.map_or(Trend::default(), |value| {
+            let step = value.wrapping_sub(self.last) as i64;
+            Trend { last: value, step, is_steady: step == self.step }
+        });
+    }
+
+    pub fn is_moving(self) -> bool {
+        self.step != 0
+    }
+
+    pub fn step(self) -> Option<i64> {
+        (self.is_steady && self.step != 0).then_some(self.step)
+    }
+}
+
+impl Code {
+    pub fn is_full(&self) -> bool {
+        self.decoded.len() > MOST_INSTRUCTIONS
+    }
+
+    /// `None` if there is no instruction to be read at `rip`.
+    pub fn find(&mut self, rip: u64, memory: &mut Memory<impl Peek>) -> Option<usize> {
+        let expected = self.decoded.get(self.last).map(|last| last.next);
+        let index = match expected.filter(|&it| self.decoded[it].instruction.ip() == rip) {
+            Some(index) => index,
+            None => self.look_up(rip, memory)?,
+        };
+        self.decoded[std::mem::replace(&mut self.last, index)].next = index;
+        Some(index)
+    }
+
+    fn look_up(&mut self, rip: u64, memory: &mut Memory<impl Peek>) -> Option<usize> {
+        if let Some(&index) = self.indices.get(&rip) {
+            return Some(index);
+        }
+        let byte = |n: usize| memory.load(rip.wrapping_add(n as u64), 1).map(|byte| byte as u8);
+        let bytes: Vec<u8> = (0..LONGEST_INSTRUCTION).map_while(byte).collect();
+        let instruction = Decoder::with_ip(64, &bytes, rip, DecoderOptions::NONE).decode();
+        if instruction.is_invalid() {
+            return None;
+        }
+        self.indices.insert(rip, self.decoded.len());
+        self.decoded.push(Decoded::new(instruction));
+        Some(self.decoded.len() - 1)
+    }
+}
+
+impl Decoded {
+    fn new(instruction: Instruction) -> Decoded {
+        let mut factory = InstructionInfoFactory::new();
+        let info = factory.info(&instruction);
+        let written = info.used_registers().iter().filter(|used| {
+            used.register().is_gpr() && access_of(used.access()) == Some(Access::Write)
+        });
+        let writes = written.fold(0, |set, it| set | 1 << it.register().full_register().number());
+        let operand = (0..instruction.op_count())
+            .find(|&n| instruction.op_kind(n) == OpKind::Memory && !instruction.is_vsib());
+        let access = operand.and_then(|n| Some((n, access_of(info.op_access(n))?)));
+        Decoded { instruction, writes, access, trend: Trend::default(), next: 0 }
+    }
+}
+
+fn access_of(access: OpAccess) -> Option<Access> {
+    match access {
+        OpAccess::None | OpAccess::NoMemAccess => None,
+        OpAccess::Read | OpAccess::CondRead => Some(Access::Read),
+        _ => Some(Access::Write),
+    }
+}
+
+impl Index<usize> for Code {
+    type Output = Decoded;
+
+    fn index(&self, index: usize) -> &Decoded {
+        &self.decoded[index]
+    }
+}
+
+impl IndexMut<usize> for Code {
+    fn index_mut(&mut self, index: usize) -> &mut Decoded {
+        &mut self.decoded[index]
+    }
+}

@@ -1,0 +1,233 @@
+//! Which way a run goes. It need not be the way that the thread will go, so long as it reaches the
+//! same misses, and sooner. So it stays in a loop only while that finds some.
+//!
+//! A branch on an unknown value goes the way that it usually has. To leave a loop, the run makes
+//! unknown whatever the loop changes, and turns the test of its counter the other way. In a loop
+//! with no known counter, there is no telling which branch leads out, so all are tried at random.
+
+use crate::code::{Code, Decoded};
+use crate::cpu::{Cpu, Flow, LONGEST_STREAM};
+use crate::memory::{Memory, Peek, Word};
+
+/// A loop is left after this many turns that find nothing, and a run after as many dead ends. With
+/// fewer, a loop over objects would be left just because a few in a row were present.
+const FRUITLESS_TURNS: u8 = 12;
+/// Each time that a loop is left, it gets less patience, down to what it takes to see a stride.
+const FEWEST_TURNS: u8 = 1;
+
+#[derive(Default)]
+pub struct Path {
+    /// The instructions of this run, in order.
+    trace: Vec<usize>,
+    /// Indexed as the code is.
+    branches: Vec<Branch>,
+    /// The calls in progress.
+    calls: Vec<Call>,
+    calls_made: u64,
+    /// The ways not taken at branches that were guessed.
+    alternatives: Vec<Alternative>,
+    /// How many misses had been found by the last dead end, and how many have come with no more.
+    dead_ends: (u32, u8),
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    serial: u64,
+    /// Where in the trace it last tested a known counter.
+    counted_at: usize,
+}
+
+/// What is known of one branch.
+#[derive(Default)]
+struct Branch {
+    /// Positive if it has mostly been taken.
+    bias: i8,
+    /// For a loop: how many turns fewer than usual it gets.
+    impatience: u8,
+    visits: Visits,
+}
+
+/// To one branch, within one call.
+#[derive(Default)]
+struct Visits {
+    call: u64,
+    /// Where in the trace the last was, and how many misses had been found by then.
+    at: usize,
+    found: u32,
+    /// How many in a row have come with no more found.
+    fruitless: u8,
+    /// The way to go at the next.
+    forced: Option<bool>,
+    was_taken: bool,
+    last_turn: Option<Box<Turn>>,
+}
+
+/// How things stood at the end of one turn of a loop.
+struct Turn {
+    registers: [Word; 16],
+    trace: usize,
+    changes: usize,
+}
+
+struct Alternative {
+    branch: usize,
+    taken: bool,
+    cpu: Cpu,
+    calls: usize,
+}
+
+impl Branch {
+    fn lean(&mut self, taken: bool) {
+        self.bias = (self.bias + if taken { 1 } else { -1 }).clamp(-2, 2);
+    }
+}
+
+impl Path {
+    pub fn restart(&mut self) {
+        self.trace.clear();
+        self.calls.clear();
+        self.alternatives.clear();
+        self.dead_ends = (0, 0);
+    }
+
+    /// The instruction at `index` has been carried out.
+    pub fn follow(
+        &mut self,
+        flow: Flow,
+        index: usize,
+        cpu: &mut Cpu,
+        code: &Code,
+        memory: &mut Memory<impl Peek>,
+    ) {
+        self.trace.push(index);
+        match flow {
+            Flow::Call => self.enter(),
+            Flow::Return => _ = self.calls.pop(),
+            Flow::Branch(outcome) => self.branch(outcome, index, cpu, code, memory),
+            Flow::Next | Flow::DeadEnd => {}
+        }
+    }
+
+    /// Takes the other way at the last guess, if there was one. Stores made since then are left in
+    /// place: nearly all are to stack that is given up.
+    pub fn backtrack(&mut self, cpu: &mut Cpu, found: u32) -> bool {
+        let (before, count) = self.dead_ends;
+        self.dead_ends = (found, if before == found { count.saturating_add(1) } else { 1 });
+        let other = self.alternatives.pop().filter(|_| self.dead_ends.1 <= FRUITLESS_TURNS);
+        let Some(other) = other else { return false };
+        self.branches[other.branch].lean(other.taken);
+        self.calls.truncate(other.calls);
+        *cpu = other.cpu;
+        true
+    }
+
+    fn enter(&mut self) {
+        self.calls_made += 1;
+        self.calls.push(Call { serial: self.calls_made, counted_at: 0 });
+    }
+
+    fn branch(
+        &mut self,
+        outcome: Option<bool>,
+        index: usize,
+        cpu: &mut Cpu,
+        code: &Code,
+        memory: &mut Memory<impl Peek>,
+    ) {
+        if self.calls.is_empty() {
+            self.enter();
+        }
+        let (now, depth) = (self.trace.len(), self.calls.len());
+        if self.branches.len() <= index {
+            self.branches.resize_with(index + 1, Branch::default);
+        }
+        let (call, branch) = (&mut self.calls[depth - 1], &mut self.branches[index]);
+        let Decoded { instruction, trend, .. } = &code[index];
+        let (next, target) = (cpu.rip, instruction.near_branch64());
+        let is_backward = target < next;
+
+        let visits = &mut branch.visits;
+        let is_again = visits.call == call.serial && (visits.was_taken || !is_backward);
+        let has_counted = !is_again || call.counted_at > visits.at;
+        let forced = visits.forced.take().filter(|_| is_again);
+        if is_again && visits.found == memory.found {
+            visits.fruitless = visits.fruitless.saturating_add(1);
+        } else {
+            branch.impatience = if is_again { 0 } else { branch.impatience };
+            *visits = Visits { call: call.serial, found: memory.found, ..Visits::default() };
+        }
+        let fruitless = visits.fruitless;
+
+        let taken = match (forced, outcome) {
+            (Some(taken), _) => taken,
+            (None, Some(taken)) => {
+                branch.lean(taken);
+                call.counted_at = if trend.is_moving() { now } else { call.counted_at };
+                taken
+            }
+            (None, None) => {
+                let taken = match fruitless {
+                    _ if has_counted || fruitless == 0 => branch.bias + i8::from(is_backward) > 0,
+                    1 if is_backward => false,
+                    1 => branch.bias > 0,
+                    _ => (now as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1,
+                };
+                cpu.rip = if taken { next } else { target };
+                let other = Alternative { branch: index, taken: !taken, cpu: *cpu, calls: depth };
+                self.alternatives.push(other);
+                taken
+            }
+        };
+        cpu.rip = if taken { target } else { next };
+        (branch.visits.at, branch.visits.was_taken) = (now, taken);
+
+        if is_backward && taken && fruitless >= FRUITLESS_TURNS - branch.impatience {
+            let (registers, changes) = (cpu.registers, memory.changes());
+            match branch.visits.last_turn.take() {
+                None => {
+                    branch.visits.last_turn = Some(Turn { registers, trace: now, changes }.into())
+                }
+                Some(turn) => {
+                    branch.impatience = (branch.impatience + 1).min(FRUITLESS_TURNS - FEWEST_TURNS);
+                    if let Some(test) = finish_count(&self.trace[turn.trace..], code, memory) {
+                        let visits = &mut self.branches[test].visits;
+                        visits.forced = Some(!visits.was_taken);
+                    }
+                    widen(&turn, cpu, memory);
+                }
+            }
+        }
+    }
+}
+
+/// If a loop is counting towards its end, touches all that its strides will cover by then, and returns
+/// the branch that tests its counter.
+fn finish_count(turn: &[usize], code: &Code, memory: &mut Memory<impl Peek>) -> Option<usize> {
+    let steady = || turn.iter().filter_map(|&it| Some((it, code[it].trend.step()?)));
+    let tests = steady().filter(|&(it, _)| code[it].access.is_none());
+    let ends = tests.filter_map(|(test, step)| {
+        let difference = code[test].trend.last as i64;
+        let turns = difference.unsigned_abs() / step.unsigned_abs();
+        (difference.signum() != step.signum()).then_some((turns, test))
+    });
+    let (turns, test) = ends.min()?;
+    for (index, stride) in steady() {
+        let Decoded { instruction, trend, access: Some((_, access)), .. } = &code[index] else {
+            continue;
+        };
+        let len = turns.saturating_mul(stride.unsigned_abs()).min(LONGEST_STREAM);
+        let start = trend.last.saturating_sub(if stride < 0 { len } else { 0 });
+        memory.stream(instruction.ip(), start, len + 1, *access);
+    }
+    Some(test)
+}
+
+/// Makes unknown whatever the last turn changed.
+fn widen(turn: &Turn, cpu: &mut Cpu, memory: &mut Memory<impl Peek>) {
+    for (now, before) in cpu.registers.iter_mut().zip(turn.registers) {
+        if *now != before {
+            *now = Word::default();
+        }
+    }
+    memory.forget_changes(turn.changes);
+}
