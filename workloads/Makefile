@@ -18,6 +18,6 @@ standin:
 	$(MAKE) -C standin OUT=$(abspath $(OUT))
 
 paths:
-	$(MAKE) -C paths OUT=$(abspath $(OUT)) $(addprefix $(abspath $(OUT))/,fault scan zipf)
+	$(MAKE) -C paths OUT=$(abspath $(OUT)) $(addprefix $(abspath $(OUT))/,fault misses scan zipf)
 
 .PHONY: all standin paths

@@ -2,7 +2,7 @@
 OUT ?= ../../target/workloads
 CFLAGS ?= -O2 -g
 
-all: $(addprefix $(OUT)/,fault scan moves zipf wire-floor miss-floor kernel-floor crowd)
+all: $(addprefix $(OUT)/,fault misses scan moves zipf wire-floor miss-floor kernel-floor crowd)
 
 $(OUT)/wire-floor: LIBRARIES = -l:libcrypto.a
 $(OUT)/%: %.c paths.h
