@@ -56,6 +56,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [residence](residence.md): one rule for how long a contended page stays
 - [fault-path](fault-path.md): where a fault's milliseconds went on busy nodes
 - [reading-ahead](reading-ahead.md): what to fetch with a fault
+- [prefetching](prefetching.md): one prefetcher with feedback, and running ahead of a miss
 - [hot-pages](hot-pages.md): the few pages that stopped a whole job, and holds
 - [keeping-blocks-apart](keeping-blocks-apart.md): a table that all read must share no page with a writer
 - [allocator](allocator.md): a `malloc` that keeps threads apart, and how it gets into a program

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use tessellate_types::{Access, EXTENT_PAGES, JobTime, PageSet};
 
-use crate::Visit;
+use crate::prefetch::{RECENT, Visit};
 
 /// A page counts as in use for this long after a fault in its extent.
 const WARM: Duration = Duration::from_millis(2);
 /// Needing a page back this soon shows that it should not have been lent.
 const TOO_SOON: Duration = Duration::from_millis(20);
-const BACK_OFF: Duration = Duration::from_millis(250);
 /// Faults this many pages apart may belong to one object.
 const ADJACENT: u32 = 4;
 
@@ -60,17 +59,6 @@ impl Heat {
         }
     }
 
-    /// The neighbours to fetch with a page. Each undisturbed fault after the second doubles them,
-    /// so a table that is only read is copied whole in eight faults, and one that is fought over
-    /// goes a page at a time.
-    pub fn neighbours(&self, slot: u32, access: Access) -> PageSet {
-        let faults = (self.earlier(access) | PageSet::single(slot)).count();
-        let doublings = faults.saturating_sub(2);
-        let size = 1 << doublings.min(EXTENT_PAGES.ilog2());
-        let start = slot / size * size;
-        PageSet::run(start..start + size) - self.bouncing
-    }
-
     /// What an access that is about to fault says about its instruction.
     pub fn visit(&self, slot: u32, access: Access, now: JobTime) -> Visit {
         let near =
@@ -78,20 +66,27 @@ impl Heat {
         let earlier = self.earlier(access);
         if self.hot.contains(slot) {
             Visit::Inconclusive
-        } else if self.disturbed_at.is_some_and(|at| now.since(at) < BACK_OFF) {
+        } else if self.disturbed_at.is_some_and(|at| now.since(at) < RECENT) {
             Visit::Disturbed
         } else if earlier.is_empty() {
             Visit::First
-        } else if earlier.overlaps(near) {
+        } else if earlier.overlaps(near) && earlier.count() <= ADJACENT {
             Visit::Inconclusive
         } else {
             Visit::Scattered
         }
     }
 
+    /// The same for one that is foreseen, which counts towards later visits as a fault would.
+    pub fn foresee(&mut self, slot: u32, access: Access, now: JobTime) -> Visit {
+        let visit = self.visit(slot, access, now);
+        self.demanded |= PageSet::single(slot);
+        visit
+    }
+
     /// Of the pages that another node merely guesses it will want, those that should stay.
     pub fn withhold(&mut self, wanted: PageSet, now: JobTime) -> PageSet {
-        if now.since(self.lent_at) > BACK_OFF {
+        if now.since(self.lent_at) > RECENT {
             self.regretted = PageSet::EMPTY;
         }
         let kept = wanted & (self.warm(now) | self.regretted | self.hot);
@@ -119,30 +114,6 @@ impl Heat {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Touches every page in a scattered order, and counts the faults.
-    fn faults_to_read_all(mut disturb: impl FnMut(&mut Heat, u32)) -> u32 {
-        let (mut heat, mut held, mut faults) = (Heat::default(), PageSet::EMPTY, 0);
-        for slot in (0..EXTENT_PAGES).map(|n| n * 37 % EXTENT_PAGES) {
-            if !held.contains(slot) {
-                held |= heat.neighbours(slot, Access::Read);
-                heat.on_fault(PageSet::single(slot), Access::Read, JobTime(0));
-                disturb(&mut heat, slot);
-                faults += 1;
-            }
-        }
-        faults
-    }
-
-    #[test]
-    fn only_an_undisturbed_extent_is_copied_whole() {
-        assert_eq!(faults_to_read_all(|_, _| ()), 8);
-        assert_eq!(
-            faults_to_read_all(|heat, slot| heat.on_taken(PageSet::single(slot), JobTime(0))),
-            64
-        );
-        assert!(faults_to_read_all(|heat, _| heat.on_taken(PageSet::single(63), JobTime(0))) <= 10);
-    }
 
     #[test]
     fn pages_that_were_missed_are_not_lent_again_for_a_while() {

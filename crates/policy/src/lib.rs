@@ -6,15 +6,14 @@
 
 pub mod contention;
 mod eviction;
-mod fetching;
 mod heat;
 mod huge;
 pub mod placement;
+pub mod prefetch;
 pub mod scheduler;
 pub mod spin;
 pub mod splitting;
 
 pub use eviction::{Lap, Watermarks, Worth, is_large_input};
-pub use fetching::{Lookups, ReadAhead, Updates, Visit, Walks};
 pub use heat::Heat;
 pub use huge::HugeSpeculation;

@@ -20,12 +20,6 @@ pub struct Shortcuts {
     /// Fetch only the page that was touched
     #[arg(long = "no-read-ahead", action = SetFalse)]
     pub read_ahead: bool,
-    /// Never fetch what a table of pointers leads to
-    #[arg(long = "no-follow-pointers", action = SetFalse)]
-    pub follow_pointers: bool,
-    /// Copy a table that is read at random bit by bit
-    #[arg(long = "no-copy-tables", action = SetFalse)]
-    pub copy_tables: bool,
     /// Never split a page that is falsely shared
     #[arg(long = "no-split-pages", action = SetFalse, hide = true)]
     pub split_pages: bool,

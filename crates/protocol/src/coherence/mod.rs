@@ -266,6 +266,11 @@ impl<C> Shard<C> {
         self.stable_states.get(&extent).map(|stable| stable.has).unwrap_or_default()
     }
 
+    /// The pages that are on their way here.
+    pub fn asked(&self, extent: Extent) -> PageSet {
+        self.active.get(&extent).map_or(PageSet::EMPTY, |state| state.asked())
+    }
+
     /// Of whole pages and markers.
     pub fn all_holdings(&self) -> impl Iterator<Item = (Extent, Holdings)> {
         let all = self.stable_states.iter().map(|(extent, stable)| (*extent, stable.has));

@@ -19,6 +19,7 @@ mod live;
 mod miss_cost;
 mod pid_namespace;
 mod placement;
+mod prefetch;
 mod recovery;
 mod resume;
 mod strangers;

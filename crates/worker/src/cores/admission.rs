@@ -133,6 +133,16 @@ impl Admission {
         }
     }
 
+    /// Whether other threads are waiting for a core.
+    pub fn is_crowded(&self) -> bool {
+        self.cores.is_crowded()
+    }
+
+    /// Whether one of them is to have this one.
+    pub fn must_give_way(&self) -> bool {
+        self.task.is_victim.load(Relaxed)
+    }
+
     /// For a thread that is only waiting for another.
     pub fn yield_now(&self) {
         match self.cores.is_crowded() {

@@ -72,8 +72,15 @@ impl Faults {
         Faults {
             parts,
             pinner: Pinner::new(parts, mailbox.clone(), caller),
+            prefetcher: Prefetcher::new(
+                link,
+                memory,
+                directory,
+                predictors,
+                mappings,
+                mailbox.clone(),
+            ),
             mailbox,
-            prefetcher: Prefetcher::new(link, memory, directory, predictors, mappings),
             stall: Stall::default(),
             undo: UndoLog::default(),
         }
@@ -124,7 +131,9 @@ impl Faults {
         let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
         let pins = match self.needs_whole_page(fault) {
             true => self.pinner.pin_whole(&[plan.need], patience)?,
-            false => self.pinner.pin_filled(&[plan.need], patience)?,
+            false => self
+                .pinner
+                .pin_filled_while(plan.need, patience, &|| self.prefetcher.while_waiting(plan))?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
             splitter.on_page_wait(fault.addr, pins.waited, pins.are_fought);
@@ -132,7 +141,7 @@ impl Faults {
         if fault.access == Access::Write {
             self.undo.before_store(self.parts.memory, fault.addr.page(), region);
         }
-        self.prefetcher.fetch_further(plan, pins.were_unpopulated);
+        self.prefetcher.on_arrival(plan, !pins.waited.is_zero(), pins.were_unpopulated);
         Ok(pins)
     }
 

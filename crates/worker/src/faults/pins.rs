@@ -129,7 +129,17 @@ impl Pinner {
 
     /// Pins all the pages at once, with their content. `needs` is in ascending order of extent.
     pub fn pin_filled(&mut self, needs: &[Need], patience: Patience) -> Result<Pins, Miss> {
-        self.pin(needs, patience, true)
+        self.pin(needs, patience, true, &|| ())
+    }
+
+    /// The same, and calls `meanwhile` if it has to wait, once the request has gone.
+    pub fn pin_filled_while(
+        &mut self,
+        need: Need,
+        patience: Patience,
+        meanwhile: &dyn Fn(),
+    ) -> Result<Pins, Miss> {
+        self.pin(&[need], patience, true, meanwhile)
     }
 
     /// The same, and joins those that are split.
@@ -149,7 +159,7 @@ impl Pinner {
         fills: bool,
     ) -> Result<Pins, Miss> {
         loop {
-            let pins = self.pin(needs, patience, fills)?;
+            let pins = self.pin(needs, patience, fills, &|| ())?;
             let split =
                 |it: &Need| pages(it.extent, it.pages & self.memory.holdings(it.extent).split);
             let Some(page) = needs.iter().flat_map(split).next() else { return Ok(pins) };
@@ -158,12 +168,18 @@ impl Pinner {
         }
     }
 
-    fn pin(&mut self, needs: &[Need], patience: Patience, fills: bool) -> Result<Pins, Miss> {
+    fn pin(
+        &mut self,
+        needs: &[Need],
+        patience: Patience,
+        fills: bool,
+        meanwhile: &dyn Fn(),
+    ) -> Result<Pins, Miss> {
         loop {
             let (set, were_unpopulated, waited, are_fought) = Default::default();
             let mut pins = Pins { memory: self.memory, set, were_unpopulated, waited, are_fought };
             let attempt = needs.iter().try_for_each(|&need| {
-                if self.acquire(need, &mut pins, patience)? && fills {
+                if self.acquire(need, &mut pins, patience, meanwhile)? && fills {
                     pins.were_unpopulated |= need.extent.is_parts() || self.fill_all(need)?;
                 }
                 Ok(())
@@ -190,6 +206,7 @@ impl Pinner {
         need: Need,
         pins: &mut Pins,
         patience: Patience,
+        meanwhile: &dyn Fn(),
     ) -> Result<bool, Setback> {
         let Pinner { link, memory, stats, .. } = *self;
         let (ticket, began) = (self.mailbox.ticket(), self.link.now());
@@ -220,6 +237,7 @@ impl Pinner {
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
+                meanwhile();
                 let mail = self
                     .mailbox
                     .wait_with(patience)

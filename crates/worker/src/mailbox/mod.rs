@@ -144,6 +144,10 @@ impl Mailbox {
         self.all.link.asker(self.ticket())
     }
 
+    pub fn has_mail(&self) -> bool {
+        !self.queue.lock().mail.is_empty()
+    }
+
     pub fn take(&self) -> Option<Mail> {
         self.queue.lock().mail.pop_front()
     }

@@ -34,8 +34,7 @@ impl MappingClient {
 
     /// Nobody waits for the answer, but the node caches it all the same.
     pub fn send_for_rights(&self, addr: Addr) {
-        let asker = self.mailbox.asker();
-        self.mailbox.ticket();
+        let asker = self.mappings.mailboxes.open().asker();
         for authority in authorities(Span::at(addr, 1), self.link.plan.nodes) {
             self.link.tell(authority, Peer::Mapping(asker, Request::Rights(addr)));
         }

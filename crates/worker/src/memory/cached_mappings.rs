@@ -3,7 +3,7 @@
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
-use tessellate_types::{Addr, Page, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, WINDOW};
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
@@ -35,6 +35,13 @@ impl CachedMappings {
 
     pub fn region(&self, addr: Addr) -> Option<Region> {
         self.state.read().regions.at(addr)
+    }
+
+    pub fn readable(&self, extent: Extent) -> PageSet {
+        let state = self.state.read();
+        let regions = state.regions.within(extent.span());
+        let readable = regions.filter(|region| region.mapping.prot.allows(Access::Read));
+        readable.map(|region| extent.pages_in(region.span)).collect()
     }
 
     /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.

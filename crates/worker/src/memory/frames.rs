@@ -71,6 +71,11 @@ impl Frames {
         self.reserved.load(Relaxed)
     }
 
+    /// Promised to transfers under way.
+    pub fn awaited(&self) -> u64 {
+        self.reserved().saturating_sub(self.resident.load(Relaxed))
+    }
+
     pub fn resident_and_peak(&self) -> (u64, u64) {
         (self.resident.load(Relaxed), self.peak_resident.load(Relaxed))
     }

@@ -61,6 +61,10 @@ impl Locked {
         self.state.protocol.holdings(extent)
     }
 
+    pub fn asked(&self, extent: Extent) -> PageSet {
+        self.state.protocol.asked(extent)
+    }
+
     pub fn heat(&self, extent: Extent) -> Heat {
         self.state.notes.heat.get(&extent).copied().unwrap_or_default()
     }

@@ -1,10 +1,16 @@
 //! Acting on policy's guesses about which pages a fault will be followed by.
+//!
+//! A stop waits for the guessing thread, and then for its transfers, so they cannot cross a cut.
 
 mod arrival;
+mod runahead;
+
+use std::rc::Rc;
 
 use antidote::Mutex;
 pub use arrival::fetch_stack_and_tls;
-use tessellate_policy::{Heat, Lookups, ReadAhead, Updates, Walks};
+use runahead::{Interpreters, Runahead};
+use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -13,6 +19,7 @@ use tessellate_types::{
 
 use crate::directory::Directory;
 use crate::link::Link;
+use crate::mailbox::Mailbox;
 use crate::mappings::MappingClient;
 use crate::memory::Memory;
 
@@ -24,21 +31,21 @@ const UNBROKEN_RUN: u64 = 8;
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct FaultPlan {
     pub need: Need,
-    /// Whether `need` is a whole extent of a table that is read at random.
-    pub copies_table: bool,
     /// What a scan will reach beyond the fault's extent.
     further: Span,
     /// Untouched extents that a run of first touches is heading for.
     claims: Vec<Extent>,
-    /// What the next entries of a table of pointers lead to.
-    steps: Vec<Span>,
+    /// Where to run ahead from, if the thread has to wait.
+    registers: Option<Registers>,
+    /// Whether other nodes are likely to be waiting for the page too.
+    is_hot: bool,
 }
 
 /// What all of a node's threads learn together about the program's instructions.
 #[derive(Default)]
 pub struct Predictors {
-    updates: Mutex<Updates>,
-    lookups: Mutex<Lookups>,
+    predictor: Mutex<Predictor>,
+    interpreters: Interpreters,
 }
 
 /// One thread's guesses.
@@ -48,10 +55,8 @@ pub struct Prefetcher {
     directory: &'static Directory,
     shared: &'static Predictors,
     mappings: MappingClient,
-    read_ahead: ReadAhead,
-    walks: Walks,
-    /// The page and instruction of the last fault, if it was served as a load.
-    last_load: Option<(Page, Addr)>,
+    mailbox: Rc<Mailbox>,
+    history: History,
 }
 
 impl Prefetcher {
@@ -61,9 +66,10 @@ impl Prefetcher {
         directory: &'static Directory,
         shared: &'static Predictors,
         mappings: MappingClient,
+        mailbox: Rc<Mailbox>,
     ) -> Prefetcher {
-        let (read_ahead, walks, last_load) = Default::default();
-        Prefetcher { link, memory, directory, shared, mappings, read_ahead, walks, last_load }
+        let history = History::default();
+        Prefetcher { link, memory, directory, shared, mappings, mailbox, history }
     }
 
     /// For a fault of the guest's own instruction.
@@ -85,39 +91,35 @@ impl Prefetcher {
             return plan;
         }
 
-        let access = self.foresee_store(instruction, fault);
-        let pages = self.read_ahead.on_fault(instruction, page);
-        let ahead = Span::at(page.addr(), u64::from(pages) * PAGE_SIZE);
-        let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
-
-        if is_squeezed {
-            return plan;
-        }
-        let shard = self.memory.shard(page.extent());
-        let (has, heat) = (shard.holdings(page.extent()), shard.heat(page.extent()));
+        let (extent, now) = (page.extent(), self.link.now());
+        let mut shard = self.memory.shard(extent);
+        let hot = shard.contention().hot_pages(extent);
+        let access =
+            if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
+        let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
+        let is_here = shard.holdings(extent).meeting(access.into()).contains(page.slot());
         drop(shard);
-        let mut near = heat.neighbours(page.slot(), access);
-        if access == Access::Write {
-            // A store takes back what this node has shared out, but not what others are writing.
-            near &= has.held;
-        }
-        if self.link.plan.nodes > 1 && !has.held.contains(page.slot()) {
-            if let Some(steps) = self.foresee_steps(registers, fault.addr) {
-                plan.steps = steps;
-            } else if self.is_lookup(instruction, page, access, &heat) {
-                plan.copies_table = access == Access::Read;
-                near = PageSet::ALL
-                    - self.memory.shard(page.extent()).contention().hot_pages(page.extent());
-            }
-        }
-        plan.need.want |= near & page.extent().pages_in(region.span);
-        plan
-    }
 
-    fn is_lookup(&self, instruction: Addr, page: Page, access: Access, heat: &Heat) -> bool {
-        let visit = heat.visit(page.slot(), access, self.link.now());
-        self.link.plan.shortcuts.copy_tables
-            && self.shared.lookups.lock().on_fault(instruction, visit)
+        let pressure = if is_squeezed {
+            Pressure::FULL_MEMORY
+        } else {
+            Pressure::of_link(self.memory.frames.awaited())
+        };
+        let (touch, visit) =
+            (Touch { instruction, page, access }, heat.visit(page.slot(), access, now));
+        let mut predictor = self.shared.predictor.lock();
+        predictor.on_fault(page, is_here || is_on_its_way, now);
+        let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
+        drop(predictor);
+
+        let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
+        let mut plan = self.plan_access(PageFault { access: guess.access, ..fault }, region, ahead);
+        if guess.is_table {
+            plan.need.want |= extent.pages_in(region.span) - hot;
+        }
+        // If the page has been asked for already, so has whatever lies just beyond it.
+        let registers = (!is_squeezed && !is_on_its_way).then_some(*registers);
+        FaultPlan { registers, is_hot: hot.contains(page.slot()), ..plan }
     }
 
     /// An allocator grows a heap by making its next pages writable, and touches them at once.
@@ -150,27 +152,14 @@ impl Prefetcher {
 
     /// A load may be served as the store that is about to follow it.
     pub fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
-        let (page, is_store) = (fault.addr.page(), fault.access == Access::Write);
-        let updates = &self.shared.updates;
-        if let Some((loaded, load)) = self.last_load.take() {
-            updates.lock().learn(load, is_store && loaded == page);
-        }
-        if is_store
-            || self.memory.shard(page.extent()).contention().has_hot_mutex(page)
-            || updates.lock().expects_store(instruction)
-        {
+        let (page, access) = (fault.addr.page(), fault.access);
+        if self.memory.shard(page.extent()).contention().has_hot_mutex(page) {
             return Access::Write;
         }
-        self.last_load = Some((page, instruction));
-        Access::Read
-    }
-
-    /// If a fault on a page that is elsewhere is a step of a walk, returns the next steps.
-    fn foresee_steps(&mut self, registers: &Registers, addr: Addr) -> Option<Vec<Span>> {
-        let window = self.memory.window;
-        let peek = |at, into: &mut [u8]| window.try_read(at, into).is_ok();
-        self.link.plan.shortcuts.follow_pointers.then_some(())?;
-        self.walks.on_fault(registers, addr, peek)
+        self.shared
+            .predictor
+            .lock()
+            .foresee_store(&mut self.history, Touch { instruction, page, access })
     }
 
     /// For an access that is known, or guessed, to go on to the end of `span`.
@@ -185,52 +174,48 @@ impl Prefetcher {
         let may_claim = link.plan.shortcuts.read_ahead && region.mapping.backing == Backing::Zeroes;
         let claims = match may_claim && goal == Goal::Write && is_new() && !self.directory.is_here()
         {
-            true => self.read_ahead.on_first_touch(extent).collect(),
+            true => self.history.on_first_touch(extent).collect(),
             false => Vec::new(),
         };
         let further = Span { start: extent.span().end, ..span };
         FaultPlan {
             need: Need { extent, goal, pages: page.as_set(), want },
-            copies_table: false,
             further,
             claims,
-            steps: Vec::new(),
+            registers: None,
+            is_hot: false,
         }
     }
 
-    /// Starts on the pages beyond the fault's extent. `was_unpopulated` says whether the fault turned out
-    /// to be a first touch.
-    pub fn fetch_further(&self, plan: &FaultPlan, was_unpopulated: bool) {
-        self.fetch_steps(&plan.steps, plan.need.goal);
-        for extent in Extent::covering(plan.further) {
-            self.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
+    /// The fault's own request has gone, and has not been answered.
+    pub fn while_waiting(&self, plan: &FaultPlan) {
+        self.fetch_stream(plan);
+        let Prefetcher { link, memory, ref mappings, ref mailbox, .. } = *self;
+        let Predictors { predictor, interpreters } = self.shared;
+        if let Some(registers) = &plan.registers {
+            Runahead { link, memory, predictor, interpreters, mappings, mailbox }
+                .run(registers, plan.is_hot);
+        }
+    }
+
+    /// The fault's page is here. `was_unpopulated` says whether that was its first touch.
+    pub fn on_arrival(&self, plan: &FaultPlan, has_waited: bool, was_unpopulated: bool) {
+        if !has_waited {
+            self.fetch_stream(plan);
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_unpopulated) {
             let is_new = self.memory.holdings(extent).held.is_empty();
             if is_new && WINDOW.covers(extent.span()) {
-                self.prefetch(extent, Goal::Read, PageSet::single(0));
+                self.memory.prefetch(extent, Goal::Read, PageSet::single(0));
             }
         }
     }
 
-    /// The thread must not be waiting for any mail.
-    fn fetch_steps(&self, steps: &[Span], goal: Goal) {
-        for &step in steps {
-            let fetch =
-                |extent: Extent| !self.prefetch(extent, goal, extent.pages_in(step)).is_empty();
-            // Whoever is first to ask for the pages sees to the rights.
-            let is_first = Extent::covering(step).map(fetch).fold(false, |a, b| a | b);
-            if is_first && self.memory.cached_mappings.region(step.start).is_none() {
-                self.mappings.send_for_rights(step.start);
-            }
+    fn fetch_stream(&self, plan: &FaultPlan) {
+        for extent in Extent::covering(plan.further) {
+            self.memory.prefetch(extent, plan.need.goal, extent.pages_in(plan.further));
         }
-    }
-
-    /// Returns the pages that it asked for. A stop waits for this thread, and then for its
-    /// transfers, so they cannot cross a cut.
-    fn prefetch(&self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
-        self.memory.prefetch(extent, goal, pages)
     }
 }
 

@@ -1,0 +1,193 @@
+//! How often each instruction's guesses save a miss.
+//!
+//! A node cannot see a prefetched page being used, only an absent one being missed. So a guess is
+//! tested by *not* acting on it, and noting whether the miss comes. Guesses that are not trusted
+//! are all tested, which costs nothing. Of those that are, a few are held back for the purpose.
+//!
+//! That alone would trust any guess about a page that nodes are fighting over. So the misses that
+//! come although the page was fetched are counted too, and taken off.
+
+use rustc_hash::FxHashMap;
+use tessellate_types::{Addr, JobTime, Page};
+
+use super::RECENT;
+
+/// Each rate is a moving average over about this many guesses: enough to tell a half from a quarter.
+const AVERAGED: f32 = 16.0;
+/// At best, one guess in this many is held back. One that is not worth making is tried as often.
+const SAMPLE: u32 = 32;
+/// Pages that can be watched at once, and instructions that are remembered: about 300 KB in all.
+const CAPACITY: usize = 4096;
+
+/// What is guessed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// This load's page is about to be stored to.
+    Store,
+    /// The access goes on for at least two to this power more pages.
+    Slice(u8),
+    /// Running ahead will see this instruction stride through an array.
+    Stream,
+    /// Other pages of the extent will be used.
+    Table,
+    /// Running ahead of this instruction will find something.
+    Runahead,
+    /// This instruction will make the access that running ahead found.
+    Found,
+}
+
+pub type Source = (Addr, Kind);
+
+#[derive(Clone, Copy, Default)]
+struct Score {
+    /// How often the miss comes if nothing is done.
+    right: f32,
+    /// How often it comes anyway.
+    futile: f32,
+    since_sample: u32,
+    /// How many faults the node had taken by its last test.
+    tested_at: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Watch {
+    source: Source,
+    page: Page,
+    began: JobTime,
+    action: Action,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Action {
+    Distrusted,
+    /// No later guess may spoil this test.
+    HeldBack,
+    Fetched,
+}
+
+#[derive(Default)]
+pub struct Accuracy {
+    scores: FxHashMap<Source, Score>,
+    /// A newer one may displace an older, which then counts as never missed.
+    watches: Vec<Option<Watch>>,
+    faults: u64,
+}
+
+impl Accuracy {
+    /// The share of these guesses that save a miss.
+    pub fn of(&mut self, source: Source) -> f32 {
+        let score = self.score(source);
+        score.right - score.futile
+    }
+
+    /// Whether to act on a guess that has to be this accurate. If not, it counts as wrong until
+    /// [`Accuracy::confirm`] says otherwise.
+    pub fn trusts(&mut self, source: Source, required: f32) -> bool {
+        let (is_accurate, faults) = (self.of(source) >= required, self.faults);
+        let score = self.score(source);
+        score.since_sample += 1;
+        // The more doubtful, the more often it is tested.
+        if is_accurate && score.since_sample as f32 <= 1.0 + SAMPLE as f32 * score.right.powi(2) {
+            self.act(source);
+            return true;
+        }
+        (score.since_sample, score.tested_at) = (0, faults);
+        score.right -= score.right / AVERAGED;
+        // Only acting on it can show that it has stopped being futile.
+        score.futile -= score.futile / SAMPLE.pow(2) as f32;
+        false
+    }
+
+    /// For what can be judged only by doing it. It counts as wrong until it is confirmed.
+    pub fn tries(&mut self, source: Source, required: f32) -> bool {
+        let score = self.score(source);
+        score.since_sample = (score.since_sample + 1) % SAMPLE;
+        let tries = score.right >= required || score.since_sample == 0;
+        if tries {
+            score.right -= score.right / AVERAGED;
+        }
+        tries
+    }
+
+    pub fn confirm(&mut self, source: Source) {
+        raise(&mut self.score(source).right);
+    }
+
+    /// For what is seen at once to be right or wrong.
+    pub fn record(&mut self, source: Source, is_right: bool) {
+        let score = self.score(source);
+        score.right += (f32::from(is_right) - score.right) / AVERAGED;
+    }
+
+    /// Acting on the guess would have done harm.
+    pub fn penalise(&mut self, source: Source) {
+        self.score(source).right /= 2.0;
+    }
+
+    /// As [`Accuracy::trusts`], for a guess that a miss on `page` would confirm.
+    pub fn trusts_page(&mut self, source: Source, page: Page, required: f32, now: JobTime) -> bool {
+        let (is_accurate, faults) = (self.of(source) >= required, self.faults);
+        let earlier = self.watch(page).filter(|it| it.is_of(page, now)).map(|it| it.action);
+        let action = match earlier {
+            Some(Action::HeldBack) => return false,
+            Some(Action::Distrusted) if !is_accurate => return false,
+            // A test counts as failed while it is open, so hundreds at once would end all trust.
+            _ if self.score(source).tested_at == faults => match is_accurate {
+                true => self.act(source),
+                false => return false,
+            },
+            _ if self.trusts(source, required) => Action::Fetched,
+            _ if is_accurate => Action::HeldBack,
+            _ => Action::Distrusted,
+        };
+        let displaced = self.watch(page).replace(Watch { source, page, began: now, action });
+        // The miss that would have confirmed another guess will not come now.
+        if let (Some(other), Some(Action::Distrusted), Action::Fetched) =
+            (displaced, earlier, action)
+        {
+            self.confirm(other.source);
+        }
+        action == Action::Fetched
+    }
+
+    /// A fault on a page that is on its way, or only lacks a frame, is no mark against fetching it.
+    pub fn on_fault(&mut self, page: Page, is_here: bool, now: JobTime) {
+        self.faults += 1;
+        let Some(watch) = self.watch(page).take_if(|it| it.is_of(page, now)) else { return };
+        let score = self.score(watch.source);
+        match watch.action {
+            Action::Fetched if is_here => {}
+            Action::Fetched => raise(&mut score.futile),
+            Action::Distrusted | Action::HeldBack => raise(&mut score.right),
+        }
+    }
+
+    fn act(&mut self, source: Source) -> Action {
+        let score = self.score(source);
+        score.futile -= score.futile / AVERAGED;
+        Action::Fetched
+    }
+
+    fn watch(&mut self, page: Page) -> &mut Option<Watch> {
+        self.watches.resize(CAPACITY, None);
+        &mut self.watches[(page.extent().hash() as usize ^ page.slot() as usize) % CAPACITY]
+    }
+
+    fn score(&mut self, source: Source) -> &mut Score {
+        if self.scores.len() > CAPACITY {
+            self.scores.clear();
+        }
+        let right = if source.1 == Kind::Runahead { 1.0 } else { 0.0 };
+        self.scores.entry(source).or_insert(Score { right, ..Score::default() })
+    }
+}
+
+impl Watch {
+    fn is_of(&self, page: Page, now: JobTime) -> bool {
+        self.page == page && now.since(self.began) < RECENT
+    }
+}
+
+fn raise(rate: &mut f32) {
+    *rate = (*rate + 1.0 / AVERAGED).min(1.0);
+}

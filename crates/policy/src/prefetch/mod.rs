@@ -1,0 +1,202 @@
+//! What to fetch besides the page that a thread is waiting for.
+//!
+//! Guesses come from two places. A fault is *widened*: to ownership, to the pages after it, or to
+//! its whole extent. And while its thread waits, an interpreter *runs ahead* to the next misses.
+//!
+//! One rule decides which are acted on. The node measures the [`accuracy`] of each instruction's
+//! guesses, and that must be at least the [`Pressure`] on its link and its memory.
+
+mod accuracy;
+mod history;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use accuracy::{Accuracy, Kind};
+pub use history::History;
+use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
+
+/// What happened longer ago than this belongs to another phase of the program.
+pub(crate) const RECENT: Duration = Duration::from_millis(250);
+/// With this many pages on their way to a node, they queue on any link: 2 MiB is 10 ms on a slow
+/// one, and ten round trips on a fast one.
+const FULL_LINK: u64 = 512;
+/// No guess, however good, adds to this many. One stream may have half of them.
+const MOST_ON_THEIR_WAY: u64 = 2048;
+/// The least accuracy for a copy, on an idle link. A miss costs as much as carrying about four pages.
+const TO_READ: f32 = 0.25;
+/// The same for ownership, where a wrong guess may cost another node a miss.
+const TO_WRITE: f32 = 0.5;
+/// And on a full link. A guess as good as this mostly moves what would have had to move anyway.
+const WHEN_FULL: f32 = 0.8;
+
+/// What a wasted page costs: nothing on an idle link, and 1 or more on a full one.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Pressure(f32);
+
+impl Pressure {
+    /// Whatever is fetched pushes out something else.
+    pub const FULL_MEMORY: Pressure = Pressure::of_link(MOST_ON_THEIR_WAY);
+
+    pub const fn of_link(pages_on_their_way: u64) -> Pressure {
+        Pressure(pages_on_their_way as f32 / FULL_LINK as f32)
+    }
+
+    /// The accuracy that a guess needs.
+    fn required(self, access: Access) -> f32 {
+        let least = if access == Access::Write { TO_WRITE } else { TO_READ };
+        if self.0 >= Pressure::FULL_MEMORY.0 {
+            f32::INFINITY
+        } else {
+            self.0.clamp(least, WHEN_FULL)
+        }
+    }
+}
+
+/// An instruction's access to a page, whether it has been made or is foreseen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Touch {
+    pub instruction: Addr,
+    pub page: Page,
+    pub access: Access,
+}
+
+/// What a fault says about the extent that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Visit {
+    /// Nothing here has been needed before.
+    First,
+    /// Other pages have, far from this one, and they are undisturbed.
+    Scattered,
+    /// Another node took some of its pages a moment ago.
+    Disturbed,
+    Inconclusive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Widening {
+    /// What to ask for. A load may be served as the store that is about to follow it.
+    pub access: Access,
+    /// How many pages to fetch, starting with the one that faulted.
+    pub pages: u64,
+    /// Whether to fetch the rest of the extent too.
+    pub is_table: bool,
+}
+
+/// How much to fetch for a miss that is foreseen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Amount {
+    AsFound,
+    Extent,
+}
+
+/// A node's threads learn together, since they run the same code.
+#[derive(Default)]
+pub struct Predictor {
+    accuracy: Accuracy,
+}
+
+impl Predictor {
+    /// Comes before any guess about the fault. `is_here` also if the page is on its way.
+    pub fn on_fault(&mut self, page: Page, is_here: bool, now: JobTime) {
+        self.accuracy.on_fault(page, is_here, now);
+    }
+
+    pub fn widen(
+        &mut self,
+        history: &mut History,
+        fault: Touch,
+        visit: Visit,
+        pressure: Pressure,
+        now: JobTime,
+    ) -> Widening {
+        let fault = Touch { access: self.foresee_store(history, fault), ..fault };
+        let (pages, is_table) = match history.follow(fault.page) {
+            // A stream wastes only its last window, so that is kept to a share of what it has used.
+            Some(come) => {
+                let share = (1.0 - pressure.0).max(TO_READ / 2.0);
+                (((come as f32 * share).ceil() as u64).min(MOST_ON_THEIR_WAY / 2), false)
+            }
+            None if self.is_table(fault, visit, pressure) => (1, true),
+            None => (self.slice(fault, pressure, now), false),
+        };
+        history.extend(pages);
+        Widening { access: fault.access, pages, is_table }
+    }
+
+    /// Whether it is worth running ahead of a thread that waits at this instruction.
+    pub fn runs_ahead(&mut self, instruction: Addr, is_core_wanted: bool) -> bool {
+        // As with ownership, being wrong then costs somebody else.
+        let required = if is_core_wanted { TO_WRITE } else { TO_READ };
+        self.accuracy.tries((instruction, Kind::Runahead), required)
+    }
+
+    /// Running ahead of this instruction has led to a fetch.
+    pub fn ran_ahead_usefully(&mut self, instruction: Addr) {
+        self.accuracy.confirm((instruction, Kind::Runahead));
+    }
+
+    /// What to fetch for a miss that running ahead has found.
+    pub fn judge(
+        &mut self,
+        found: Touch,
+        is_stream: bool,
+        visit: Visit,
+        pressure: Pressure,
+        now: JobTime,
+    ) -> Option<Amount> {
+        self.accuracy.record((found.instruction, Kind::Stream), is_stream);
+        let (source, required) =
+            ((found.instruction, Kind::Found), pressure.required(found.access));
+        let is_trusted = self.accuracy.trusts_page(source, found.page, required, now);
+        is_trusted.then(|| {
+            if self.is_table(found, visit, pressure) { Amount::Extent } else { Amount::AsFound }
+        })
+    }
+
+    /// Ownership takes no more bytes than a copy, so pressure has no say.
+    pub fn foresee_store(&mut self, history: &mut History, fault: Touch) -> Access {
+        let is_store = fault.access == Access::Write;
+        let load = history.last_load.take().filter(|&(_, page)| is_store && page == fault.page);
+        load.inspect(|&(load, _)| self.accuracy.confirm((load, Kind::Store)));
+        if is_store || self.accuracy.trusts((fault.instruction, Kind::Store), TO_WRITE) {
+            return Access::Write;
+        }
+        history.last_load = Some((fault.instruction, fault.page));
+        Access::Read
+    }
+
+    /// How far this instruction's streams can be trusted to go, by powers of two.
+    fn slice(&mut self, fault: Touch, pressure: Pressure, now: JobTime) -> u64 {
+        let is_doubtful = |&power: &u8| {
+            let (source, next) = ((fault.instruction, Kind::Slice(power)), 1 << power);
+            // Only the first page of each step is tested, and the rest may be wasted.
+            let required = pressure.required(fault.access);
+            let required = if power > 0 { required.max(2.0 * pressure.0) } else { required };
+            !self.accuracy.trusts_page(source, Page(fault.page.0 + next), required, now)
+        };
+        let longest = EXTENT_PAGES.ilog2() as u8;
+        1 << (0..longest).find(is_doubtful).unwrap_or(longest)
+    }
+
+    /// An instruction that keeps coming back to scattered pages of an extent may need them all in
+    /// the end. That cannot be tested in good time, so it gets only a link's spare capacity.
+    fn is_table(&mut self, fault: Touch, visit: Visit, pressure: Pressure) -> bool {
+        let (source, required) =
+            ((fault.instruction, Kind::Table), pressure.required(fault.access));
+        // Threads that each read their own slice of an array also come back to its extents.
+        let mut accuracy = |kind| self.accuracy.of((fault.instruction, kind));
+        if accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE {
+            return false;
+        }
+        let has_room = pressure.0 < 1.0;
+        match visit {
+            Visit::First => return self.accuracy.trusts(source, required) && has_room,
+            Visit::Scattered => self.accuracy.confirm(source),
+            Visit::Disturbed => self.accuracy.penalise(source),
+            Visit::Inconclusive => return false,
+        }
+        visit == Visit::Scattered && has_room && self.accuracy.of(source) >= required
+    }
+}

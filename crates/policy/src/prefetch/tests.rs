@@ -1,0 +1,166 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_types::{Extent, PageSet};
+
+use super::*;
+use crate::Heat;
+
+/// One thread on a node, to which pages come at once.
+#[derive(Default)]
+struct Node {
+    predictor: Predictor,
+    history: History,
+    pressure: Pressure,
+    heat: BTreeMap<Extent, Heat>,
+    held: BTreeSet<Page>,
+    misses: usize,
+    fetched: usize,
+}
+
+const NOW: JobTime = JobTime(1);
+
+fn load(page: u64) -> Touch {
+    Touch { instruction: Addr(1), page: Page(page), access: Access::Read }
+}
+
+impl Node {
+    fn after(pressure: Pressure, pages: impl IntoIterator<Item = u64>) -> Node {
+        let mut node = Node { pressure, ..Node::default() };
+        pages.into_iter().for_each(|page| node.read(page));
+        node
+    }
+
+    fn read(&mut self, page: u64) {
+        let (fault, page) = (load(page), Page(page));
+        if self.held.contains(&page) {
+            return;
+        }
+        self.misses += 1;
+        let heat = self.heat.entry(page.extent()).or_default();
+        let visit = heat.visit(page.slot(), Access::Read, NOW);
+        heat.on_fault(page.as_set(), Access::Read, NOW);
+        self.predictor.on_fault(page, false, NOW);
+        let guess = self.predictor.widen(&mut self.history, fault, visit, self.pressure, NOW);
+        let table =
+            PageSet::ALL.slots().filter(|_| guess.is_table).map(|it| page.extent().page(it));
+        let pages = (page.0..page.0 + guess.pages).map(Page).chain(table);
+        self.fetched += pages.filter(|&page| self.held.insert(page)).count();
+    }
+
+    fn lose(&mut self, page: u64) {
+        self.held.remove(&Page(page));
+        self.heat.entry(Page(page).extent()).or_default().on_taken(Page(page).as_set(), NOW);
+    }
+
+    /// Returns whether it was fetched.
+    fn foresee(&mut self, page: u64) -> bool {
+        self.predictor.on_fault(Page(0), false, NOW);
+        self.predictor.judge(load(page), false, Visit::First, self.pressure, NOW).is_some()
+            && self.held.insert(Page(page))
+    }
+}
+
+const IDLE: Pressure = Pressure(0.0);
+
+fn slices(pages: u64) -> impl Iterator<Item = u64> {
+    (1..=500).flat_map(move |n| n * 1000..n * 1000 + pages)
+}
+
+fn at_random(extents: u64) -> impl Iterator<Item = u64> {
+    let mix = |n: u64| (n ^ n >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (0..).map(move |n| 64 + (mix(mix(n)) >> 32) % (64 * extents))
+}
+
+#[test]
+fn a_long_scan_takes_few_misses_and_wastes_less_under_pressure() {
+    let Node { misses, fetched, .. } = Node::after(IDLE, 6400..9000);
+    assert!(misses <= 14 && fetched <= 2600 + 1024, "{misses} misses, {fetched} pages");
+    let Node { misses, fetched, .. } = Node::after(Pressure::FULL_MEMORY, 6400..9000);
+    assert!(misses <= 60 && fetched <= 2600 * 9 / 8, "{misses} misses, {fetched} pages");
+}
+
+#[test]
+fn an_instruction_learns_the_length_of_its_slices() {
+    for pages in [1, 2, 8, 12] {
+        let Node { misses, fetched, .. } = Node::after(IDLE, slices(pages));
+        let most = 500 * pages.next_power_of_two() as usize;
+        assert!(misses < 900 && fetched <= most, "{pages}: {misses} misses, {fetched} pages");
+    }
+}
+
+#[test]
+fn a_table_is_copied_in_little_more_than_a_miss_for_each_extent() {
+    let Node { misses, .. } = Node::after(IDLE, at_random(1000).take(200_000));
+    assert!(misses < 1500, "{misses}");
+}
+
+#[test]
+fn a_table_is_not_copied_over_a_busy_link_or_while_it_is_written() {
+    let Node { misses, fetched, .. } = Node::after(Pressure(0.5), at_random(1000).take(10_000));
+    assert!(fetched < misses * 11 / 10, "{misses} misses, {fetched} pages");
+
+    let mut node = Node::default();
+    for page in at_random(1000).take(10_000) {
+        node.read(page);
+        node.lose(page);
+    }
+    assert!(node.fetched < node.misses * 11 / 10, "{} pages", node.fetched);
+}
+
+/// How many of 1,000 pages are fetched, if `then` is what happens to each after it is foreseen.
+fn foreseen(pressure: Pressure, then: impl Fn(&mut Node, u64)) -> usize {
+    let mut node = Node { pressure, ..Node::default() };
+    let is_fetched = |&n: &u64| (node.foresee(n * 1000), then(&mut node, n)).0;
+    (1..=1000).filter(is_fetched).count()
+}
+
+#[test]
+fn what_is_foreseen_is_fetched_only_if_that_saves_misses() {
+    assert!(foreseen(IDLE, |node, n| node.read(n * 1000)) > 900);
+    assert_eq!(foreseen(IDLE, |_, _| ()), 0);
+    let taken_back_first = |node: &mut Node, n| {
+        node.lose(n * 1000);
+        node.read(n * 1000);
+    };
+    assert!(foreseen(IDLE, taken_back_first) < 100);
+}
+
+#[test]
+fn a_guess_that_is_often_wrong_stands_down_as_the_link_fills() {
+    let half_right = |node: &mut Node, n: u64| {
+        if n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 1 {
+            node.read(n * 1000);
+        }
+    };
+    assert!(foreseen(IDLE, half_right) > 700);
+    assert!(foreseen(Pressure(0.8), half_right) < 100);
+}
+
+#[test]
+fn a_load_gets_ownership_until_the_stores_stop() {
+    let (mut predictor, mut history) = (Predictor::default(), History::default());
+    let mut is_owned = |page, stores| {
+        let access = predictor.foresee_store(&mut history, load(page));
+        if stores && access == Access::Read {
+            let store = Touch { instruction: Addr(2), access: Access::Write, ..load(page) };
+            predictor.foresee_store(&mut history, store);
+        }
+        access == Access::Write
+    };
+    assert!((0..1000).filter(|&page| is_owned(page, true)).count() > 900);
+    assert!((0..1000).filter(|&page| is_owned(page, false)).count() < 250);
+}
+
+#[test]
+fn running_ahead_is_given_up_where_it_finds_nothing_and_tried_again() {
+    let mut predictor = Predictor::default();
+    let mut runs = |is_useful| {
+        let runs = predictor.runs_ahead(Addr(1), false);
+        if runs && is_useful {
+            predictor.ran_ahead_usefully(Addr(1));
+        }
+        runs
+    };
+    assert!((0..1000).filter(|_| runs(false)).count() < 60);
+    assert!((0..1000).filter(|_| runs(true)).count() > 800);
+}

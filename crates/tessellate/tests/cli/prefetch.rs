@@ -1,0 +1,25 @@
+//! Misses that prefetching should hide. The program checks what it reads.
+
+use tessellate_harness::{Build, Run, Stats, repository};
+
+fn misses(pattern: &str, count: u64) -> Stats {
+    let program = Build::new(repository().join("workloads/paths/misses.c")).compile().unwrap();
+    let options = "--nodes 2 --placement spread --link-delay 1ms".split(' ');
+    let outcome = Run::tessellate(options, program).args([pattern, &count.to_string()]).finish();
+    let outcome = outcome.unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+    outcome.stats().unwrap()
+}
+
+/// Pages that have been asked for may still be waited for, so even this cannot count on none.
+#[test]
+fn a_thread_that_follows_pointers_misses_many_pages_at_once() {
+    let stats = misses("slices", 2000);
+    assert!(stats.remote_faults < 2000 && stats.page_transfers < 7000, "{stats:?}");
+}
+
+#[test]
+fn a_table_that_is_read_at_random_comes_by_extents() {
+    let stats = misses("table", 20_000);
+    assert!(stats.remote_faults < 2000, "{stats:?}");
+}

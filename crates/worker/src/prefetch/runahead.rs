@@ -1,0 +1,110 @@
+//! Running ahead of a thread while it waits for a page, and fetching what that finds.
+
+use antidote::Mutex;
+use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch};
+use tessellate_runahead::{Interpreter, Miss, Peek, Present};
+use tessellate_types::{Addr, Extent, PageSet, Registers};
+
+use crate::link::Link;
+use crate::mailbox::Mailbox;
+use crate::mappings::MappingClient;
+use crate::memory::Memory;
+
+/// Instructions between looks at the mailbox: about as long as a thread takes to wake.
+const BATCH: u32 = 500;
+/// A run ends after this many batches that fetch nothing: about two misses' worth of CPU time.
+const FRUITLESS_BATCHES: u32 = 12;
+/// However well it goes, the thread gets on with its work after about 5 ms.
+const MOST_BATCHES: u32 = 200;
+
+/// A node's idle interpreters. There are about as many as cores, however many threads there are.
+pub type Interpreters = Mutex<Vec<Interpreter>>;
+
+pub struct Runahead<'a> {
+    pub link: &'static Link,
+    pub memory: &'static Memory,
+    pub predictor: &'static Mutex<Predictor>,
+    pub interpreters: &'static Interpreters,
+    pub mappings: &'a MappingClient,
+    pub mailbox: &'a Mailbox,
+}
+
+impl Runahead<'_> {
+    /// Once the page is here, this goes on only while each batch saves a miss, and the page is not hot.
+    pub fn run(&self, registers: &Registers, is_hot: bool) {
+        let (instruction, admission) = (Addr(registers.rip), self.mailbox.admission());
+        if !self.predictor.lock().runs_ahead(instruction, admission.is_crowded()) {
+            return;
+        }
+        let mut interpreter = self.interpreters.lock().pop().unwrap_or_default();
+        let mut run = interpreter.start(registers, self.memory);
+        let (mut fruitless, mut is_useful) = (0, false);
+        for _ in 0..MOST_BATCHES {
+            let goes_on = run.advance(BATCH);
+            let has_fetched = run.misses().filter(|&miss| self.fetch(miss)).count() > 0;
+            fruitless = if has_fetched { 0 } else { fruitless + 1 };
+            is_useful |= has_fetched;
+            admission.take_interrupt();
+
+            let patience = match self.mailbox.has_mail() {
+                true => u32::from(!is_hot),
+                false if admission.is_crowded() => FRUITLESS_BATCHES / 3,
+                false => FRUITLESS_BATCHES,
+            };
+            let is_wanted = self.mailbox.status.is_wanted() || admission.must_give_way();
+            if !goes_on || fruitless >= patience || is_wanted {
+                break;
+            }
+        }
+        self.interpreters.lock().push(interpreter);
+        if is_useful {
+            self.predictor.lock().ran_ahead_usefully(instruction);
+        }
+    }
+
+    fn pressure(&self) -> Pressure {
+        let frames = &self.memory.frames;
+        match frames.reserved() < frames.marks.low() {
+            true => Pressure::of_link(frames.awaited()),
+            false => Pressure::FULL_MEMORY,
+        }
+    }
+
+    /// Returns whether it asked for anything.
+    fn fetch(&self, Miss { instruction, access, extent, pages, is_stream }: Miss) -> bool {
+        let (mut shard, now) = (self.memory.shard(extent), self.link.now());
+        let mut pages = pages - shard.holdings(extent).meeting(access.into()) - shard.asked(extent);
+        let Some(page) = pages.slots().next().map(|slot| extent.page(slot)) else { return false };
+        let visit = shard.heat_mut(extent).foresee(page.slot(), access, now);
+        let hot = shard.contention().hot_pages(extent);
+        drop(shard);
+
+        let found = Touch { instruction, page, access };
+        match self.predictor.lock().judge(found, is_stream, visit, self.pressure(), now) {
+            None => return false,
+            Some(Amount::AsFound) => {}
+            Some(Amount::Extent) => pages |= PageSet::ALL - hot,
+        }
+        match self.memory.cached_mappings.region(page.addr()) {
+            Some(region) if !region.mapping.prot.allows(access) => return false,
+            Some(region) => pages &= extent.pages_in(region.span),
+            // Otherwise the thread would still wait for a round trip.
+            None => self.mappings.send_for_rights(page.addr()),
+        }
+        !self.memory.prefetch(extent, access.into(), pages).is_empty()
+    }
+}
+
+impl Peek for &'static Memory {
+    fn present(&mut self, extent: Extent) -> Present {
+        let has = self.holdings(extent);
+        // Anything else would raise a signal.
+        let readable = (has.resident - has.split) & self.cached_mappings.readable(extent);
+        Present { held: has.held, writable: has.writable | has.split, readable }
+    }
+
+    fn load(&mut self, word: Addr) -> Option<u64> {
+        let mut bytes = [0; 8];
+        self.window.try_read(word, &mut bytes).ok().map(|()| u64::from_le_bytes(bytes))
+    }
+}
