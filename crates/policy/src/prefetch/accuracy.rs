@@ -34,8 +34,6 @@ pub enum Kind {
     Runahead,
     /// This instruction will make the access that running ahead found.
     Found,
-    /// This instruction will miss the page that it missed at this point last time.
-    Repeat,
 }
 
 pub type Source = (Addr, Kind);

@@ -1,17 +1,11 @@
 //! One thread's recent faults.
 
-use std::collections::VecDeque;
-
 use tessellate_types::{Addr, Extent, Page};
-
-use super::Touch;
 
 /// A loop seldom walks more arrays than this at once.
 const STREAMS: usize = 8;
 /// 16 MiB: a thread takes several round trips to fill that.
 const MOST_CLAIMS: u64 = 64;
-/// Misses that are remembered, in case they come round again.
-const MISSES: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct History {
@@ -19,7 +13,6 @@ pub struct History {
     streams: [Stream; STREAMS],
     /// The last fault, if it was served as a load.
     pub(super) last_load: Option<(Addr, Page)>,
-    pub(super) misses: VecDeque<Touch>,
     last_first_touch: u64,
     claims: u64,
 }
@@ -50,13 +43,6 @@ impl History {
     pub(super) fn extend(&mut self, pages: u64) {
         let stream = &mut self.streams[0];
         stream.end = stream.end.max(stream.last + pages);
-    }
-
-    pub(super) fn note(&mut self, miss: Touch) {
-        if self.misses.len() == MISSES {
-            self.misses.pop_front();
-        }
-        self.misses.push_back(miss);
     }
 
     /// The thread has touched an extent that this node had no part of. Returns the extents after

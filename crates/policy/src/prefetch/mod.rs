@@ -125,25 +125,6 @@ impl Predictor {
         Widening { access: fault.access, pages, is_table }
     }
 
-    /// The misses that came after this one last time, as far as they are worth fetching now.
-    pub fn repeat(
-        &mut self,
-        history: &mut History,
-        miss: Touch,
-        pressure: Pressure,
-        now: JobTime,
-    ) -> Vec<Touch> {
-        let before = history.misses.iter().rposition(|it| it.page == miss.page);
-        let after = history.misses.iter().skip(before.map_or(usize::MAX, |it| it + 1));
-        let required = pressure.required(Access::Write);
-        let mut next: Vec<Touch> = after.take(4).copied().collect();
-        next.retain(|it| {
-            self.accuracy.trusts_page((it.instruction, Kind::Repeat), it.page, required, now)
-        });
-        [miss].iter().chain(&next).for_each(|&it| history.note(it));
-        next
-    }
-
     /// Whether it is worth running ahead of a thread that waits at this instruction.
     pub fn runs_ahead(&mut self, instruction: Addr, is_core_wanted: bool) -> bool {
         // As with ownership, being wrong then costs somebody else.

@@ -39,7 +39,6 @@ pub struct FaultPlan {
     registers: Option<Registers>,
     /// Whether other nodes are likely to be waiting for the page too.
     is_hot: bool,
-    repeats: Vec<Touch>,
 }
 
 /// What all of a node's threads learn together about the program's instructions.
@@ -111,15 +110,6 @@ impl Prefetcher {
         let mut predictor = self.shared.predictor.lock();
         predictor.on_fault(page, is_here || is_on_its_way, now);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
-        let repeats = match !is_here && !is_on_its_way {
-            true => predictor.repeat(
-                &mut self.history,
-                Touch { access: guess.access, ..touch },
-                pressure,
-                now,
-            ),
-            false => Vec::new(),
-        };
         drop(predictor);
 
         let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
@@ -129,7 +119,7 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_squeezed && !is_on_its_way).then_some(*registers);
-        FaultPlan { registers, is_hot: hot.contains(page.slot()), repeats, ..plan }
+        FaultPlan { registers, is_hot: hot.contains(page.slot()), ..plan }
     }
 
     /// An allocator grows a heap by making its next pages writable, and touches them at once.
@@ -194,16 +184,12 @@ impl Prefetcher {
             claims,
             registers: None,
             is_hot: false,
-            repeats: Vec::new(),
         }
     }
 
     /// The fault's own request has gone, and has not been answered.
     pub fn while_waiting(&self, plan: &FaultPlan) {
         self.fetch_stream(plan);
-        for Touch { page, access, .. } in &plan.repeats {
-            self.memory.prefetch(page.extent(), (*access).into(), page.as_set());
-        }
         let Prefetcher { link, memory, ref mappings, ref mailbox, .. } = *self;
         let Predictors { predictor, interpreters } = self.shared;
         if let Some(registers) = &plan.registers {
