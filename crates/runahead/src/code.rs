@@ -4,29 +4,25 @@
 
 use std::ops::{Index, IndexMut};
 
-use iced_x86::{Decoder, DecoderOptions, Instruction, InstructionInfoFactory, OpAccess, OpKind};
+use iced_x86::{Decoder, DecoderOptions};
 use rustc_hash::FxHashMap;
-use tessellate_types::Access;
 
-use crate::memory::{Memory, Peek};
+use crate::decode::Decoded;
+use crate::memory::Memory;
 
-/// About 2 MB, and more than the paths between one program's misses have been seen to need.
+/// About 3 MB, and more than the paths between one program's misses have been seen to need.
 const MOST_INSTRUCTIONS: usize = 16 << 10;
 const LONGEST_INSTRUCTION: usize = 15;
 
 #[derive(Default)]
 pub struct Code {
     indices: FxHashMap<u64, usize>,
-    decoded: Vec<Decoded>,
+    entries: Vec<Entry>,
     last: usize,
 }
 
-pub struct Decoded {
-    pub instruction: Instruction,
-    /// The general registers that it writes, a bit for each.
-    pub writes: u16,
-    /// Which of its operands is in memory, and what it does there.
-    pub access: Option<(u32, Access)>,
+pub struct Entry {
+    pub decoded: Decoded,
     /// Of its address or, for a branch, of the difference that it tests.
     pub trend: Trend,
     /// What last came after it, which saves looking that up.
@@ -60,21 +56,21 @@ impl Trend {
 
 impl Code {
     pub fn is_full(&self) -> bool {
-        self.decoded.len() > MOST_INSTRUCTIONS
+        self.entries.len() > MOST_INSTRUCTIONS
     }
 
     /// `None` if there is no instruction to be read at `rip`.
-    pub fn find(&mut self, rip: u64, memory: &mut Memory<impl Peek>) -> Option<usize> {
-        let expected = self.decoded.get(self.last).map(|last| last.next);
-        let index = match expected.filter(|&it| self.decoded[it].instruction.ip() == rip) {
+    pub fn find(&mut self, rip: u64, memory: &mut Memory) -> Option<usize> {
+        let expected = self.entries.get(self.last).map(|last| last.next);
+        let index = match expected.filter(|&it| self.entries[it].decoded.instruction.ip() == rip) {
             Some(index) => index,
             None => self.look_up(rip, memory)?,
         };
-        self.decoded[std::mem::replace(&mut self.last, index)].next = index;
+        self.entries[std::mem::replace(&mut self.last, index)].next = index;
         Some(index)
     }
 
-    fn look_up(&mut self, rip: u64, memory: &mut Memory<impl Peek>) -> Option<usize> {
+    fn look_up(&mut self, rip: u64, memory: &mut Memory) -> Option<usize> {
         if let Some(&index) = self.indices.get(&rip) {
             return Some(index);
         }
@@ -84,45 +80,26 @@ impl Code {
         if instruction.is_invalid() {
             return None;
         }
-        self.indices.insert(rip, self.decoded.len());
-        self.decoded.push(Decoded::new(instruction));
-        Some(self.decoded.len() - 1)
-    }
-}
-
-impl Decoded {
-    fn new(instruction: Instruction) -> Decoded {
-        let mut factory = InstructionInfoFactory::new();
-        let info = factory.info(&instruction);
-        let written = info.used_registers().iter().filter(|used| {
-            used.register().is_gpr() && access_of(used.access()) == Some(Access::Write)
+        self.indices.insert(rip, self.entries.len());
+        self.entries.push(Entry {
+            decoded: Decoded::new(instruction),
+            trend: Trend::default(),
+            next: 0,
         });
-        let writes = written.fold(0, |set, it| set | 1 << it.register().full_register().number());
-        let operand = (0..instruction.op_count())
-            .find(|&n| instruction.op_kind(n) == OpKind::Memory && !instruction.is_vsib());
-        let access = operand.and_then(|n| Some((n, access_of(info.op_access(n))?)));
-        Decoded { instruction, writes, access, trend: Trend::default(), next: 0 }
-    }
-}
-
-fn access_of(access: OpAccess) -> Option<Access> {
-    match access {
-        OpAccess::None | OpAccess::NoMemAccess => None,
-        OpAccess::Read | OpAccess::CondRead => Some(Access::Read),
-        _ => Some(Access::Write),
+        Some(self.entries.len() - 1)
     }
 }
 
 impl Index<usize> for Code {
-    type Output = Decoded;
+    type Output = Entry;
 
-    fn index(&self, index: usize) -> &Decoded {
-        &self.decoded[index]
+    fn index(&self, index: usize) -> &Entry {
+        &self.entries[index]
     }
 }
 
 impl IndexMut<usize> for Code {
-    fn index_mut(&mut self, index: usize) -> &mut Decoded {
-        &mut self.decoded[index]
+    fn index_mut(&mut self, index: usize) -> &mut Entry {
+        &mut self.entries[index]
     }
 }

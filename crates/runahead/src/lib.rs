@@ -6,7 +6,7 @@
 //! absent page is reported as a [`Miss`]. So this finds pointers that are followed, strides, and
 //! stores that follow loads, with no rule for any of them.
 //!
-//! - `code` decodes instructions, and keeps what is learnt about each.
+//! - `decode` puts instructions in a form that is quick to interpret, and `code` keeps them.
 //! - `cpu` carries them out, against `memory`.
 //! - `path` chooses the way at a branch on an unknown value, and cuts loops short.
 //!
@@ -14,6 +14,7 @@
 
 mod code;
 mod cpu;
+mod decode;
 mod memory;
 mod path;
 
@@ -33,15 +34,15 @@ pub struct Interpreter {
 }
 
 /// One look into a thread's future.
-pub struct Run<'a, P> {
+pub struct Run<'a> {
     code: &'a mut Code,
     path: &'a mut Path,
-    memory: Memory<'a, P>,
+    memory: Memory<'a>,
     cpu: Cpu,
 }
 
 impl Interpreter {
-    pub fn start<P: Peek>(&mut self, registers: &Registers, peek: P) -> Run<'_, P> {
+    pub fn start<'a>(&'a mut self, registers: &Registers, peek: &'a mut dyn Peek) -> Run<'a> {
         if self.code.is_full() {
             *self = Interpreter::default();
         }
@@ -51,7 +52,7 @@ impl Interpreter {
     }
 }
 
-impl<P: Peek> Run<'_, P> {
+impl Run<'_> {
     /// Interprets up to this many instructions. Returns false if there is no way on.
     pub fn advance(&mut self, instructions: u32) -> bool {
         (0..instructions)

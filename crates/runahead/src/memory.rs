@@ -47,15 +47,18 @@ pub struct Word {
 }
 
 impl Word {
+    #[inline]
     pub fn new(value: Option<u64>) -> Word {
         value.map_or(Word::default(), |bits| Word { bits, known: u64::MAX })
     }
 
+    #[inline]
     pub fn get(self, offset: u32, size: u32) -> Option<u64> {
         let field = mask(size) << (8 * offset);
         (self.known & field == field).then(|| (self.bits & field) >> (8 * offset))
     }
 
+    #[inline]
     pub fn set(&mut self, offset: u32, size: u32, value: Option<u64>) {
         let (field, new) = (mask(size) << (8 * offset), Word::new(value));
         self.bits = self.bits & !field | new.bits << (8 * offset) & field;
@@ -64,6 +67,7 @@ impl Word {
 }
 
 /// The low `size` bytes, of one to eight.
+#[inline]
 pub fn mask(size: u32) -> u64 {
     u64::MAX >> (64 - 8 * size)
 }
@@ -73,24 +77,25 @@ pub fn mask(size: u32) -> u64 {
 pub struct Buffers {
     /// Pages that have been reported count as held, so that they are reported once.
     extents: FxHashMap<Extent, Present>,
-    stores: FxHashMap<u64, Word>,
+    /// Those that have been stored to, or peeked at.
+    words: FxHashMap<u64, Word>,
     /// The words whose value a store has changed, in order.
     changes: Vec<u64>,
     misses: Vec<Miss>,
     streams: FxHashSet<u64>,
 }
 
-pub struct Memory<'a, P> {
+pub struct Memory<'a> {
     buffers: &'a mut Buffers,
-    peek: P,
+    peek: &'a mut dyn Peek,
     /// How many misses the run has found.
     pub found: u32,
 }
 
-impl<'a, P: Peek> Memory<'a, P> {
-    pub fn new(buffers: &'a mut Buffers, peek: P) -> Self {
+impl<'a> Memory<'a> {
+    pub fn new(buffers: &'a mut Buffers, peek: &'a mut dyn Peek) -> Self {
         buffers.extents.clear();
-        buffers.stores.clear();
+        buffers.words.clear();
         buffers.changes.clear();
         buffers.misses.clear();
         buffers.streams.clear();
@@ -147,6 +152,7 @@ impl<'a, P: Peek> Memory<'a, P> {
     }
 
     /// `size` is at most eight.
+    #[inline]
     pub fn load(&mut self, addr: u64, size: u32) -> Option<u64> {
         let (word, offset) = (addr & !7, addr as u32 & 7);
         let first = size.min(8 - offset);
@@ -166,7 +172,7 @@ impl<'a, P: Peek> Memory<'a, P> {
             let mut word = before;
             word.set(offset, part, value);
             if word != before {
-                self.buffers.stores.insert(at, word);
+                self.buffers.words.insert(at, word);
                 self.buffers.changes.push(at);
             }
             value = value.map(|value| value.unbounded_shr(8 * part));
@@ -182,12 +188,13 @@ impl<'a, P: Peek> Memory<'a, P> {
     /// Whatever has been changed since the mark becomes unknown.
     pub fn forget_changes(&mut self, mark: usize) {
         for &word in &self.buffers.changes[mark..] {
-            self.buffers.stores.insert(word, Word::default());
+            self.buffers.words.insert(word, Word::default());
         }
     }
 
+    #[inline]
     fn word(&mut self, at: u64) -> Word {
-        if let Some(&word) = self.buffers.stores.get(&at) {
+        if let Some(&word) = self.buffers.words.get(&at) {
             return word;
         }
         let page = Addr(at).page();
@@ -196,12 +203,14 @@ impl<'a, P: Peek> Memory<'a, P> {
             return Word::default();
         }
         let value = self.peek.load(Addr(at));
-        if value.is_none() {
-            self.present(page.extent()).readable -= page.as_set();
+        match value {
+            Some(_) => _ = self.buffers.words.insert(at, Word::new(value)),
+            None => self.present(page.extent()).readable -= page.as_set(),
         }
         Word::new(value)
     }
 
+    #[inline]
     fn present(&mut self, extent: Extent) -> &mut Present {
         self.buffers.extents.entry(extent).or_insert_with(|| self.peek.present(extent))
     }

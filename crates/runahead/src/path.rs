@@ -5,15 +5,13 @@
 //! unknown whatever the loop changes, and turns the test of its counter the other way. In a loop
 //! with no known counter, there is no telling which branch leads out, so all are tried at random.
 
-use crate::code::{Code, Decoded};
+use crate::code::{Code, Entry};
 use crate::cpu::{Cpu, Flow, LONGEST_STREAM};
-use crate::memory::{Memory, Peek, Word};
+use crate::memory::{Memory, Word};
 
 /// A loop is left after this many turns that find nothing, and a run after as many dead ends. With
 /// fewer, a loop over objects would be left just because a few in a row were present.
 const FRUITLESS_TURNS: u8 = 12;
-/// Each time that a loop is left, it gets less patience, down to what it takes to see a stride.
-const FEWEST_TURNS: u8 = 1;
 
 #[derive(Default)]
 pub struct Path {
@@ -42,7 +40,7 @@ struct Call {
 struct Branch {
     /// Positive if it has mostly been taken.
     bias: i8,
-    /// For a loop: how many turns fewer than usual it gets.
+    /// For a loop: how many times in a row it has been left. Each halves the turns that it gets.
     impatience: u8,
     visits: Visits,
 }
@@ -91,13 +89,14 @@ impl Path {
     }
 
     /// The instruction at `index` has been carried out.
+    #[inline]
     pub fn follow(
         &mut self,
         flow: Flow,
         index: usize,
         cpu: &mut Cpu,
         code: &Code,
-        memory: &mut Memory<impl Peek>,
+        memory: &mut Memory,
     ) {
         self.trace.push(index);
         match flow {
@@ -132,7 +131,7 @@ impl Path {
         index: usize,
         cpu: &mut Cpu,
         code: &Code,
-        memory: &mut Memory<impl Peek>,
+        memory: &mut Memory,
     ) {
         if self.calls.is_empty() {
             self.enter();
@@ -142,8 +141,8 @@ impl Path {
             self.branches.resize_with(index + 1, Branch::default);
         }
         let (call, branch) = (&mut self.calls[depth - 1], &mut self.branches[index]);
-        let Decoded { instruction, trend, .. } = &code[index];
-        let (next, target) = (cpu.rip, instruction.near_branch64());
+        let Entry { decoded, trend, .. } = &code[index];
+        let (next, target) = (cpu.rip, decoded.instruction.near_branch64());
         let is_backward = target < next;
 
         let visits = &mut branch.visits;
@@ -181,14 +180,15 @@ impl Path {
         cpu.rip = if taken { target } else { next };
         (branch.visits.at, branch.visits.was_taken) = (now, taken);
 
-        if is_backward && taken && fruitless >= FRUITLESS_TURNS - branch.impatience {
+        if is_backward && taken && fruitless >= FRUITLESS_TURNS >> branch.impatience {
             let (registers, changes) = (cpu.registers, memory.changes());
             match branch.visits.last_turn.take() {
                 None => {
                     branch.visits.last_turn = Some(Turn { registers, trace: now, changes }.into())
                 }
                 Some(turn) => {
-                    branch.impatience = (branch.impatience + 1).min(FRUITLESS_TURNS - FEWEST_TURNS);
+                    // It takes three turns to see a stride: the first, a fruitless one, and this.
+                    branch.impatience += u8::from(FRUITLESS_TURNS >> branch.impatience > 1);
                     if let Some(test) = finish_count(&self.trace[turn.trace..], code, memory) {
                         let visits = &mut self.branches[test].visits;
                         visits.forced = Some(!visits.was_taken);
@@ -202,9 +202,9 @@ impl Path {
 
 /// If a loop is counting towards its end, touches all that its strides will cover by then, and returns
 /// the branch that tests its counter.
-fn finish_count(turn: &[usize], code: &Code, memory: &mut Memory<impl Peek>) -> Option<usize> {
+fn finish_count(turn: &[usize], code: &Code, memory: &mut Memory) -> Option<usize> {
     let steady = || turn.iter().filter_map(|&it| Some((it, code[it].trend.step()?)));
-    let tests = steady().filter(|&(it, _)| code[it].access.is_none());
+    let tests = steady().filter(|&(it, _)| code[it].decoded.access.is_none());
     let ends = tests.filter_map(|(test, step)| {
         let difference = code[test].trend.last as i64;
         let turns = difference.unsigned_abs() / step.unsigned_abs();
@@ -212,18 +212,17 @@ fn finish_count(turn: &[usize], code: &Code, memory: &mut Memory<impl Peek>) -> 
     });
     let (turns, test) = ends.min()?;
     for (index, stride) in steady() {
-        let Decoded { instruction, trend, access: Some((_, access)), .. } = &code[index] else {
-            continue;
-        };
+        let Entry { decoded, trend, .. } = &code[index];
+        let Some(access) = decoded.access else { continue };
         let len = turns.saturating_mul(stride.unsigned_abs()).min(LONGEST_STREAM);
         let start = trend.last.saturating_sub(if stride < 0 { len } else { 0 });
-        memory.stream(instruction.ip(), start, len + 1, *access);
+        memory.stream(decoded.instruction.ip(), start, len + 1, access);
     }
     Some(test)
 }
 
 /// Makes unknown whatever the last turn changed.
-fn widen(turn: &Turn, cpu: &mut Cpu, memory: &mut Memory<impl Peek>) {
+fn widen(turn: &Turn, cpu: &mut Cpu, memory: &mut Memory) {
     for (now, before) in cpu.registers.iter_mut().zip(turn.registers) {
         if *now != before {
             *now = Word::default();

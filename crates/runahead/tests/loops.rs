@@ -49,12 +49,12 @@ fn finds(source: &str, access: Access, pages: std::ops::Range<u64>) {
         code.resize(code.len().next_multiple_of(8), 0);
         let code = code.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
         let table = (TABLE..).step_by(8).zip((0..ENTRIES).map(object));
-        let words = Words((CODE..).step_by(8).zip(code).chain(table).collect());
+        let mut words = Words((CODE..).step_by(8).zip(code).chain(table).collect());
         let registers =
             Registers { rip: CODE, rsp: STACK, rdi: TABLE, rsi: ENTRIES, ..Registers::default() };
 
         let mut interpreter = Interpreter::default();
-        let mut run = interpreter.start(&registers, words);
+        let mut run = interpreter.start(&registers, &mut words);
         run.advance(100_000);
         let found: BTreeSet<_> = run
             .misses()

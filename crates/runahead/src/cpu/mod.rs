@@ -4,12 +4,13 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-use iced_x86::{ConditionCode, FlowControl, Instruction, Register, RflagsBits};
+use iced_x86::ConditionCode;
 use step::Step;
 use tessellate_types::{Access, Registers};
 
-use crate::code::Decoded;
-use crate::memory::{Memory, Peek, Word, mask};
+use crate::code::Entry;
+use crate::decode::{Address, Class, Part};
+use crate::memory::{Memory, Word, mask};
 
 /// No one instruction or loop is followed for more bytes than this: a millisecond on a fast link.
 pub const LONGEST_STREAM: u64 = 1 << 20;
@@ -55,30 +56,31 @@ impl Cpu {
         }
     }
 
-    pub fn execute(&mut self, decoded: &mut Decoded, memory: &mut Memory<impl Peek>) -> Flow {
-        let instruction = &decoded.instruction;
-        self.rip = instruction.next_ip();
-        if instruction.is_jcc_short_or_near() {
-            decoded.trend.note(self.difference);
-            return Flow::Branch(self.holds(instruction.condition_code()));
+    #[inline]
+    pub fn execute(&mut self, entry: &mut Entry, memory: &mut Memory) -> Flow {
+        let Entry { decoded, trend, .. } = entry;
+        self.rip = decoded.instruction.next_ip();
+        if decoded.class == Class::ConditionalJump {
+            trend.note(self.difference);
+            return Flow::Branch(self.holds(decoded.condition));
         }
-        let size = instruction.memory_size().size() as u32;
-        let addr = decoded.access.and_then(|(operand, access)| {
-            let addr = self.address(instruction, operand);
-            decoded.trend.note(addr);
-            memory.touch(instruction.ip(), addr?, size.into(), access);
-            addr
-        });
-        let mut step = Step { cpu: self, memory, instruction, addr, size };
-        if instruction.flow_control() != FlowControl::Next {
+        let addr = decoded.address.and_then(|address| self.resolve(address));
+        if let Some(access) = decoded.access {
+            trend.note(addr);
+            addr.inspect(|&addr| {
+                memory.touch(decoded.instruction.ip(), addr, decoded.size.into(), access)
+            });
+        }
+        let mut step = Step { cpu: self, memory, decoded, addr };
+        if decoded.class == Class::OtherTransfer {
             return step.transfer().unwrap_or(Flow::DeadEnd);
         }
         if !step.compute() {
-            if let (Some(addr), Some((_, Access::Write))) = (addr, decoded.access) {
-                memory.store(addr, size, None);
+            if let (Some(addr), Some(Access::Write)) = (addr, decoded.access) {
+                memory.store(addr, decoded.size, None);
             }
             self.forget(decoded.writes);
-            if instruction.rflags_modified() != RflagsBits::NONE {
+            if decoded.sets_flags {
                 (self.flags, self.difference) = (None, None);
             }
         }
@@ -92,24 +94,24 @@ impl Cpu {
         }
     }
 
-    fn address(&self, instruction: &Instruction, operand: u32) -> Option<u64> {
-        instruction.virtual_address(operand, 0, |register, _, _| match register {
-            Register::FS => Some(self.fs_base),
-            Register::CS | Register::DS | Register::ES | Register::SS => Some(0),
-            _ => self.get(register),
-        })
+    fn resolve(&self, address: Address) -> Option<u64> {
+        let value = |number: Option<u8>| number.map_or(Some(0), |it| self.whole(it.into()));
+        let index = value(address.index)?.wrapping_mul(address.scale.into());
+        let segment = if address.is_thread_local { self.fs_base } else { 0 };
+        let terms = [value(address.base)?, index, segment];
+        Some(terms.into_iter().fold(address.displacement, u64::wrapping_add))
     }
 
-    fn get(&self, register: Register) -> Option<u64> {
-        let (number, offset, size) = locate(register)?;
-        self.registers[number].get(offset, size)
+    #[inline]
+    fn get(&self, part: Part) -> Option<u64> {
+        self.registers[usize::from(part.number)].get(part.offset.into(), part.size.into())
     }
 
-    fn set(&mut self, register: Register, value: Option<u64>) {
-        match locate(register) {
-            Some((number, _, 4)) => self.set_whole(number, value.map(|value| value & mask(4))),
-            Some((number, offset, size)) => self.registers[number].set(offset, size, value),
-            None => {}
+    #[inline]
+    fn set(&mut self, Part { number, offset, size }: Part, value: Option<u64>) {
+        match size {
+            4 | 8 => self.set_whole(number.into(), value.map(|value| value & mask(size.into()))),
+            _ => self.registers[usize::from(number)].set(offset.into(), size.into(), value),
         }
     }
 
@@ -136,11 +138,4 @@ impl Cpu {
             C::p | C::np | C::None => return None,
         })
     }
-}
-
-/// A general register's number, and its offset and size in bytes.
-fn locate(register: Register) -> Option<(usize, u32, u32)> {
-    let is_high = (Register::AH..=Register::BH).contains(&register);
-    let place = || (register.full_register().number(), is_high.into(), register.size() as u32);
-    register.is_gpr().then(place)
 }

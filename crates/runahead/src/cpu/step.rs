@@ -1,10 +1,11 @@
 //! The integer instructions that addresses are computed with. Any other makes its results unknown.
 
-use iced_x86::{Code, ConditionCode, Instruction, Mnemonic as M, OpKind, Register};
+use iced_x86::{Code, ConditionCode, Mnemonic as M, OpKind};
 use tessellate_types::Access;
 
 use super::{Cpu, Flags, Flow, LONGEST_STREAM};
-use crate::memory::{Memory, Peek, mask};
+use crate::decode::{Class, Decoded, Operand};
+use crate::memory::{Memory, mask};
 
 const RAX: usize = 0;
 const RCX: usize = 1;
@@ -21,6 +22,7 @@ fn signed(value: u64, size: u32) -> i64 {
 }
 
 /// The result, the carry and the overflow of an operation on two values of `size` bytes.
+#[inline]
 fn arithmetic(operation: M, a: u64, b: u64, size: u32) -> (u64, bool, bool) {
     let (x, y) = (i128::from(signed(a, size)), i128::from(signed(b, size)));
     let count = b & if size == 8 { 63 } else { 31 };
@@ -41,20 +43,19 @@ fn arithmetic(operation: M, a: u64, b: u64, size: u32) -> (u64, bool, bool) {
 }
 
 /// One instruction, as it is carried out.
-pub struct Step<'a, 'b, P> {
+pub struct Step<'a, 'b> {
     pub cpu: &'a mut Cpu,
-    pub memory: &'a mut Memory<'b, P>,
-    pub instruction: &'a Instruction,
+    pub memory: &'a mut Memory<'b>,
+    pub decoded: &'a Decoded,
     /// Of its operand in memory.
     pub addr: Option<u64>,
-    pub size: u32,
 }
 
-impl<P: Peek> Step<'_, '_, P> {
+impl Step<'_, '_> {
     /// `None` at a dead end.
     pub fn transfer(&mut self) -> Option<Flow> {
-        let (target, flow) = match (self.instruction.mnemonic(), self.instruction.op0_kind()) {
-            (M::Jmp, OpKind::NearBranch64) => return Some(Flow::Branch(Some(true))),
+        let (target, flow) = match (self.decoded.mnemonic, self.decoded.operands[0]) {
+            (M::Jmp, Operand::Constant(_)) => return Some(Flow::Branch(Some(true))),
             (M::Jmp, _) => (self.read(0)?, Flow::Next),
             (M::Ret, _) => (self.pop()?, Flow::Return),
             (M::Call, _) => match self.read(0) {
@@ -75,32 +76,31 @@ impl<P: Peek> Step<'_, '_, P> {
     }
 
     /// Returns false if the instruction's results are not modelled.
+    #[inline]
     pub fn compute(&mut self) -> bool {
-        let instruction = self.instruction;
-        let value = match instruction.mnemonic() {
-            _ if instruction.is_string_instruction() => return self.touch_strings(),
+        let Decoded { mnemonic, condition, class, operands, .. } = *self.decoded;
+        let value = match mnemonic {
+            _ if class == Class::String => return self.touch_strings(),
             M::Mov | M::Movzx => self.read(1),
             M::Movsx | M::Movsxd => self.read(1).map(|it| signed(it, self.width(1)) as u64),
-            M::Lea => self.cpu.address(instruction, 1),
+            M::Lea => self.addr,
             M::Pop if self.width(0) == 8 => self.pop(),
             M::Not => self.read(0).map(|value| !value),
-            M::Xor | M::Sub if self.has_one_register_twice() => {
-                self.operate(M::Xor, Some(0), Some(0))
-            }
+            M::Xor | M::Sub if operands[0] == operands[1] => self.operate(M::Xor, Some(0), Some(0)),
             operation @ (M::Add | M::Sub | M::And | M::Or | M::Xor | M::Shl | M::Shr | M::Sar) => {
                 self.operate_on(operation, 0)
             }
-            M::Imul if instruction.op_count() > 1 => {
-                self.operate_on(M::Imul, instruction.op_count() - 2)
+            M::Imul if operands[1] != Operand::Other => {
+                self.operate_on(M::Imul, usize::from(operands[2] != Operand::Other))
             }
             operation @ (M::Inc | M::Dec | M::Neg) => match (operation, self.read(0)) {
                 (M::Inc, value) => self.operate(M::Add, value, Some(1)),
                 (M::Dec, value) => self.operate(M::Sub, value, Some(1)),
                 (_, value) => self.operate(M::Sub, Some(0), value),
             },
-            _ if instruction.condition_code() != ConditionCode::None => {
-                match (self.cpu.holds(instruction.condition_code()), instruction.op_count()) {
-                    (holds, 1) => holds.map(u64::from),
+            _ if condition != ConditionCode::None => {
+                match (self.cpu.holds(condition), operands[1]) {
+                    (holds, Operand::Other) => holds.map(u64::from),
                     (holds, _) => holds.and_then(|holds| self.read(holds.into())),
                 }
             }
@@ -112,20 +112,20 @@ impl<P: Peek> Step<'_, '_, P> {
 
     /// The instructions whose result is not just their first operand.
     fn compute_elsewhere(&mut self) -> bool {
-        match self.instruction.mnemonic() {
+        match self.decoded.mnemonic {
             M::Cmp => _ = self.operate_on(M::Sub, 0),
             M::Test => _ = self.operate_on(M::And, 0),
-            M::Push if self.instruction.stack_pointer_increment() == -8 => {
+            M::Push if self.decoded.instruction.stack_pointer_increment() == -8 => {
                 let value = self.read(0);
                 self.push(value);
             }
-            M::Leave if self.instruction.code() == Code::Leaveq => {
+            M::Leave if self.decoded.instruction.code() == Code::Leaveq => {
                 self.cpu.registers[RSP] = self.cpu.registers[RBP];
                 let frame = self.pop();
                 self.cpu.set_whole(RBP, frame);
             }
             M::Cdqe => {
-                let value = self.cpu.get(Register::EAX).map(|value| signed(value, 4) as u64);
+                let value = self.cpu.registers[RAX].get(0, 4).map(|value| signed(value, 4) as u64);
                 self.cpu.set_whole(RAX, value);
             }
             M::Mul | M::Div if self.width(0) >= 4 => self.multiply_or_divide(),
@@ -155,7 +155,7 @@ impl<P: Peek> Step<'_, '_, P> {
         let (size, operand) = (self.width(0), self.read(0).map(u128::from));
         let half = |number: usize| self.cpu.registers[number].get(0, size).map(u128::from);
         let results = operand.zip(half(RAX)).and_then(|(operand, low)| {
-            if self.instruction.mnemonic() == M::Mul {
+            if self.decoded.mnemonic == M::Mul {
                 return Some((low * operand, (low * operand) >> (8 * size)));
             }
             let dividend = half(RDX)? << (8 * size) | low;
@@ -168,12 +168,12 @@ impl<P: Peek> Step<'_, '_, P> {
 
     /// `rep movs` and `rep stos` say how far they go. What they store is not modelled.
     fn touch_strings(&mut self) -> bool {
-        let instruction = self.instruction;
+        let instruction = &self.decoded.instruction;
         if let Some(count) = self.cpu.whole(RCX)
             && instruction.has_rep_prefix()
             && instruction.op0_kind() == OpKind::MemoryESRDI
         {
-            let len = count.saturating_mul(self.size.into()).min(LONGEST_STREAM);
+            let len = count.saturating_mul(self.decoded.size.into()).min(LONGEST_STREAM);
             let is_copy = instruction.op1_kind() == OpKind::MemorySegRSI;
             let source = self.cpu.whole(RSI).filter(|_| is_copy);
             for (start, access) in [(source, Access::Read), (self.cpu.whole(RDI), Access::Write)] {
@@ -183,7 +183,7 @@ impl<P: Peek> Step<'_, '_, P> {
         false
     }
 
-    fn operate_on(&mut self, operation: M, first: u32) -> Option<u64> {
+    fn operate_on(&mut self, operation: M, first: usize) -> Option<u64> {
         let (a, b) = (self.read(first), self.read(first + 1));
         self.operate(operation, a, b)
     }
@@ -201,33 +201,28 @@ impl<P: Peek> Step<'_, '_, P> {
         outcome.map(|(result, ..)| result)
     }
 
-    fn has_one_register_twice(&self) -> bool {
-        let instruction = self.instruction;
-        instruction.op0_register() != Register::None
-            && instruction.op0_register() == instruction.op1_register()
+    fn width(&self, operand: usize) -> u32 {
+        self.decoded.widths[operand]
     }
 
-    fn width(&self, operand: u32) -> u32 {
-        match self.instruction.op_kind(operand) {
-            OpKind::Register => self.instruction.op_register(operand).size() as u32,
-            _ => self.size,
+    #[inline]
+    fn read(&mut self, operand: usize) -> Option<u64> {
+        match self.decoded.operands[operand] {
+            Operand::Register(part) => self.cpu.get(part),
+            Operand::Constant(value) => Some(value),
+            Operand::Memory if self.decoded.size <= 8 => {
+                self.memory.load(self.addr?, self.decoded.size)
+            }
+            Operand::Memory | Operand::Other => None,
         }
     }
 
-    fn read(&mut self, operand: u32) -> Option<u64> {
-        match self.instruction.op_kind(operand) {
-            OpKind::Register => self.cpu.get(self.instruction.op_register(operand)),
-            OpKind::Memory if self.size <= 8 => self.memory.load(self.addr?, self.size),
-            OpKind::NearBranch64 => Some(self.instruction.near_branch64()),
-            _ => self.instruction.try_immediate(operand).ok(),
-        }
-    }
-
-    fn write(&mut self, operand: u32, value: Option<u64>) {
-        match (self.instruction.op_kind(operand), self.addr) {
-            (OpKind::Register, _) => self.cpu.set(self.instruction.op_register(operand), value),
-            (_, Some(addr)) => self.memory.store(addr, self.size, value),
-            (_, None) => {}
+    #[inline]
+    fn write(&mut self, operand: usize, value: Option<u64>) {
+        match (self.decoded.operands[operand], self.addr) {
+            (Operand::Register(part), _) => self.cpu.set(part, value),
+            (Operand::Memory, Some(addr)) => self.memory.store(addr, self.decoded.size, value),
+            _ => {}
         }
     }
 

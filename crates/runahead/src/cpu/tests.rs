@@ -1,7 +1,7 @@
 //! Random bytes must never stop the interpreter, and what it claims to know must be what this
 //! machine's CPU computes.
 
-use iced_x86::Mnemonic as M;
+use iced_x86::{FlowControl, Mnemonic as M};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -9,7 +9,7 @@ use tessellate_sys::{Trap, Vcpu, Window};
 use tessellate_types::{Addr, CpuModel, Extent, PAGE_SIZE, PageSet, Prot, Span};
 
 use super::*;
-use crate::{Interpreter, Present};
+use crate::{Interpreter, Peek, Present};
 
 const CODE: Addr = Addr(0x40_0800);
 const DATA: Span = Span { start: Addr(0x40_2000), end: Addr(0x40_6000) };
@@ -66,14 +66,15 @@ fn the_interpreter_and_the_cpu_agree() {
         let before = real.general();
         window.try_write(CODE, &code(&mut rng)).unwrap();
         let mut interpreter = Interpreter::default();
-        let mut run = interpreter.start(&real, &window);
+        let mut peek = &window;
+        let mut run = interpreter.start(&real, &mut peek);
         let is_alive = run.step();
         let cpu = run.cpu;
         run.advance(10);
         if !is_alive {
             continue;
         }
-        let instruction = interpreter.code[0].instruction;
+        let instruction = interpreter.code[0].decoded.instruction;
         let is_plain = instruction.flow_control() == FlowControl::Next
             && !instruction.is_string_instruction()
             && !instruction.op0_register().is_segment_register()

@@ -37,7 +37,8 @@ impl Runahead<'_> {
             return;
         }
         let mut interpreter = self.interpreters.lock().pop().unwrap_or_default();
-        let mut run = interpreter.start(registers, self.memory);
+        let mut memory = self.memory;
+        let mut run = interpreter.start(registers, &mut memory);
         let (mut fruitless, mut is_useful) = (0, false);
         for _ in 0..MOST_BATCHES {
             let goes_on = run.advance(BATCH);
