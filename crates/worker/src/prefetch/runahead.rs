@@ -42,7 +42,12 @@ impl Runahead<'_> {
         let (mut fruitless, mut is_useful) = (0, false);
         for _ in 0..MOST_BATCHES {
             let goes_on = run.advance(BATCH);
-            let has_fetched = run.misses().filter(|&miss| self.fetch(miss)).count() > 0;
+            let mut has_fetched = false;
+            for miss in run.misses() {
+                has_fetched |= self.fetch(miss);
+                // One batch can find a hundred, and other nodes' requests must not wait for them all.
+                admission.take_interrupt();
+            }
             fruitless = if has_fetched { 0 } else { fruitless + 1 };
             is_useful |= has_fetched;
             admission.take_interrupt();
@@ -74,10 +79,12 @@ impl Runahead<'_> {
     /// Returns whether it asked for anything.
     fn fetch(&self, Miss { instruction, access, extent, pages, is_stream }: Miss) -> bool {
         let (mut shard, now) = (self.memory.shard(extent), self.link.now());
-        let mut pages = pages - shard.holdings(extent).meeting(access.into()) - shard.asked(extent);
+        // Nodes queue for a hot page, so one that came too soon would have held them all up.
+        let hot = shard.contention().hot_pages(extent);
+        let here = shard.holdings(extent).meeting(access.into()) | shard.asked(extent);
+        let mut pages = pages - here - hot;
         let Some(page) = pages.slots().next().map(|slot| extent.page(slot)) else { return false };
         let visit = shard.heat_mut(extent).foresee(page.slot(), access, now);
-        let hot = shard.contention().hot_pages(extent);
         drop(shard);
 
         let found = Touch { instruction, page, access };
