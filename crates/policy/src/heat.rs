@@ -70,6 +70,8 @@ impl Heat {
             Visit::Disturbed
         } else if earlier.is_empty() {
             Visit::First
+        } else if earlier.count() >= 2 * ADJACENT {
+            Visit::Dense
         } else if earlier.overlaps(near) && earlier.count() <= ADJACENT {
             Visit::Inconclusive
         } else {

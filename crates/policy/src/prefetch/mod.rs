@@ -69,6 +69,8 @@ pub enum Visit {
     First,
     /// Other pages have, far from this one, and they are undisturbed.
     Scattered,
+    /// So many have been needed that the rest probably will be, whatever the instruction.
+    Dense,
     /// Another node took some of its pages a moment ago.
     Disturbed,
     Inconclusive,
@@ -185,18 +187,19 @@ impl Predictor {
     fn is_table(&mut self, fault: Touch, visit: Visit, pressure: Pressure) -> bool {
         let (source, required) =
             ((fault.instruction, Kind::Table), pressure.required(fault.access));
+        let has_room = pressure.0 < 1.0;
         // Threads that each read their own slice of an array also come back to its extents.
         let mut accuracy = |kind| self.accuracy.of((fault.instruction, kind));
         if accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE {
-            return false;
+            return visit == Visit::Dense && has_room;
         }
-        let has_room = pressure.0 < 1.0;
         match visit {
             Visit::First => return self.accuracy.trusts(source, required) && has_room,
-            Visit::Scattered => self.accuracy.confirm(source),
+            Visit::Scattered | Visit::Dense => self.accuracy.confirm(source),
             Visit::Disturbed => self.accuracy.penalise(source),
-            Visit::Inconclusive => return false,
+            Visit::Inconclusive => {}
         }
-        visit == Visit::Scattered && has_room && self.accuracy.of(source) >= required
+        let is_trusted = visit == Visit::Scattered && self.accuracy.of(source) >= required;
+        has_room && (is_trusted || visit == Visit::Dense)
     }
 }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use antidote::Mutex;
 pub use arrival::fetch_stack_and_tls;
 use runahead::{Interpreters, Runahead};
-use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch};
+use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch, Visit};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
@@ -97,7 +97,7 @@ impl Prefetcher {
         let access =
             if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
         let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
-        let is_here = shard.holdings(extent).meeting(access.into()).contains(page.slot());
+        let has = shard.holdings(extent);
         drop(shard);
 
         let pressure = if is_squeezed {
@@ -105,8 +105,13 @@ impl Prefetcher {
         } else {
             Pressure::of_link(self.memory.frames.awaited())
         };
-        let (touch, visit) =
-            (Touch { instruction, page, access }, heat.visit(page.slot(), access, now));
+        let is_here = has.meeting(access.into()).contains(page.slot());
+        let visit = match heat.visit(page.slot(), access, now) {
+            // Filling a page costs too little to risk a whole extent of frames on less evidence.
+            visit if is_here && visit != Visit::Dense => Visit::Inconclusive,
+            visit => visit,
+        };
+        let touch = Touch { instruction, page, access };
         let mut predictor = self.shared.predictor.lock();
         predictor.on_fault(page, is_here || is_on_its_way, now);
         let guess = predictor.widen(&mut self.history, touch, visit, pressure, now);
@@ -115,7 +120,10 @@ impl Prefetcher {
         let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
         let mut plan = self.plan_access(PageFault { access: guess.access, ..fault }, region, ahead);
         if guess.is_table {
-            plan.need.want |= extent.pages_in(region.span) - hot;
+            // Stores that have been busy in part of an extent leave the rest to whoever is writing it.
+            let is_part = guess.access == Access::Write && visit == Visit::Dense;
+            let pages = if is_part { has.held } else { PageSet::ALL };
+            plan.need.want |= pages & (extent.pages_in(region.span) - hot);
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_squeezed && !is_on_its_way).then_some(*registers);
