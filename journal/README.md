@@ -53,6 +53,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 ## Speed on several
 
 - [scheduling](scheduling.md): running no more threads than cores, and handling messages in interrupts
+- [loop-for-each-core](loop-for-each-core.md): the other way to schedule threads, as coroutines, and why it was not kept
 - [residence](residence.md): one rule for how long a contended page stays
 - [fault-path](fault-path.md): where a fault's milliseconds went on busy nodes
 - [reading-ahead](reading-ahead.md): what to fetch with a fault
@@ -77,6 +78,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [capacity](capacity.md): a 240 GB heap
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
+- [directory-rate-again](directory-rate-again.md): coalescing interrupts and sends on a saturated node, and a miss without allocations
 - [many-nodes](many-nodes.md): the launcher's tree, connections and back-pressure
 
 ## Operating it
