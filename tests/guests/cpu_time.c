@@ -30,10 +30,24 @@ static void the_process_has_it_all(void) {
     CHECK((ticks.tms_utime + ticks.tms_stime) * 1000 * MS / sysconf(_SC_CLK_TCK) >= NEARLY_ALL);
 }
 
+static long latest;
+
+// Whoever read it last, and on whichever node.
+static void never_goes_back(long index) {
+    REPEAT(200) {
+        long before = __atomic_load_n(&latest, __ATOMIC_SEQ_CST);
+        long own = now(CLOCK_THREAD_CPUTIME_ID), all = now(CLOCK_PROCESS_CPUTIME_ID);
+        CHECK(all >= before && all >= own);
+        __atomic_store_n(&latest, all, __ATOMIC_SEQ_CST);
+        for (long spin = 0; spin < 20000 * (index + 1); spin++) __asm__ volatile("");
+    }
+}
+
 static void a_new_thread_has_none(void) { CHECK(now(CLOCK_THREAD_CPUTIME_ID) < WORK); }
 
 int main(void) {
     RUN(in_parallel(work));
     RUN(everywhere(the_process_has_it_all));
+    RUN(in_parallel(never_goes_back));
     RUN(everywhere(a_new_thread_has_none));
 }

@@ -143,6 +143,10 @@ pub trait Machine {
     fn thread_cpu_time(&self) -> Duration;
     /// The whole job's. Asks every node.
     fn usage(&mut self) -> Usage;
+    /// The same, but cheap to call often, since it may lag. Its CPU time never goes back.
+    fn recent_usage(&mut self) -> Usage {
+        self.usage()
+    }
 
     // Threads.
 

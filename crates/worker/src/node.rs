@@ -105,7 +105,17 @@ impl Node {
             predictors,
             meter,
         };
-        let services = Services { link, mailboxes, queries, threads, forks, placer, lease, faults };
+        let services = Services {
+            link,
+            mailboxes,
+            queries,
+            threads,
+            forks,
+            placer,
+            lease,
+            recent_usage: Default::default(),
+            faults,
+        };
         let hosts = forever(HostThreads::new(forever(services)));
         let saved = forever(checkpoint::Parts {
             link,

@@ -1,14 +1,49 @@
-//! The CPU time and memory that this node has used.
+//! The CPU time and memory that this node has used, and what it last heard of the whole job's.
 
 use std::fs;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_sys::memory::bytes_in;
-use tessellate_types::{Overhead, PAGE_SIZE, Usage};
+use tessellate_types::{JobTime, Overhead, PAGE_SIZE, Usage};
 
 use crate::memory::Memory;
 use crate::threads::ThreadTable;
+
+/// A sum over the nodes is used for this many times as long as it took to get, or at most so long.
+const REUSE_PER_COST: u32 = 50;
+const LONGEST_REUSE: Duration = Duration::from_millis(100);
+
+/// The last sum of all nodes' usage that a thread here asked for.
+#[derive(Default)]
+pub struct RecentUsage(Mutex<Sum>);
+
+#[derive(Default)]
+struct Sum {
+    usage: Usage,
+    lifetime: Duration,
+    expires: JobTime,
+    is_being_renewed: bool,
+}
+
+impl RecentUsage {
+    /// `None` if the caller must ask the nodes. Others may go on with the old sum for a while.
+    pub fn get(&self, now: JobTime) -> Option<Usage> {
+        let mut sum = self.0.lock();
+        let is_good = now < sum.expires
+            || std::mem::replace(&mut sum.is_being_renewed, true)
+                && now < sum.expires + sum.lifetime;
+        is_good.then_some(sum.usage)
+    }
+
+    pub fn set(&self, usage: Usage, asked: JobTime, now: JobTime) {
+        let lifetime = (now.since(asked) * REUSE_PER_COST).min(LONGEST_REUSE);
+        let mut sum = self.0.lock();
+        let peak_resident_bytes = usage.peak_resident_bytes.max(sum.usage.peak_resident_bytes);
+        let usage = Usage { peak_resident_bytes, ..usage };
+        *sum = Sum { usage, lifetime, expires: asked + lifetime, is_being_renewed: false };
+    }
+}
 
 pub struct Accounting {
     memory: &'static Memory,

@@ -99,7 +99,7 @@ pub fn getrusage(cx: &mut Context, who: i32, to: Addr) -> SysResult {
     let all_user = |user| CpuTimes { user, ..CpuTimes::default() };
     let record = match who {
         libc::RUSAGE_SELF => {
-            let usage = cx.machine.usage();
+            let usage = cx.machine.recent_usage();
             usage_record(all_user(usage.cpu), usage.peak_resident_bytes)
         }
         libc::RUSAGE_THREAD => usage_record(all_user(cx.machine.thread_cpu_time()), 0),
@@ -114,7 +114,7 @@ pub fn times(cx: &mut Context, to: Option<Addr>) -> SysResult {
     let ticks = |time: Duration| (time.as_nanos() / TICK.as_nanos()) as u64;
     if let Some(to) = to {
         let children = describe(cx)?.children_cpu;
-        let times = [cx.machine.usage().cpu, Duration::ZERO, children.user, children.system];
+        let times = [cx.machine.recent_usage().cpu, Duration::ZERO, children.user, children.system];
         cx.machine.write_value(to, &times.map(ticks))?;
     }
     Ok(ticks(Clock::Monotonic.read(cx.machine)))

@@ -54,7 +54,7 @@ impl Clock {
         match self {
             Clock::Realtime => machine.cluster().realtime_at_zero + Clock::Monotonic.read(machine),
             Clock::Monotonic => machine.now().since(JobTime(0)),
-            Clock::ProcessCpu => machine.usage().cpu,
+            Clock::ProcessCpu => machine.recent_usage().cpu,
             Clock::ThreadCpu => machine.thread_cpu_time(),
         }
     }

@@ -10,6 +10,7 @@ use super::Lane;
 pub struct Header {
     /// How much of the opposite stream has arrived, in bytes of whole frames.
     pub received: u64,
+    pub high_water: u64,
     pub kind: Kind,
 }
 

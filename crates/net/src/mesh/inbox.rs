@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
-use tessellate_types::JobTime;
 
+use super::clock::Stamp;
 use super::header::{Header, Kind, Preamble};
 use crate::secure::frame::{self, Cipher};
 use crate::{Error, decode};
@@ -81,7 +81,7 @@ impl Inbox {
         &mut self,
         tally: &Tally,
         spare: &mut Vec<u8>,
-        deliver: impl FnMut(JobTime, Kind, &[u8]),
+        deliver: impl FnMut(Stamp, Kind, &[u8]),
     ) -> Result<bool, Error> {
         let mut feed = self.feed.take().expect("only a fed inbox is read");
         let mut buffer = mem::take(if feed.partial.is_empty() { spare } else { &mut feed.partial });
@@ -135,14 +135,14 @@ impl Inbox {
         &mut self,
         tally: &Tally,
         unread: &mut &mut [u8],
-        mut deliver: impl FnMut(JobTime, Kind, &[u8]),
+        mut deliver: impl FnMut(Stamp, Kind, &[u8]),
     ) -> Result<(), Error> {
         let (_, opener) = self.stream.as_mut().expect("the preamble gave the key");
         let mut position = tally.received.load(Relaxed);
         while let Some(frame) = next_frame(unread)? {
             position += frame.len() as u64;
-            let (stamp, body) = opener.open(frame)?;
-            let (Header { received, kind }, message) =
+            let (time, body) = opener.open(frame)?;
+            let (Header { received, high_water, kind }, message) =
                 postcard::take_from_bytes(body).expect("the same build sealed it");
             // Before the handler runs, so that its reply carries the acknowledgement.
             tally.acknowledged.store(received, Relaxed);
@@ -150,7 +150,7 @@ impl Inbox {
             if kind.is_awaited() {
                 tally.owed.fetch_add(1, Release);
             }
-            deliver(stamp, kind, message);
+            deliver(Stamp { time, high_water }, kind, message);
             tally.handled.store(position, Release);
         }
         Ok(())

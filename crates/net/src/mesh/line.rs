@@ -24,15 +24,16 @@ use rustix::process::{Resource, geteuid, getrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessellate_sys::Slate;
-use tessellate_types::{JobTime, NodeId};
+use tessellate_types::NodeId;
 
+use super::clock::Stamp;
 use super::{Lane, Mesh, Route};
 use crate::{Error, Hatch, MAX_MESSAGE_BYTES, decode};
 
 /// Where the sender stood when it wrote a message.
 #[derive(Serialize, Deserialize)]
 struct Postmark {
-    time: JobTime,
+    stamp: Stamp,
     /// In its stream on the urgent lane.
     sent: u64,
 }
@@ -148,7 +149,7 @@ impl Line {
 
     pub fn send(&mut self, message: &impl Serialize) {
         let sent = self.mesh.0.channel(self.route).outbox.lock().sent();
-        let letter = (Postmark { time: self.mesh.now(), sent }, message);
+        let letter = (Postmark { stamp: self.mesh.0.clock.stamp(), sent }, message);
         let fill = |room: &mut [u8]| postcard::to_slice(&letter, room).expect("it fits").len();
         if self.slate.write(fill) {
             // The mesh reports a peer that has gone.
@@ -179,7 +180,7 @@ impl Line {
     /// There must be a message. Waits, by calling `sleep`, for the handler to have seen what was
     /// sent before it.
     pub fn receive<T: DeserializeOwned>(&mut self, sleep: impl Fn(Duration)) -> Result<T, HungUp> {
-        let (Postmark { time, sent }, message) =
+        let (Postmark { stamp, sent }, message) =
             decode(self.slate.read()).expect("the same build wrote it");
         let shared = &*self.mesh.0;
         let has_caught_up = || shared.channel(self.route).tally.handled.load(Acquire) >= sent;
@@ -191,7 +192,7 @@ impl Line {
                 pause = (pause * 2).min(Duration::from_millis(10));
             }
         }
-        shared.clock.witness(time);
+        shared.clock.witness(stamp);
         if shared.is_closed() { Err(HungUp) } else { Ok(message) }
     }
 }

@@ -227,6 +227,12 @@ impl Mesh {
         self.0.clock.now()
     }
 
+    /// A second quantity that never falls along a chain of messages. Returns the highest level
+    /// that has been reached here, or by a sender before it sent a message that was delivered.
+    pub fn raise_high_water(&self, level: u64) -> u64 {
+        self.0.clock.raise_high_water(level)
+    }
+
     /// For those who cannot call [`Mesh::now`]: it is this, plus a later `CLOCK_MONOTONIC`.
     pub fn clock_offset_ns(&self) -> Arc<std::sync::atomic::AtomicI64> {
         self.0.clock.offset_ns.clone()
@@ -247,7 +253,7 @@ impl Mesh {
             None => Kind::Message,
             Some(shaper) => Kind::Delayed(shaper.depart(lane, encoded_size(message))),
         };
-        outbox.push(tally, shared.clock.now(), kind, message);
+        outbox.push(tally, shared.clock.stamp(), kind, message);
         if lane == Lane::Bulk && shared.backlog.is_half_full() {
             outbox.signal(tally, Kind::Ping);
         }

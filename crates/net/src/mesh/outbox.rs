@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use serde::Serialize;
-use tessellate_types::JobTime;
 
 use super::backlog::Backlog;
+use super::clock::Stamp;
 use super::header::{Header, Kind};
 use super::inbox::{Feed, Tally};
 use super::poller::Watch;
@@ -92,14 +92,14 @@ impl Outbox {
         }
     }
 
-    pub fn push(&mut self, tally: &Tally, stamp: JobTime, kind: Kind, message: &impl Serialize) {
+    pub fn push(&mut self, tally: &Tally, stamp: Stamp, kind: Kind, message: &impl Serialize) {
         if self.is_closed {
             return;
         }
         self.trim(tally);
         let (owed, received) = tally.to_acknowledge();
         let stream = self.stream();
-        stream.push(stamp, Header { received, kind }, message);
+        stream.push(stamp.time, Header { received, high_water: stamp.high_water, kind }, message);
         if kind.is_awaited() {
             self.awaited = stream.end();
         }
@@ -115,7 +115,7 @@ impl Outbox {
 
     /// Sends a frame with no message.
     pub fn signal(&mut self, tally: &Tally, kind: Kind) {
-        self.push(tally, JobTime::default(), kind, &());
+        self.push(tally, Stamp::default(), kind, &());
         self.write_if_room();
     }
 

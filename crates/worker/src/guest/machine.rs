@@ -138,8 +138,19 @@ impl Machine for Guest {
     }
 
     fn usage(&mut self) -> Usage {
+        let asked = self.now();
         self.services.queries.ask(self.mailbox.asker(), Question::Usage, self.link.all().collect());
-        unpack!(self.mailbox.peer_reply(), PeerReply::Usage(sum) => sum)
+        let sum = unpack!(self.mailbox.peer_reply(), PeerReply::Usage(sum) => sum);
+        let sum = self.with_best_cpu_time(sum);
+        self.services.recent_usage.set(sum, asked, self.now());
+        sum
+    }
+
+    fn recent_usage(&mut self) -> Usage {
+        match self.services.recent_usage.get(self.now()) {
+            Some(sum) if self.link.plan.nodes > 1 => self.with_best_cpu_time(sum),
+            _ => self.usage(),
+        }
     }
 
     fn vector_state(&self) -> VectorState {

@@ -22,7 +22,7 @@ use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
 use tessellate_sys::{self as sys, Trap};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{NodeId, Registers, Tid};
+use tessellate_types::{NodeId, Registers, Tid, Usage};
 use tessellate_wire::{ThreadImage, ToLauncher};
 
 use crate::faults::{Faults, Miss, Parts};
@@ -35,6 +35,7 @@ use crate::messages::Peer;
 use crate::origin::OriginClient;
 use crate::placement::{Placer, Profile};
 use crate::threads::{Forks, ThreadHandle, ThreadTable};
+use crate::usage::RecentUsage;
 
 /// The parts of the node that a guest thread calls on.
 pub struct Services {
@@ -45,6 +46,7 @@ pub struct Services {
     pub forks: &'static Forks,
     pub placer: &'static Placer,
     pub lease: Arc<Lease>,
+    pub recent_usage: RecentUsage,
     pub faults: Parts,
 }
 
@@ -61,6 +63,8 @@ struct Guest {
     spin: SpinDetector,
     profile: Option<Profile>,
     cpu_time_elsewhere: Duration,
+    /// The CPU time of all other threads is known to be no less.
+    cpu_time_of_others: Duration,
     moves: u64,
 }
 
@@ -94,6 +98,7 @@ impl Guest {
             mailbox,
             handle,
             cpu_time_elsewhere: Duration::ZERO,
+            cpu_time_of_others: Duration::ZERO,
             moves,
         }
     }
@@ -214,5 +219,16 @@ impl Guest {
     fn futexes(&mut self) -> Futexes<'_> {
         let (link, memory) = (self.link, self.services.faults.memory);
         Futexes { tid: self.tid, link, memory, mailbox: &self.mailbox, faults: &mut self.faults }
+    }
+
+    /// The greatest of three lower bounds: the sum, this thread's last answer with what it has used
+    /// since, and any answer that another thread may have told it of.
+    fn with_best_cpu_time(&mut self, sum: Usage) -> Usage {
+        let least = sum.cpu.max(self.cpu_time_of_others + self.thread_cpu_time());
+        let cpu = Duration::from_nanos(self.link.mesh.raise_high_water(least.as_nanos() as u64));
+        // Read again, since `cpu` may count what this thread has used in the meantime.
+        let of_others = cpu.saturating_sub(self.thread_cpu_time());
+        self.cpu_time_of_others = self.cpu_time_of_others.max(of_others);
+        Usage { cpu, ..sum }
     }
 }
