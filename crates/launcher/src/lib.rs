@@ -19,6 +19,7 @@ mod driver;
 mod epoch;
 mod options;
 mod outlets;
+mod pace;
 mod pool;
 mod record;
 mod remove;
@@ -33,6 +34,7 @@ pub use control::{
     was_left_unfinished,
 };
 pub use options::{Nodes, Recipe, Site};
+pub use pace::Pace;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};
 pub use run::run;

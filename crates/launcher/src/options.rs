@@ -10,6 +10,8 @@ use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::FanOut;
 use tessellate_wire::{Consistency, Placement, Shortcuts};
 
+use crate::Pace;
+
 /// What to run, and how. It is in the job's record, so that any launcher can go on with it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recipe {
@@ -28,7 +30,7 @@ pub struct Recipe {
     pub fan_out: FanOut,
     pub limits: Limits,
     pub migrate_every: Option<Duration>,
-    pub checkpoint_every: Option<Duration>,
+    pub checkpoint_every: Option<Pace>,
     /// It is safe to run a child process again after a rollback.
     pub rerun_children: bool,
     pub nodes: Nodes,

@@ -3,19 +3,16 @@
 use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::{self, Path, PathBuf};
-use std::time::Duration;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_launcher::{Nodes, OWN_FAILURE, Recipe, Resumption, Site, Source, tell_user};
+use tessellate_launcher::{Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
 
 use crate::cli::{ResumeArguments, RunArguments, usage};
 use crate::{credentials, key_file, venue, wrapper};
-
-const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
@@ -138,7 +135,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
     let limits = limits(&arguments);
     let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
     let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
-    let by_default = has_several(&nodes).then_some(DEFAULT_CHECKPOINT_INTERVAL);
+    let by_default = has_several(&nodes).then_some(Pace::Automatic);
     Ok(Recipe {
         program: resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?.into(),
         args: arguments.command,

@@ -74,7 +74,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "DIR")]
     #[arg(help_heading = "Checkpoints")]
     pub job_dir: Option<PathBuf>,
-    /// Take a checkpoint this often, or "never" [default: 1m on several nodes]
+    /// Take a checkpoint this often, "auto" or "never" [default: auto on several nodes]
     #[arg(long, value_name = "TIME", value_parser = values::schedule)]
     #[arg(help_heading = "Checkpoints")]
     pub checkpoint_every: Option<values::Schedule>,

@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tessellate_launcher::Pace;
 use tessellate_types::JobId;
 
 const DEFAULT_PORT: u16 = 7740;
@@ -37,12 +38,16 @@ pub fn interval(text: &str) -> Result<Duration> {
     Some(time(text)?).filter(|time| !time.is_zero()).context("it cannot be zero")
 }
 
-/// An interval, or `None` for never.
+/// `None` for never.
 #[derive(Clone, Copy)]
-pub struct Schedule(pub Option<Duration>);
+pub struct Schedule(pub Option<Pace>);
 
 pub fn schedule(text: &str) -> Result<Schedule> {
-    (text != "never").then(|| interval(text)).transpose().map(Schedule)
+    Ok(Schedule(match text {
+        "never" => None,
+        "auto" => Some(Pace::Automatic),
+        _ => Some(Pace::Fixed(interval(text)?)),
+    }))
 }
 
 #[derive(Clone)]

@@ -18,6 +18,7 @@ use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
 use tessellate_wire::{Progress, SavedPages};
 
 use super::job::{Event, Job, Post};
+use crate::Pace;
 use crate::board::{Answer, Board, Order, Wish};
 use crate::commit::{Lost, Scribe, is_refusal};
 use crate::record::Deposed;
@@ -42,7 +43,9 @@ pub struct Rounds {
     parts: Receiver<(NodeId, Result<SavedPages, String>)>,
     cluster: Cluster,
     budgets: Vec<u64>,
-    interval: Duration,
+    pace: Pace,
+    /// Of the last checkpoint that was committed in this epoch.
+    cost: Duration,
     /// The number of the last attempt.
     attempt: Checkpoint,
     /// The last checkpoint that was committed in this epoch.
@@ -64,7 +67,7 @@ impl Rounds {
         scribe: Scribe,
         cluster: Cluster,
         budgets: Vec<u64>,
-        interval: Duration,
+        pace: Pace,
     ) -> Rounds {
         let ((to_answers, answers), (to_parts, parts)) = (mpsc::channel(), mpsc::channel());
         *job.post.lock() = Some(Post { answers: to_answers, parts: to_parts });
@@ -77,7 +80,8 @@ impl Rounds {
             parts,
             cluster,
             budgets,
-            interval,
+            pace,
+            cost: Duration::ZERO,
             attempt,
             base: None,
         }
@@ -215,7 +219,8 @@ impl Rounds {
         loop {
             self.rest(Duration::ZERO)?;
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
-            let interval = if is_wanted { self.interval.min(SOON) } else { self.interval };
+            let usual = self.pace.interval_after(self.cost);
+            let interval = if is_wanted { usual.min(SOON) } else { usual };
             let (order, left) = (self.board.next_order(), interval.saturating_sub(since.elapsed()));
             if order.is_some() || left.is_zero() {
                 self.job.wants_checkpoint.store(false, Ordering::Relaxed);

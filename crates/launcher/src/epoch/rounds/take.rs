@@ -44,6 +44,9 @@ impl Rounds {
             self.board.tally.lock().pauses.push(started.elapsed());
         }
         let saved = self.save(snapshot?).and_then(|manifest| self.check_room(wish, &manifest));
+        if saved.is_ok() {
+            self.cost = started.elapsed();
+        }
         if is_held && saved.is_err() {
             self.tell_all(Step::Resume);
         }

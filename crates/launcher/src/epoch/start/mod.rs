@@ -77,11 +77,11 @@ pub fn start(
     if let Some(interval) = driver.recipe.migrate_every {
         keep_migrating(job.clone(), interval)?;
     }
-    if let Some(interval) = driver.recipe.checkpoint_every {
+    if let Some(pace) = driver.recipe.checkpoint_every {
         let epoch = job.clone();
         scribe.keep_witnesses(move || epoch.is_current())?;
         let budgets = plan.capacities.iter().map(|it| it.memory_bytes).collect();
-        let rounds = Rounds::new(job, &driver.board, scribe, cluster, budgets, interval);
+        let rounds = Rounds::new(job, &driver.board, scribe, cluster, budgets, pace);
         thread::Builder::new().name("checkpoints".into()).spawn(move || rounds.run(&damaged))?;
     }
     Ok(())
