@@ -90,6 +90,8 @@ pub trait Machine {
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno>;
     /// Returns the pages to their backing's content, as `MADV_DONTNEED` does.
     fn discard(&mut self, span: Span);
+    /// Only a hint, which lasts until something else is mapped there.
+    fn want_huge_pages(&mut self, _span: Span, _are_wanted: bool) {}
     /// The mapped parts of `span`, in ascending order.
     fn regions(&mut self, span: Span) -> Vec<Region>;
     /// Copies between two mappings with the same backing, skipping pages that were never touched.

@@ -33,6 +33,9 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
         if discards(cx, region)? {
             cx.machine.discard(region.span);
         }
+        if matches!(advice, libc::MADV_HUGEPAGE | libc::MADV_NOHUGEPAGE) {
+            cx.machine.want_huge_pages(region.span, advice == libc::MADV_HUGEPAGE);
+        }
     }
     contents.verdict()
 }

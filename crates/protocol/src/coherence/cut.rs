@@ -65,6 +65,17 @@ impl<C> Shard<C> {
     pub fn preserve(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
         self.with_extent(host, extent, ExtentState::preserve);
     }
+
+    /// The writable pages that are protected only so that the next store to them is noticed.
+    pub fn tracked_and_preserved(&self, extent: Extent) -> PageSet {
+        let stable = self.stable_states.get(&extent).filter(|it| !it.last_cut.owed);
+        stable.map(|it| it.last_cut.write_tracked & it.has.writable).unwrap_or_default()
+    }
+
+    /// As if there had been that store.
+    pub fn stop_tracking(&mut self, host: &mut impl Host<Content = C>, extent: Extent) {
+        self.with_extent(host, extent, ExtentState::stop_tracking);
+    }
 }
 
 impl<C> ExtentState<C> {

@@ -13,7 +13,7 @@ use tempfile::{NamedTempFile, TempDir};
 use tessellate_harness::{Build, repository};
 
 use crate::bank::{BY_HAND, Bank, Machines};
-use crate::live::{DAEMON, WORKER, signal};
+use crate::live::{DAEMON, LiveJob, WORKER, signal};
 use crate::support::{Daemon, TESSELLATE, assert_refused, eventually, guest, is_alive, tessellate};
 
 fn on_nodes(count: usize) -> Bank {
@@ -275,4 +275,15 @@ fn a_local_node_can_join() {
     assert!(bank.nodes().len() == 3 && stores[2].exists());
     let stats = bank.close();
     assert!(stats["recoveries"] == 0 && stats["nodes"][2]["guest_cpu_s"].is_f64(), "{stats}");
+}
+
+#[test]
+fn stores_to_a_huge_frame_are_in_the_next_checkpoint() {
+    let mut job = LiveJob::of("huge_advice", &["--nodes", "2", "--checkpoint-every", "50ms"]);
+    let commits = |job: &LiveJob| job.status()["checkpoints_committed"].as_u64();
+    eventually("checkpoints", || (commits(&job) > Some(5)).then_some(()));
+    signal(job.pids[1][WORKER], Signal::KILL);
+    eventually("a recovery", || (job.status()["recoveries"] == 1).then_some(()));
+    drop(job.launcher.0.stdin.take());
+    assert_eq!(job.await_exit(), 0, "{}", job.read("stderr"));
 }

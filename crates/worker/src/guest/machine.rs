@@ -54,7 +54,9 @@ impl Machine for Guest {
     }
 
     fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
-        self.mappings.map_region(place, len, mapping)
+        let start = self.mappings.map_region(place, len, mapping)?;
+        self.want_huge_pages(Span::at(start, len), false);
+        Ok(start)
     }
 
     fn unmap(&mut self, span: Span) {
@@ -69,6 +71,10 @@ impl Machine for Guest {
 
     fn discard(&mut self, span: Span) {
         self.mappings.discard_exposed(span);
+    }
+
+    fn want_huge_pages(&mut self, span: Span, are_wanted: bool) {
+        self.services.faults.huge.advice.set(span, are_wanted);
     }
 
     fn regions(&mut self, span: Span) -> Vec<Region> {

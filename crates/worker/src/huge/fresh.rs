@@ -9,10 +9,11 @@ use tessellate_protocol::coherence::{Goal, Holdings};
 use tessellate_sys::{HUGE_PAGE_SIZE, HugeFrame};
 use tessellate_types::{Addr, Extent, PAGE_SIZE, PageSet, Region};
 
+use super::advice::Advice;
+use super::{lock_block, tracked};
 use crate::directory::Directory;
 use crate::link::Link;
 use crate::memory::{Actions, Locked, Memory, block_of};
-use crate::messages::shard_index;
 use crate::stats::Stats;
 
 const FRAMES: u32 = (HUGE_PAGE_SIZE / PAGE_SIZE) as u32;
@@ -29,6 +30,7 @@ pub struct HugeFrames {
     directory: &'static Directory,
     stats: &'static Stats,
     policy: Mutex<HugeSpeculation>,
+    pub advice: Advice,
 }
 
 fn is_fillable(has: Holdings) -> bool {
@@ -43,7 +45,14 @@ impl HugeFrames {
         stats: &'static Stats,
     ) -> HugeFrames {
         let policy = HugeSpeculation::new(link.plan.memory_budget_bytes / HUGE_PAGE_SIZE);
-        HugeFrames { link, memory, directory, stats, policy: Mutex::new(policy) }
+        HugeFrames {
+            link,
+            memory,
+            directory,
+            stats,
+            policy: Mutex::new(policy),
+            advice: Advice::default(),
+        }
     }
 
     /// May serve a first touch, and the 511 that would follow it. Never waits for another node.
@@ -53,15 +62,22 @@ impl HugeFrames {
         let is_untouched = |extent| self.memory.holdings(extent).resident.is_empty();
         let below = Addr(block.start.0.saturating_sub(1)).page().extent();
         let follows_touched = || !is_untouched(below);
-        let is_wise = HugeSpeculation::suits(region) && self.link.plan.shortcuts.huge_pages
-            && region.span.covers(block)
-            // Otherwise the block may well be meant for threads on several nodes. It is asked
-            // first, so that a miss in a spread job locks no shard here.
-            && self.directory.is_here()
-            && (region.span.len() < SPARSE_BYTES || follows_touched())
+        let suits = HugeSpeculation::suits(region) && region.span.covers(block);
+        if !suits || !self.link.plan.shortcuts.huge_pages {
+            return;
+        }
+        // Then it is no speculation of ours, and costs what it would cost natively.
+        let is_asked_for = self.advice.covers(block);
+        if is_asked_for {
+            tracked::stop_tracking(memory, block);
+        }
+        // Unless the job is gathered, the block may well be meant for threads on several nodes.
+        // That is asked first, so that a miss in a spread job locks no shard here.
+        let is_wise = self.directory.is_here()
+            && (is_asked_for || region.span.len() < SPARSE_BYTES || follows_touched())
             && [touched.page().extent()].into_iter().chain(extents()).all(is_untouched)
             && memory.frames.reserved() < memory.frames.marks.roomy()
-            && self.policy.lock().may_speculate(self.link.now());
+            && (is_asked_for || self.policy.lock().may_speculate(self.link.now()));
         if !is_wise || !extents().all(|extent| self.claim(extent)) {
             return;
         }
@@ -70,7 +86,9 @@ impl HugeFrames {
             self.memory.with_actions(|actions| self.fill(actions, region.clip(block), frame))
         }) {
             let now = self.link.now();
-            self.policy.lock().on_speculation(block.start, now.since(began), now);
+            if !is_asked_for {
+                self.policy.lock().on_speculation(block.start, now.since(began), now);
+            }
             self.stats.huge_first_touches.add(1);
         }
     }
@@ -90,11 +108,8 @@ impl HugeFrames {
     }
 
     fn fill(&self, actions: &mut Actions, block: Region, frame: HugeFrame) -> bool {
-        let mut order: Vec<Extent> = Extent::covering(block.span).collect();
-        order.sort_unstable_by_key(|&extent| shard_index(extent));
-        let groups = order.chunk_by(|&a, &b| shard_index(a) == shard_index(b));
-        let mut shards: Vec<_> = groups.map(|group| (self.memory.shard(group[0]), group)).collect();
-        let is_ready = |(shard, group): &(Locked, &[Extent])| {
+        let mut shards = lock_block(self.memory, block.span);
+        let is_ready = |(shard, group): &(Locked, Vec<Extent>)| {
             group.iter().all(|&extent| is_fillable(shard.holdings(extent)))
         };
         let install = || {

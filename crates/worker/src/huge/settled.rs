@@ -4,10 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashSet;
-use tessellate_sys::HUGE_PAGE_SIZE;
-use tessellate_types::{Addr, Extent, PageSet, Span};
 
-use super::HugeFrames;
+use super::{HugeFrames, is_whole};
 use crate::link::Link;
 use crate::memory::Memory;
 
@@ -40,12 +38,4 @@ pub fn make_huge_pages(link: &Link, memory: &'static Memory, fresh: &HugeFrames)
         waiting.extend(changes.blocks);
         thread::sleep(TICK.saturating_sub(began.elapsed()));
     }
-}
-
-/// Only a forecast: the kernel decides.
-fn is_whole(memory: &'static Memory, block: Addr) -> bool {
-    Extent::covering(Span::at(block, HUGE_PAGE_SIZE)).all(|extent| {
-        let has = memory.holdings(extent);
-        has.framed() & has.writable == PageSet::ALL
-    })
 }

@@ -18,7 +18,7 @@ pub struct Driver<'a> {
     notes: &'a mut Notes,
     actions: &'a mut Actions,
     last_taken: Option<(Extent, PageSet)>,
-    /// The next pages to be installed are there already, in frames that were reserved.
+    /// The next pages to be installed or unprotected are so already, in frames that were reserved.
     pub(super) in_place: bool,
     to_self: SmallVec<[Message<Content>; 2]>,
 }
@@ -131,6 +131,10 @@ impl Host for Driver<'_> {
 
     fn unprotect(&mut self, extent: Extent, pages: PageSet) {
         let _span = tracing::work(Work::Unprotect, extent);
+        if std::mem::take(&mut self.in_place) {
+            assert_eq!(pages, PageSet::ALL);
+            return self.note_writable(extent, pages);
+        }
         let window = self.memory.window;
         extent.guest_spans(pages).for_each(|span| match extent.is_parts() {
             true => window.split().allow(span, Access::Write),

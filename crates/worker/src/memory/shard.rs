@@ -108,6 +108,18 @@ impl Locked {
         filled.expect("its frames were reserved");
     }
 
+    pub fn tracked_and_preserved(&self, extent: Extent) -> PageSet {
+        self.state.protocol.tracked_and_preserved(extent)
+    }
+
+    /// All of the extent was [`Locked::tracked_and_preserved`], and can now be written.
+    pub fn note_unprotected(&mut self, actions: &mut Actions, extent: Extent) {
+        self.step(actions, |shard, host| {
+            host.in_place = true;
+            shard.stop_tracking(host, extent)
+        })
+    }
+
     /// Without this, every extent that was ever here would cost memory until the job ends.
     fn forget_cold_before_growing(&mut self) {
         let ShardState { protocol, notes: Notes { heat, .. }, .. } = &mut *self.state;
