@@ -17,6 +17,7 @@ mod fetches;
 mod phases;
 mod sample;
 mod script;
+mod speed;
 #[cfg(test)]
 mod tests;
 

@@ -29,6 +29,8 @@ impl Profile {
 #[derive(Default)]
 pub struct Phase {
     profile: Profile,
+    /// The same code is another phase once the heap has outgrown one node.
+    is_paging: bool,
     /// How long its threads have queued for one node's cores, since a trial of it last gained,
     /// times the urgency of spreading them.
     pub age: f64,
@@ -39,15 +41,19 @@ pub struct Phase {
 }
 
 /// Returns the index of the phase in which threads were found at `spots`, which may be a new one.
-pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot]) -> usize {
+pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot], is_paging: bool) -> Option<usize> {
+    if spots.is_empty() {
+        return None;
+    }
     let mut seen = Profile::default();
     seen.add(spots);
-    let likeness = phases.iter().map(|phase| seen.cosine(&phase.profile)).enumerate();
+    let candidates = phases.iter().enumerate().filter(|it| it.1.is_paging == is_paging);
+    let likeness = candidates.map(|(index, phase)| (index, seen.cosine(&phase.profile)));
     let nearest = likeness.filter(|it| it.1 >= SIMILAR).max_by(|a, b| a.1.total_cmp(&b.1));
     let index = nearest.map_or(phases.len(), |it| it.0);
     if nearest.is_none() {
-        phases.push(Phase::default());
+        phases.push(Phase { is_paging, ..Phase::default() });
     }
     phases[index].profile.add(spots);
-    index
+    Some(index)
 }

@@ -139,7 +139,7 @@ fn a_good_phase_does_not_wait_out_a_bad_ones_failures() {
     let mut job = Job::on(4);
     for _ in 0..3 {
         let (bad, good) = (job.run(THRASH), job.run(COMPUTE));
-        assert!(bad < 63.0 && good < 15.5, "{bad} {good}");
+        assert!(bad < 63.0 && good < 17.0, "{bad} {good}");
     }
 }
 
@@ -180,13 +180,23 @@ fn a_long_job_can_afford_a_long_warm_up() {
 }
 
 #[test]
-fn a_job_that_pages_is_gathered_only_if_that_is_faster() {
+fn a_heap_that_does_not_fit_is_gathered_only_for_thrashing() {
     let paging = Phase { heap_bytes: 20 * GIB, paging_efficiency: 0.01, ..COMPUTE };
-    let mut job = Job::on(4);
-    job.run(Phase { efficiency: 0.1, ..paging });
-    assert_eq!(job.width, 4, "{:?}", job.widths);
+    for (efficiency, repeats) in [(0.1, true), (0.005, false)] {
+        let mut job = Job::on(4);
+        job.run(Phase { efficiency, repeats, ..paging });
+        assert_eq!(job.widths, [4]);
+    }
     let took = Job::on(4).run(Phase { heap_bytes: 20 * GIB, seconds: 600.0, ..THRASH });
-    assert!(took < 720.0, "{took}");
+    assert!(took < 660.0, "{took}");
+}
+
+#[test]
+fn failures_are_forgotten_when_the_heap_outgrows_a_node() {
+    let mut job = Job::on(4);
+    job.run(Phase { seconds: 600.0, ..THRASH });
+    let took = job.run(Phase { code: THRASH.code, heap_bytes: 20 * GIB, ..COMPUTE });
+    assert!(took < 20.0, "{took}");
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! How fast the job is going, as a multiple of what it would do if it were gathered and fitted.
+
+use super::{Reading, WINDOW};
+
+/// A smaller gain is not worth having, since spread threads also take more CPU time for their work.
+pub const WORTHWHILE: f64 = 1.15;
+
+pub struct Speed {
+    /// If all CPU time were useful. Only stalls bring it below one.
+    pub unstalled: f64,
+    pub now: f64,
+    /// Once every node has had its first copies.
+    pub warm: f64,
+    /// Threads that would get something done if each had a core.
+    pub demand: f64,
+}
+
+/// Moving averages, since one tick may have no sample of CPU time at all.
+#[derive(Default)]
+pub struct Gauge {
+    useful: f64,
+    wasted: f64,
+    repeat_waits: f64,
+}
+
+impl Gauge {
+    /// `cores` are those of the node on which the job would be gathered.
+    pub fn read(&mut self, now: &Reading, cores: f64) -> Speed {
+        let all = &now.all;
+        let weight = (now.seconds / WINDOW.as_secs_f64()).min(1.0);
+        self.useful += weight * (all.useful - self.useful);
+        self.wasted += weight * (all.wasted - self.wasted);
+        self.repeat_waits += weight * (all.repeat_waits - self.repeat_waits);
+        let useful_beside =
+            |rest| if rest > 0.0 { self.useful / (self.useful + rest) } else { 1.0 };
+        let (awake, stalled) = (f64::from(all.awake), f64::from(all.stalled));
+
+        // What the host takes from a running thread, it would take on any node. But for each thread
+        // that is stalled, another may have been given a core and not yet be on it.
+        let running = (now.running - stalled).max(all.useful + all.wasted);
+        let unstalled = if stalled > 0.0 || running > cores {
+            running / (running + stalled).min(cores)
+        } else {
+            1.0
+        };
+        // A few threads would spin or make system calls just as much if they were gathered.
+        let crowd = ((awake + stalled) / cores).max(1.0);
+        let worth = if crowd > 1.0 { useful_beside(self.wasted) / WORTHWHILE } else { 1.0 };
+        let now = unstalled * worth;
+        let warm = now.max(crowd * useful_beside(self.repeat_waits));
+        Speed { unstalled, now, warm, demand: awake * useful_beside(self.wasted) }
+    }
+}
