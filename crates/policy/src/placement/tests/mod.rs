@@ -1,3 +1,5 @@
-//! The controller against models of programs.
+//! The controller against recordings of real programs, and against models of what is too large to
+//! record.
 
 mod models;
+mod replay;
