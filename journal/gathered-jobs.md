@@ -1,5 +1,7 @@
 # What a gathered job pays for having other nodes
 
+The controller described here has since been replaced by [one rule](one-rule-for-placement.md).
+
 ## The problem
 
 A job that gains nothing from four nodes should take as long as on one. SKESA took 1.4 times as long, and 1.7 on the slow

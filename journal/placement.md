@@ -1,5 +1,7 @@
 # Automatic placement
 
+The controller described here has since been replaced by [one rule](one-rule-for-placement.md).
+
 ## The problem
 
 With threads dealt round the nodes, most real assemblers ran tens to hundreds of times slower than on one machine, and a
