@@ -65,3 +65,13 @@ For 32 machines the model gives the small stand-in 5.1 s, of which 1.7 s is gath
 grow less than the input does, which would explain the low estimate, but one trial cannot tell. Two trials of different sizes could: that
 is the next idea. The `xz` trial had used 467 CPU-seconds when it was stopped, against 156 for a whole native run. The model counts
 all that as work, so its small error there is partly luck.
+
+## Estimates that contradict their own trial
+
+Real programs were estimated half as fast again as the very run that had been measured. The model now takes the faults' CPU time out of the
+program's work, and keeps what a trial lost to placement. Where few threads were queueing for cores, it never makes a slice faster than it was. It also
+gives serial time and time held up by sharing apart. No constant was changed.
+
+For a trial's own set-up, four nodes of 4 cores on half of a shared host, one run each, the errors were +24% for racon (+48% before), +15% for bwa, +44% for minimap2
+and +58% for hifiasm (+118% before). So the aim of 25% is **missed** for two of the four. Spread, hifiasm used 144 CPU-seconds, where four cores finish it natively in 23 s, and the
+model cannot know that. The next idea is to compare with a short native run.

@@ -85,7 +85,12 @@ pub fn table(title: &str, rows: &[HotRow], with_data: bool) -> Vec<String> {
 fn estimates(run: &Run, machines: Machines) -> Vec<String> {
     let row = |machines: Machines| {
         let it = estimate(run, machines)?;
-        Some(format!("  {:>4}: {:>5.1}x, limit: {}", machines.count, it.speed_up(), it.limit()))
+        let (count, speed_up, limit) = (machines.count, it.speed_up(), it.limit());
+        let [serial, sharing] =
+            [it.serial_s, it.sharing_s()].map(|part| percent(part, it.spread_s));
+        Some(format!(
+            "  {count:>4}: {speed_up:>5.1}x; serial {serial}, sharing {sharing}; limit: {limit}"
+        ))
     };
     let title = format!("Rough speed-up on {}", describe(machines));
     titled(&title, machines.and_fewer().filter_map(row))

@@ -62,9 +62,9 @@ fn estimates(run: &Run, machines: Machines) -> Markup {
     html! {
         @if !rows.is_empty() {
             table #estimates {
-                tr { th.number { "Machines" } th.number { "Speed-up" } th { "Main limit" } }
+                tr { th.number { "Machines" } th.number { "Speed-up" } th.number { "Serial time" } th.number { "Held up by sharing" } th { "Main limit" } }
                 @for (count, it) in rows {
-                    tr { td.number { (count) } td.number { (format!("{:.1}×", it.speed_up())) } td { (it.limit()) } }
+                    tr { td.number { (count) } td.number { (format!("{:.1}×", it.speed_up())) } td.number { (percent(it.serial_s, it.spread_s)) } td.number { (percent(it.sharing_s(), it.spread_s)) } td { (it.limit()) } }
                 }
             }
             p.note {
