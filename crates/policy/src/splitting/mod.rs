@@ -3,7 +3,7 @@
 //! A miss is *false* if a split would have saved it: the node has used that word before, and it comes
 //! back as it left, in a page that has changed. **A page is split once its false misses have cost this
 //! node more than the others, by about the cost of a trial. It stays split for a term, provided that
-//! threads wait less than half as much for its parts.**
+//! threads wait clearly less for its parts.**
 //!
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
@@ -26,6 +26,8 @@ const TRIAL_COST: Duration = Duration::from_millis(8);
 const TRIAL_LENGTH: Duration = Duration::from_millis(30);
 /// Waiting for this share of one thread's time is tolerated for ever.
 const TOLERATED: f64 = 0.05;
+/// Threads may wait this share of what they did. If they mostly waited, that is far more work done.
+const WORTHWHILE: f64 = 0.8;
 /// For a node that hardly waited for the whole page, or came only after it was split.
 const LEAST_ALLOWANCE: f64 = 0.25;
 const FIRST_TERM: Duration = Duration::from_secs(1);
@@ -163,7 +165,9 @@ impl Splitting {
         let record = self.records.entry(page).or_default();
         if record.split_at.is_none() {
             record.split_at = Some(now);
-            record.allowance = (record.waits.waiters() / 2.0).max(LEAST_ALLOWANCE);
+            // A short fight may have shown less than an earlier one did.
+            let measured = record.waits.waiters() * WORTHWHILE;
+            record.allowance = measured.max(record.allowance / 2.0).max(LEAST_ALLOWANCE);
             record.waits = Waits { last: now, ..Waits::default() };
         }
     }

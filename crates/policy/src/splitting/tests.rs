@@ -47,7 +47,7 @@ fn trials_of_a_truly_shared_page_become_ever_rarer() {
     let mut node = Node::new();
     let fights = [(); 4].map(|()| {
         let (fought, _) = node.fight_and_split();
-        assert!(node.wait(PARTS, MS).is_some_and(|lasted| lasted < 60));
+        assert!(node.wait(PARTS, MS).is_some_and(|lasted| lasted < 200));
         fought
     });
     assert_eq!(fights, [9, 34, 135, 539]);

@@ -61,8 +61,8 @@ pub fn all() -> Vec<Scenario> {
             .reaching([PartsDiscarded, WokenByDiscard]),
         // The wake may reach the parts when they are gone, and the page has a waiter again.
         in_parts("wake-across-a-discard", 2)
-            .thread(0, [wake(P, 1)])
-            .thread(1, [Change(Exposed(P.page().span())), Swap(P, 0), timed_wait(P, 0)])
+            .thread(1, [wake(P, 1)])
+            .thread(0, [Change(Exposed(P.page().span())), Swap(P, 0), timed_wait(P, 0)])
             .reaching([PartsDiscarded, Woken]),
         // The same, but the part has moved, so that the wake can be overtaken on its way there.
         in_parts("slow-wake-across-a-discard", 2)
