@@ -277,6 +277,10 @@ impl<C> Shard<C> {
         all.take_while(|(extent, _)| !extent.is_parts())
     }
 
+    pub fn is_pinned(&self, extent: Extent, ticket: Ticket) -> bool {
+        self.active.get(&extent).is_some_and(|it| it.pins.iter().any(|pin| pin.ticket == ticket))
+    }
+
     /// Whether another node is waiting for a pin or a hold in this extent to end.
     pub fn is_contended(&self, extent: Extent) -> bool {
         self.active.get(&extent).is_some_and(|state| !state.recalls.is_empty())

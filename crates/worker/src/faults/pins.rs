@@ -52,7 +52,7 @@ impl Pins {
                 for &(page, access) in used.iter().filter(|(page, _)| page.extent() == extent) {
                     shard.contention().on_resume(page, access, memory.now());
                 }
-                shard.step(actions, |shard, host| shard.release(host, extent, ticket));
+                shard.release(actions, extent, ticket, !used.is_empty());
             });
         }
     }
@@ -88,6 +88,8 @@ pub struct Pinner {
     pub(super) last_fault: Addr,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     pub(super) is_spinning: bool,
+    /// Whether it is for parts, and the thread would simply miss them again if they had gone.
+    pub(super) shares_pins: bool,
 }
 
 impl Pinner {
@@ -106,6 +108,7 @@ impl Pinner {
             streak: Streak::default(),
             last_fault: Addr::NULL,
             is_spinning: false,
+            shares_pins: false,
         }
     }
 
@@ -225,6 +228,9 @@ impl Pinner {
                 let wanted_since = self.streak.on_miss(page, began);
                 let wanted_since = (!self.is_spinning && !is_casual).then_some(wanted_since);
                 shard.contention().on_miss(page, wanted_since, began);
+            }
+            if self.shares_pins {
+                shard.share_pin(ticket, need);
             }
             shard.step(actions, |shard, host| shard.acquire(host, ticket, need));
             shard.contention().hot_pages(need.extent).overlaps(need.pages)

@@ -32,7 +32,11 @@ pub fn pin_parts(
     if !has_marker {
         memory.prefetch(page.extent(), Goal::Read, page.as_set());
     }
-    let pins = faults.pinner.pin_filled(&needs, patience)?;
+    // An instruction that keeps missing them stalls, and is then given pins of its own.
+    faults.pinner.shares_pins = patience == Patience::UntilWanted && needs.len() == 1;
+    let pins = faults.pinner.pin_filled(&needs, patience);
+    faults.pinner.shares_pins = false;
+    let pins = pins?;
     if !pins.waited.is_zero() {
         splitter.on_part_wait(page, pins.waited, is_repeat);
     }

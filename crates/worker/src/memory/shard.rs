@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use tessellate_policy::contention::Contention;
 use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_policy::{Heat, Worth};
-use tessellate_protocol::coherence::{Holdings, Shard};
+use tessellate_protocol::Ticket;
+use tessellate_protocol::coherence::{Holdings, Need, Shard};
 use tessellate_types::{Addr, Extent, PageSet};
 
 use super::driver::Driver;
@@ -33,6 +34,8 @@ pub(super) struct Notes {
     pub(super) contention: Contention,
     pub(super) splitting: Splitting,
     pub(super) shadows: Shadows,
+    /// See [`Locked::share_pin`].
+    shared_pins: Vec<(Ticket, Need)>,
 }
 
 /// One shard, locked.
@@ -55,6 +58,31 @@ impl Locked {
             protocol.receive(&mut driver, self.memory.link.id, message);
         }
         result
+    }
+
+    /// This `acquire` may lose its pin once another thread has resumed with the same parts. Or
+    /// one thread that is slow to get its core would keep them from all other nodes.
+    pub fn share_pin(&mut self, ticket: Ticket, need: Need) {
+        self.state.notes.shared_pins.push((ticket, Need { want: PageSet::EMPTY, ..need }));
+    }
+
+    /// Ends an `acquire`. If its thread `resumes`, so do the pins that it shares.
+    pub fn release(
+        &mut self,
+        actions: &mut Actions,
+        extent: Extent,
+        ticket: Ticket,
+        resumes: bool,
+    ) {
+        let ShardState { protocol, notes: Notes { shared_pins, .. } } = &mut *self.state;
+        let need = shared_pins.extract_if(.., |it| it.0 == ticket).next().map(|(_, need)| need);
+        let is_shared = |(other, its): &mut (Ticket, Need)| {
+            resumes && Some(*its) == need && protocol.is_pinned(extent, *other)
+        };
+        let others = Vec::from_iter(shared_pins.extract_if(.., is_shared).map(|(other, _)| other));
+        for ticket in others.into_iter().chain([ticket]) {
+            self.step(actions, |shard, host| shard.release(host, extent, ticket));
+        }
     }
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
