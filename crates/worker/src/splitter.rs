@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -36,6 +38,8 @@ pub struct Splitter {
     memory: &'static Memory,
     stats: &'static Stats,
     thread: OnceLock<Thread>,
+    /// For a page that nobody else wants.
+    usual_wait_ns: AtomicU64,
     suggestions: Mutex<BTreeSet<(Conversion, Page)>>,
     /// When to join the pages that this node has split. Locked while its thread converts one.
     terms: Mutex<BTreeMap<Page, JobTime>>,
@@ -44,12 +48,20 @@ pub struct Splitter {
 impl Splitter {
     pub fn new(link: &'static Link, memory: &'static Memory, stats: &'static Stats) -> Splitter {
         let (thread, suggestions, terms) = Default::default();
-        Splitter { link, memory, stats, thread, suggestions, terms }
+        let usual_wait_ns = AtomicU64::new(500_000);
+        Splitter { link, memory, stats, thread, usual_wait_ns, suggestions, terms }
     }
 
     /// A thread has waited to use `addr`, and now has its page pinned and whole.
     pub fn on_page_wait(&self, addr: Addr, waited: Duration, is_fought: bool) {
         let shortcuts = self.link.plan.shortcuts;
+        if !is_fought {
+            // Steps of a fixed share settle on the median, whatever the slowest waits are.
+            let usual = self.usual_wait_ns.load(Relaxed);
+            let (step, is_longer) = (usual / 32 + 1, waited.as_nanos() > usual.into());
+            self.usual_wait_ns
+                .store(if is_longer { usual + step } else { usual.saturating_sub(step) }, Relaxed);
+        }
         let is_due = match shortcuts.split_on_evidence {
             true => shortcuts.split_pages && is_fought && self.weigh(addr, waited),
             false => shortcuts.split_pages && rand::random_ratio(1, RANDOM_SPLITS),
@@ -68,7 +80,8 @@ impl Splitter {
             true => Some(false),
             false => shard.splitting().is_bystander(addr, &bytes).filter(|_| is_read),
         };
-        shard.splitting().on_page_wait(addr, waited, is_bystander, self.link.now())
+        let usual = Duration::from_nanos(self.usual_wait_ns.load(Relaxed));
+        shard.splitting().on_page_wait(addr, [waited, usual], is_bystander, self.link.now())
     }
 
     /// `is_repeat` says that this node has missed these parts before.

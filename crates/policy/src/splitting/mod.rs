@@ -127,10 +127,12 @@ impl Splitting {
     }
 
     /// A thread has waited for a whole page that keeps coming back. Returns whether to split it.
+    ///
+    /// `usual` is what a miss takes when nobody else wants its page.
     pub fn on_page_wait(
         &mut self,
         addr: Addr,
-        waited: Duration,
+        [waited, usual]: [Duration; 2],
         is_bystander: Option<bool>,
         now: JobTime,
     ) -> bool {
@@ -151,8 +153,11 @@ impl Splitting {
         let missed = &mut parts[part.extent().0 as usize % PART_EXTENTS];
         let is_repeat = missed.contains(part.slot());
         *missed |= part.as_set();
-        let evidence = match is_bystander.map(|it| it && is_repeat) {
-            Some(true) => record.evidence + weight(waited, limit),
+        let evidence = match is_bystander {
+            Some(true) if is_repeat => record.evidence + weight(waited, limit),
+            // Its part would have been missed too, and perhaps the next, but with no queue for them.
+            Some(true) if waited > 2 * usual => record.evidence + weight(waited - 2 * usual, limit),
+            Some(true) => record.evidence.saturating_sub(weight(2 * usual - waited, limit)),
             Some(false) => record.evidence.saturating_sub(weight(waited, limit)),
             None => record.evidence,
         };

@@ -7,7 +7,7 @@ const MS: Duration = Duration::from_millis(1);
 
 type Judge = fn(&mut Splitting, Duration, JobTime) -> bool;
 const FALSE: Judge =
-    |policy, waited, now| policy.on_page_wait(PAGE.addr(), waited, Some(true), now);
+    |policy, waited, now| policy.on_page_wait(PAGE.addr(), [waited, MS], Some(true), now);
 const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, true, now);
 
 struct Node {
@@ -90,7 +90,7 @@ fn first_uses_ask_for_more_and_readers_keep_what_they_missed() {
 fn misses_for_a_word_that_changed_count_against_a_split() {
     let mut node = Node::new();
     let mixed: Judge = |policy, waited, now| {
-        policy.on_page_wait(PAGE.addr(), waited, Some(now.0 / 1_000_000 % 2 == 0), now)
+        policy.on_page_wait(PAGE.addr(), [waited, MS], Some(now.0 / 1_000_000 % 2 == 0), now)
     };
     assert_eq!(node.wait(mixed, MS), None);
 
@@ -107,7 +107,7 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
 #[test]
 fn a_page_that_nobody_wrote_is_not_falsely_shared() {
     let mut policy = Splitting::default();
-    policy.on_page_wait(PAGE.addr(), 10 * MS, None, JobTime(0));
+    policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
     assert_eq!(policy.is_bystander(PAGE.addr(), &[1; 4096]), Some(false));
 }
@@ -119,9 +119,15 @@ fn a_node_that_goes_through_the_whole_page_has_it_joined() {
 }
 
 #[test]
-fn an_array_whose_words_are_each_used_once_is_not_split() {
+fn an_array_whose_words_are_each_used_once_is_split_only_if_nodes_queue_for_it() {
     let sweep: Judge = |policy, waited, now| {
-        policy.on_page_wait(PAGE.addr() + now.0 / 1_000_000 % 512 * 8, waited, Some(true), now)
+        policy.on_page_wait(
+            PAGE.addr() + now.0 / 1_000_000 % 512 * 8,
+            [waited, MS],
+            Some(true),
+            now,
+        )
     };
     assert!(Node::new().wait(sweep, MS).is_some_and(|misses| misses > 512));
+    assert!(Node::new().wait(sweep, 5 * MS).is_some_and(|misses| misses < 9));
 }
