@@ -42,7 +42,17 @@ went from 18.0 to 15.7 s with that and a slightly larger stake, and the programs
 | 2 | 20.2 (5) | 17.8 (5) | 15.0 (4) | 22.3 (4) | 16.6 (1) |
 | **4** | 19.8 (4) | 17.1 (4) | 14.6 (2) | 20.3 (4) | 16.6 (1) |
 
-The price is that a good phase which follows a minute of thrashing waits a second or two. The constants were chosen on the same recordings that test them.
+The price is that a good phase which follows a minute of thrashing waits a second or two. The constants were chosen on the same recordings that test them, except for three
+that were made afterwards, with the new prefetcher:
+
+| Replayed seconds | Never spread | The rule | With foresight |
+|---|--:|--:|--:|
+| racon | 14.2 | 5.5 | 5.4 |
+| minimap2 -c | 16.5 | 6.7 | 6.4 |
+| hifiasm, a whole run | 27.1 | **24.1** | 15.8 |
+
+In that replay of hifiasm a trial of its correction seems to be played from the indexing beside it, and the correction takes the blame. A real trial that begins just as its phase
+ends would suffer the same. Carrying half of a phase's last gain into its next trial gave 24.0 s with ten trials for six, and was not kept.
 
 ## Real runs
 
@@ -58,7 +68,7 @@ still had a debt's weight of 1. It also had a few changes to the scheduler that 
 | SKESA | 9.6 | 11.6, 13.2, 13.6 | 7 | **13.3, 14.8, 15.3** | 10 |
 
 On half of a shared host, hifiasm's three correction rounds were each spread as they began. Its indexing was tried twice at first and not again, though the
-job runs into it at the end of each round and takes a moment to notice.
+job runs into it at the end of each round and takes a moment to notice. The stand-in, with 1,024 threads on 32 nodes of one core, was spread over all of them 1.7 s after it started, in one run.
 
 ## A heap that does not fit
 
@@ -66,7 +76,8 @@ The old controller gathered such a job whenever spreading did less than paging w
 and `bins`, with a heap of 1.5 GB on nodes of 1.1 GB, was gathered three times. Its waits were for bytes that had to move, and
 one node would have waited for them too. So first misses now count for nothing when the heap does not fit. Such a job is gathered only if the same
 pages bounce, and never if the heap is four times too large. I kept that one exception because a phase like hifiasm's indexing does next to no work when
-spread, whatever the heap. This last change is tested on models only.
+spread, whatever the heap. With it, `bins` on the shared host still bounces pages while it counts, and is gathered for that. It took 16, 28 and 31 s, where two runs with
+`--placement spread` had not finished after 35 s. Natively it takes 5 s, with no limit on memory.
 
 ## What falls short
 

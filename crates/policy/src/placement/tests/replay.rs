@@ -121,13 +121,16 @@ fn check(name: &str, most: f64, most_trials: u32) {
 #[test]
 fn programs_that_gain_get_most_of_it() {
     check("racon", 1.05, 1);
+    check("minimap2", 1.1, 1);
     check("hifiasm", 1.3, 4);
+    // Its rounds are so short that the replay pairs some with the indexing beside them.
+    check("hifiasm-whole", 1.55, 6);
 }
 
 /// The recordings are shorter than the half minute in which we aim to lose at most 15%.
 #[test]
 fn programs_that_gain_nothing_lose_little() {
-    for name in ["flye", "bowtie2", "bwa", "minimap2", "skesa"] {
+    for name in ["flye", "bowtie2", "bwa", "skesa"] {
         check(name, 1.15, 4);
     }
     check("megahit", 1.2, 4);
