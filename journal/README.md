@@ -48,6 +48,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [one-node-costs](one-node-costs.md): clocks, polling and huge frames
 - [near-calls-and-fresh-frames](near-calls-and-fresh-frames.md): calls through shared memory, spare threads, and huge frames at the first touch
 - [clocks-pace-and-exit](clocks-pace-and-exit.md): a cheap CPU clock that never goes back, how often to take a checkpoint, and why an exit takes seconds
+- [tables-in-huge-pages](tables-in-huge-pages.md): taking `MADV_HUGEPAGE` at its word, and keeping frames whole through a checkpoint
 - [direct-calls-and-open-heaps](direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
 - [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
 

@@ -1,4 +1,4 @@
-/* What the dial and the bins share. */
+/* What the dial, the bins and the table share. */
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
