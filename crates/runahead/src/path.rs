@@ -11,7 +11,7 @@ use crate::memory::{Memory, Word};
 
 /// A loop is left after this many turns that find nothing, and a run after as many dead ends. With
 /// fewer, a loop over objects would be left just because a few in a row were present.
-const FRUITLESS_TURNS: u8 = 12;
+const FRUITLESS_TURNS: u8 = 16;
 
 #[derive(Default)]
 pub struct Path {
@@ -33,6 +33,8 @@ struct Call {
     serial: u64,
     /// Where in the trace it last tested a known counter.
     counted_at: usize,
+    /// The target and the end of the loop that it last went round.
+    last_loop: (u64, u64),
 }
 
 /// What is known of one branch.
@@ -122,7 +124,7 @@ impl Path {
 
     fn enter(&mut self) {
         self.calls_made += 1;
-        self.calls.push(Call { serial: self.calls_made, counted_at: 0 });
+        self.calls.push(Call { serial: self.calls_made, counted_at: 0, last_loop: (0, 0) });
     }
 
     fn branch(
@@ -146,7 +148,9 @@ impl Path {
         let is_backward = target < next;
 
         let visits = &mut branch.visits;
-        let is_again = visits.call == call.serial && (visits.was_taken || !is_backward);
+        // A loop begins anew once it has ended, or one that encloses it has gone round.
+        let has_ended = !visits.was_taken || call.last_loop.0 <= target && call.last_loop.1 > next;
+        let is_again = visits.call == call.serial && !(is_backward && has_ended);
         let has_counted = !is_again || call.counted_at > visits.at;
         let forced = visits.forced.take().filter(|_| is_again);
         if is_again && visits.found == memory.found {
@@ -179,6 +183,9 @@ impl Path {
         };
         cpu.rip = if taken { target } else { next };
         (branch.visits.at, branch.visits.was_taken) = (now, taken);
+        if is_backward && taken {
+            call.last_loop = (target, next);
+        }
 
         if is_backward && taken && fruitless >= FRUITLESS_TURNS >> branch.impatience {
             let (registers, changes) = (cpu.registers, memory.changes());
@@ -187,13 +194,15 @@ impl Path {
                     branch.visits.last_turn = Some(Turn { registers, trace: now, changes }.into())
                 }
                 Some(turn) => {
-                    // It takes three turns to see a stride: the first, a fruitless one, and this.
-                    branch.impatience += u8::from(FRUITLESS_TURNS >> branch.impatience > 1);
+                    // With fewer turns, a test at the end of the loop would not yet show a steady step.
+                    branch.impatience += u8::from(FRUITLESS_TURNS >> branch.impatience > 2);
                     if let Some(test) = finish_count(&self.trace[turn.trace..], code, memory) {
                         let visits = &mut self.branches[test].visits;
                         visits.forced = Some(!visits.was_taken);
                     }
                     widen(&turn, cpu, memory);
+                    // What its remaining turns would have found is no reason to stay in it.
+                    self.branches[index].visits.found = memory.found;
                 }
             }
         }

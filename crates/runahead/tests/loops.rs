@@ -6,7 +6,7 @@ use std::process::Command;
 use tessellate_runahead::{Interpreter, Peek, Present};
 use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Registers};
 
-const CODE: u64 = 0x40_0000;
+const CODE: u64 = 0x100_0000;
 const STACK: u64 = 0x80_0000;
 const TABLE: u64 = 0xc0_0000;
 const ENTRIES: u64 = 100;
