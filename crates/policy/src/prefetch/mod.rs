@@ -134,7 +134,7 @@ impl Predictor {
         self.accuracy.tries((instruction, Kind::Runahead), required)
     }
 
-    /// Running ahead of this instruction has led to a fetch.
+    /// Running ahead of this instruction has saved a miss. One good run makes up for many poor ones.
     pub fn ran_ahead_usefully(&mut self, instruction: Addr) {
         self.accuracy.confirm((instruction, Kind::Runahead));
     }

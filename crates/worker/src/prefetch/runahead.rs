@@ -39,17 +39,18 @@ impl Runahead<'_> {
         let mut interpreter = self.interpreters.lock().pop().unwrap_or_default();
         let mut memory = self.memory;
         let mut run = interpreter.start(registers, &mut memory);
-        let (mut fruitless, mut is_useful) = (0, false);
+        let mut fruitless = 0;
         for _ in 0..MOST_BATCHES {
             let goes_on = run.advance(BATCH);
-            let mut has_fetched = false;
+            fruitless += 1;
             for miss in run.misses() {
-                has_fetched |= self.fetch(miss);
+                if self.fetch(miss) {
+                    fruitless = 0;
+                    self.predictor.lock().ran_ahead_usefully(instruction);
+                }
                 // One batch can find a hundred, and other nodes' requests must not wait for them all.
                 admission.take_interrupt();
             }
-            fruitless = if has_fetched { 0 } else { fruitless + 1 };
-            is_useful |= has_fetched;
             admission.take_interrupt();
 
             let patience = match self.mailbox.has_mail() {
@@ -63,9 +64,6 @@ impl Runahead<'_> {
             }
         }
         self.interpreters.lock().push(interpreter);
-        if is_useful {
-            self.predictor.lock().ran_ahead_usefully(instruction);
-        }
     }
 
     fn pressure(&self) -> Pressure {
