@@ -183,23 +183,23 @@ impl Predictor {
     }
 
     /// An instruction that keeps coming back to scattered pages of an extent may need them all in
-    /// the end. That cannot be tested in good time, so it gets only a link's spare capacity.
+    /// the end. Without such an instruction, a dense extent gets only a link's spare capacity.
     fn is_table(&mut self, fault: Touch, visit: Visit, pressure: Pressure) -> bool {
         let (source, required) =
             ((fault.instruction, Kind::Table), pressure.required(fault.access));
-        let has_room = pressure.0 < 1.0;
+        let is_dense = visit == Visit::Dense && pressure.0 < 1.0;
         // Threads that each read their own slice of an array also come back to its extents.
         let mut accuracy = |kind| self.accuracy.of((fault.instruction, kind));
         if accuracy(Kind::Slice(0)).max(accuracy(Kind::Stream)) >= TO_WRITE {
-            return visit == Visit::Dense && has_room;
+            return is_dense;
         }
         match visit {
-            Visit::First => return self.accuracy.trusts(source, required) && has_room,
+            Visit::First => return self.accuracy.trusts(source, required),
             Visit::Scattered | Visit::Dense => self.accuracy.confirm(source),
             Visit::Disturbed => self.accuracy.penalise(source),
             Visit::Inconclusive => {}
         }
-        let is_trusted = visit == Visit::Scattered && self.accuracy.of(source) >= required;
-        has_room && (is_trusted || visit == Visit::Dense)
+        let is_revisit = matches!(visit, Visit::Scattered | Visit::Dense);
+        is_dense || is_revisit && self.accuracy.of(source) >= required
     }
 }

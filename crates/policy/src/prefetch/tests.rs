@@ -97,7 +97,7 @@ fn a_table_is_copied_in_little_more_than_a_miss_for_each_extent() {
 #[test]
 fn a_table_is_not_copied_over_a_full_link_or_while_it_is_written() {
     let Node { misses, fetched, .. } =
-        Node::after(Pressure::of_link(FULL_LINK), at_random(1000).take(10_000));
+        Node::after(Pressure::of_link(MOST_ON_THEIR_WAY), at_random(1000).take(10_000));
     assert!(fetched < misses * 11 / 10, "{misses} misses, {fetched} pages");
 
     let mut node = Node::default();
