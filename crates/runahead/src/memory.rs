@@ -148,7 +148,11 @@ impl<'a> Memory<'a> {
             loads.for_each(|load| load.pages -= miss.pages);
             self.buffers.misses.retain(|load| !load.pages.is_empty());
         }
-        self.buffers.misses.push(miss);
+        // One request can serve the first page of a slice and the rest of it, too.
+        match self.buffers.misses.last_mut() {
+            Some(last) if Miss { pages: miss.pages, ..*last } == miss => last.pages |= miss.pages,
+            _ => self.buffers.misses.push(miss),
+        }
     }
 
     /// `size` is at most eight.
