@@ -45,9 +45,21 @@ Alternated three times with `49ee6da`, which had threads to receive and to send.
 | The same: 99th percentile, ms | 31, 26, 28 | 36, 13, 13 |
 | 2 nodes of four cores | 89, 81, 88 | 95, 79, 78 |
 
-Bare batched messages in the same pattern (`workloads/paths/miss-floor.c`), with no pages, threads or encryption, allow 396,000 to 668,000 a second on such a machine.
+The benchmark itself, on a quiet AMD host of 32 cores, with 1,024 threads and a million pages, at `23cc30f`. The runs lasted 4 s, not a minute, and were alternated three times.
+The old build's count includes its prefetches. Two of its runs on 32 nodes did not end within the 28 s that we allowed.
 
-**The million is missed** because it leaves 32 us of a core for each miss, and we use about 65. The bare messages alone take 12 to 20. The profile of nodes of one core is flat:
+| | `49ee6da` | Now |
+|---|--:|--:|
+| 32 nodes of one core: thousands of misses a second | 253 | **254, 253, 250** |
+| The same: 99th percentile, ms; busiest shard | 34; 3.2 | 41 to 44; 3.2 to 3.4 |
+| 8 nodes of four cores | 119, 126, 121 | 117, 113, 115 |
+| The same: 99th percentile, ms; busiest shard | 53 to 58; 1.4 | 29 to 32; 1.5 to 1.7 |
+
+That is twice the 118,000 to 132,000 of interrupts alone, and no more than we had before them. On 8 nodes the program makes 7 to 17% fewer accesses than it did.
+
+Bare batched messages in the same pattern (`workloads/paths/miss-floor.c`), with no pages, threads or encryption, allow 396,000 to 668,000 a second on the machine of 8 cores.
+
+**The million is missed** because it leaves 32 us of a core for each miss, and we use about 125 on 32 nodes, which have few messages for any one peer in a batch. On 8 nodes of one core we use about 65, and the bare messages alone 12 to 20. The profile of nodes of one core is flat:
 sending 15%, receiving 6%, the fault and its signals about 13%, futexes and switches 6%, and page tables 8%. On nodes of four cores, TLB shootdowns take 16%, and a fifth of the time is idle,
 we believe behind the locks that are held during them. [One loop for each core](loop-for-each-core.md) was our second design, and gained a fifth. The next idea is one shootdown for all the recalls of a batch.
 
@@ -55,7 +67,7 @@ we believe behind the locks that are held during them. [One loop for each core](
 
 - **Dropping `Done`, or keeping it for a later batch.** It already shares the write that ends its batch. With 31 peers and ten misses in a batch, about three of 22 packets would carry nothing else, and
   waiting for the next batch would save two. That is about 3% of the time, and the page could not move meanwhile. To drop it, the home would have to learn in another way which wanted pages a holder kept back.
-- **Homes for the single pages of a hot extent.** The first extent has 9.5% of the accesses, so its home serves about four times the mean on 32 nodes. We measured 1.6 to 1.7 on 8 nodes. No hash of extents can change that.
+- **Homes for the single pages of a hot extent.** The first extent has 9.5% of the accesses, so its home serves over three times the mean on 32 nodes. No hash of extents can change that.
   A hash of pages would make each request for a run of pages into dozens. So it takes entries that move, for hot pages only, with requesters learning where they are. We did not build that.
 
 ## No allocation for a miss
