@@ -25,6 +25,7 @@ pub struct Shortcuts {
     pub split_pages: bool,
     /// For testing: split and join pages at random
     #[arg(long = "split-at-random", action = SetFalse, hide = true)]
+    #[arg(overrides_with = "split_on_evidence")]
     pub split_on_evidence: bool,
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse, hide = true)]
