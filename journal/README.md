@@ -65,6 +65,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [allocator](allocator.md): a `malloc` that keeps threads apart, and how it gets into a program
 - [lock-convoys](lock-convoys.md): one mutex among 32 machines
 - [delegation](delegation.md): bringing the access to the page, and owning a page in parts
+- [split-pages](split-pages.md): owning a falsely shared page in parts, and when that pays
 - [subtraction](subtraction.md): every off switch timed on real programs, and what was kept
 - [translated-code](translated-code.md): checking the parts of a split page inline, in a code cache rather than by patches
 - [deleted-mechanisms](deleted-mechanisms.md): what was taken out because it did not pay
