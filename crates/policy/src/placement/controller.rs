@@ -18,8 +18,8 @@ const BACK_OFF: f64 = 30.0;
 /// A new phase must reach this many times the debt in age. With less, short programs of many
 /// phases lost a quarter of their time.
 const DEBT_WEIGHT: f64 = 4.0;
-/// What it takes to move a thread, with its stack, and to bring it back.
-const MOVE: f64 = 0.001;
+/// What each thread adds to a warm-up: it leaves with its stack and scratch over one node's link.
+const MOVE: f64 = 0.003;
 /// The speed that is expected of one node with a heap that does not fit it. A node that cannot hold
 /// even this share of the heap is never left with it: all of it would pass through one link.
 const PAGING_SPEED: f64 = 0.25;
@@ -143,7 +143,7 @@ impl Controller {
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.shortfall) > 0.0;
         let is_due = match phase.tried_at {
-            None => phase.age >= MOVE * f64::from(all.busy) * urgency + DEBT_WEIGHT * self.debt,
+            None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
             Some(_) if phase.gain > 0.0 => {
                 phase.age = 0.0;
                 true
