@@ -57,7 +57,7 @@ The first graph phase, with slices as long as the real job's: 32 nodes, 64 threa
 | `--no-follow-pointers --no-copy-tables` | 4.6 | 426,922 |
 
 With 32 threads on a node to overlap their faults, bytes should matter more, and the real job's slices are more scattered than these. So the benchmark
-turns both off. They ought to stand down by themselves when a link is full; that is not built.
+turns both off. They ought to stand down by themselves when a link is full, and [now do](prefetching.md).
 
 ## The runtime's own memory
 

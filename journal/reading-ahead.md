@@ -1,5 +1,7 @@
 # What to fetch with a fault
 
+These rules have since been replaced by [one prefetcher](prefetching.md).
+
 ## The problem
 
 At the baseline a fault fetched a doubling run within its own extent, and only for sequential access. The stand-in
