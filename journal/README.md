@@ -102,6 +102,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 - [fuzzing](fuzzing.md): bytes from the network, and program files
 - [fault-campaign](fault-campaign.md): judging a job from outside while its machines fail
 - [faults-on-separate-machines](faults-on-separate-machines.md): the same on eight machines
+- [checking-the-new-pager](checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
 - [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
 - [restores-under-review](restores-under-review.md): state that a restore forgot
 - [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug

@@ -1,0 +1,92 @@
+# Checking the new pager, split pages and the mended defects
+
+The problem: in one round the pager's driver, the allocator and placement were replaced, pages came to be split, and seventeen
+defects were mended. Someone who wrote none of that read it, ran every campaign against [the promises](../docs/promises.md), and
+checked the tests that had been changed. The campaigns ran on virtual machines of 8 AMD cores, whereas the code was written on Intel.
+The fixes below are the checker's own, and nobody else has reviewed them.
+
+**No run gave a wrong answer, lost a confirmed checkpoint, or ran a thread without a lease.** Four bugs were found in the runtime,
+and three gaps in the checks.
+
+## Bugs in the runtime
+
+**1. A checkpoint copied gigabytes of zeroes while every thread stood still.** One trial in 110 reported that a full disk had stopped
+the job for 21.5 s, against a limit of 20. The first guess was that the host's own disk was slow. Stacks taken during such stalls all
+showed the launcher's cut instead. When more than 64 deleted files are open, the rest are copied aside at once, and that copied their holes
+too. The inventory makes files that begin at 4 GiB. The full disk only made it likelier: no checkpoint commits, so more files count as changed.
+Holes are now skipped. With the same two seeds, 40 full disks under the inventory gave:
+
+| | Failed trials | Stalls over 7 s | Longest, s |
+|---|--:|--:|--:|
+| Before | 3 of 10 | 11 | 29.4 |
+| After | 0 of 10 | 0 | 2.3 |
+
+Deleted files that really are large, beyond those 64, are still copied during the cut.
+
+**2. A stuck disk stopped every thread.** The fault `slow-disk` freezes a disk for up to 25 s, the limit on a stall is 20 s, and
+a stall of 17.9 s had been seen. The test could have been called wrong, since the promises excused it. But a checkpoint can be taken again, so
+nothing justifies waiting for one, and the system was changed. There were two ways to stall:
+
+- A node opened its new segment when it was told to stop, by when the other nodes had stopped their threads. That waits 10 s for the store, which
+  explains the stalls of 10.3 s that earlier campaigns saw, and one in 40 here. Segments are now opened in a step of their own, before any thread
+  stops. It costs one more round trip for each checkpoint, outside the pause.
+- A thread that stores to a page which has not been saved yet forces a copy. If 64 copies were waiting, it wrote its own, under the shard's
+  lock, for as long as the disk took. With the new pager that thread may also be the one that handles the node's messages. Now other threads do all
+  the writing, and if they finish nothing for 4 s, the checkpoint is given up. FORCED
+
+Giving up as soon as 64 copies wait was rejected unmeasured: a program that stores faster than its disk can write would never get a checkpoint.
+The first test of this passed without the fix, because a checkpoint lists the stores before it stops anything, and waited there.
+
+**3. A thread could be deaf to interrupts.** Host threads are used again. A guest that left during a direct call left `SIGIO` blocked. If the
+next guest was also just past a system call, as a new thread is, it was entered without the kernel and kept that mask. On a node with no free
+core, messages then waited for the listener, which looks every 50 ms. It was found by reading, and cost only time; how much was not measured.
+
+**4. Translated code ran some branches as Intel does, on AMD too.** AMD obeys an operand-size prefix on a branch, and Intel ignores it. The
+instruction fuzzer failed at its 86th case, so the project's tests failed on AMD. No compiler emits such a branch. They are now left to the CPU, and
+the fuzzer reads them as its host does. It then passed 100,000 cases on AMD.
+
+## Gaps in the checks
+
+- **No trial ever asked a stale store anything.** After `old-disk` and `empty-disk` the job has gone on without the node before it is back. Now in two of three
+  trials a node comes back so in the middle of a `blackout` or a `lose-record`, where it is counted and read from. The runtime was right each time.
+- **No trial split pages at random.** A third of those with a self-checking guest now do. SQLite with constant migration is left out: the first such
+  trial did not finish in its 90 s. Alone, Python took 121 s to start with both test modes, 2 s with migration only, and under 1 s with splitting only.
+  It made progress throughout, eight bytes to a miss.
+- **Two seeded bugs were not caught.** `futex-ends-at-untouched-part` survived, since in the scenario that was meant for it the waker held the part, and
+  its wake could not be overtaken. With `hold-without-limit` the model checker never finished setting up. There is a new scenario, and set-up holds nothing.
+
+## What the reading cleared
+
+| Suspicion | Why not |
+|---|---|
+| An interrupt hides the kick that ends a lease | The kick stays pending, and is taken before the next instruction. During a direct call both count as a kick |
+| A thread waits for a core, and sets its lease's timer too late | In 1,000 tries on each vendor, a timer set in the past stopped the guest before one instruction |
+| A lost interrupt or alarm hangs a node | The listener polls sockets, the alarm and the bulk queue every 50 ms whatever happens |
+| A thread sleeps with a lock that a thread on its core needs | No guest thread holds a lock across a wait. The splitter does, but it needs no core |
+| A wake-up is lost between a thread's last look and its sleep | Both are decided under the task's lock |
+
+Two things were left. While one thread reads a connection, the listener counts that connection as work and polls without yielding. And two threads
+that ask at once when a delayed message is due can both leave the alarm unset, which only `--link-delay` can meet. Each costs at most a time slice or 50 ms.
+
+**The placement test that timed out was not hung.** Its guest stays in a phase until it has been spread. A copy that reports each short thread was run eight
+times at once on 8 cores, beside 30 busy loops. Seven runs stayed in that phase until they were ended at 120 s: all four at 2b96f97, and three of four
+with the new placement. Each joined 1,185 to 2,089 threads, and no thread waited more than 1.5 s. On such a host spreading gains nothing, so the
+test can still time out there.
+
+## Tests that had been changed
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `after_a_stop_with_no_checkpoint_new_input_is_read_afresh` | Stricter: the files must be undone, and `resume` must refuse | It fails 3 of 3 times against 49ee6da |
+| `damage-then-loss` (5f6295c) | Stricter. Trials that have it are no longer also short of memory | 6 of 6 trials fail against 49ee6da, and none now |
+| New kinds of fault | No limit moved, and each new excuse needs its own fault. A seed deals other plans now, so older seeds in the journal need their own commits | Read |
+| `a_paused_inner_node...` (a1c1940) | As strict: only the order of two signals changed | Read, and run |
+| Removed with delegation (712e9a5) | Sound. What did not depend on it was kept. The campaign's random mode had no successor until now | Read |
+| Removed with the porters (2b96f97) | Sound: the memory tester's case tested two switches that are gone, and the test of limits polls where it waited, with the same bounds | Read |
+| True and false sharing (716fd3c) | The rule changed and the test did not. It still asserts both answers | Read, and run |
+| The models of placement (8621936, 79e47d0) | **Looser.** Six limits rose by 0.6 to 6%. The cost of failed trials was held to 7% of 10 s, 4% of 60 s and 3% of an hour, and now to 10% of 30 s, 5% of 300 s and 4% of an hour. They bound speed, not answers, and were left | Read |
+| The bounded fault tests | They now return early without etcd or make, and say so | Read |
+
+## Runs
+
+RUNS
