@@ -6,7 +6,7 @@ checked the tests that had been changed. The campaigns ran on virtual machines o
 The fixes below are the checker's own, and nobody else has reviewed them.
 
 **No run gave a wrong answer, lost a confirmed checkpoint, or ran a thread without a lease.** Four bugs were found in the runtime,
-and three gaps in the checks.
+and four gaps in the checks.
 
 ## Bugs in the runtime
 
@@ -32,7 +32,9 @@ nothing justifies waiting for one, and the system was changed. There were two wa
   stops. It costs one more round trip for each checkpoint, outside the pause.
 - A thread that stores to a page which has not been saved yet forces a copy. If 64 copies were waiting, it wrote its own, under the shard's
   lock, for as long as the disk took. With the new pager that thread may also be the one that handles the node's messages. Now other threads do all
-  the writing, and if they finish nothing for 4 s, the checkpoint is given up. FORCED
+  the writing, and if they finish nothing for 4 s, the checkpoint is given up.
+  A guest that keeps rewriting 900 MB had one store frozen for 25 s, 80 ms into a checkpoint. Before, it stood still for 25.2 s in one run of three, and not at all in
+  the two in which the freeze missed the saving. Now it stood still for 4.1 s in all three.
 
 Giving up as soon as 64 copies wait was rejected unmeasured: a program that stores faster than its disk can write would never get a checkpoint.
 The first test of this passed without the fix, because a checkpoint lists the stores before it stops anything, and waited there.
@@ -54,6 +56,7 @@ the fuzzer reads them as its host does. It then passed 100,000 cases on AMD.
   It made progress throughout, eight bytes to a miss.
 - **Two seeded bugs were not caught.** `futex-ends-at-untouched-part` survived, since in the scenario that was meant for it the waker held the part, and
   its wake could not be overtaken. With `hold-without-limit` the model checker never finished setting up. There is a new scenario, and set-up holds nothing.
+- **A seeded bug in the worker was bound to survive** a plain run, since no model runs that code. Such bugs now always meet the real binary, whose memory tester catches it.
 
 ## What the reading cleared
 
@@ -63,6 +66,8 @@ the fuzzer reads them as its host does. It then passed 100,000 cases on AMD.
 | A thread waits for a core, and sets its lease's timer too late | In 1,000 tries on each vendor, a timer set in the past stopped the guest before one instruction |
 | A lost interrupt or alarm hangs a node | The listener polls sockets, the alarm and the bulk queue every 50 ms whatever happens |
 | A thread sleeps with a lock that a thread on its core needs | No guest thread holds a lock across a wait. The splitter does, but it needs no core |
+| Coalescing loses a timer, which nothing would make up for | Whoever takes the alarm either serves the timers, or has seen a batch whose end will |
+| Running ahead loses the reply that its thread waits for, or fetches parts | It asks for rights with a mailbox of its own, and keeps to the window |
 | A wake-up is lost between a thread's last look and its sleep | Both are decided under the task's lock |
 
 Two things were left. While one thread reads a connection, the listener counts that connection as work and polls without yielding. And two threads
