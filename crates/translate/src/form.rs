@@ -185,7 +185,7 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     let touches: Vec<Touch> = touches.collect();
     if touches.iter().all(|touch| touch.span.start.page().span().covers(touch.span)) {
         Remedy::Check(touches)
-    } else if matches!(form, Form::Operand { .. }) && can_bounce(&instruction) {
+    } else if matches!(form, Form::Operand { .. }) && can_bounce(&instruction, used[0].access()) {
         let reads = used[0].access() != OpAccess::Write;
         Remedy::Bounce { touch: touches[0], reads, next_rip: instruction.next_ip() }
     } else {
@@ -193,15 +193,13 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     }
 }
 
-/// A copy is not atomic, and touches the bytes that a mask would spare.
-fn can_bounce(instruction: &Instruction) -> bool {
+/// A copy is not atomic, and touches the bytes that a mask would spare. Its store may fault
+/// when partly done, and the instruction is then run again, so it must not have read those bytes.
+fn can_bounce(instruction: &Instruction, access: OpAccess) -> bool {
     use Mnemonic::*;
-    !instruction.has_lock_prefix()
+    matches!(access, OpAccess::Read | OpAccess::CondRead | OpAccess::Write)
         && !instruction.has_op_mask()
-        && !matches!(
-            instruction.mnemonic(),
-            Xchg | Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq
-        )
+        && !matches!(instruction.mnemonic(), Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq)
 }
 
 fn string_move(instruction: &Instruction, registers: &Registers) -> Option<StringMove> {
@@ -218,4 +216,19 @@ fn string_move(instruction: &Instruction, registers: &Registers) -> Option<Strin
         is_repeated: instruction.has_rep_prefix(),
         next_rip: instruction.next_ip(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operand_in_two_pages_is_copied_only_if_its_store_can_be_repeated() {
+        let registers = Registers { rbx: 0x10ff9, ..Registers::default() };
+        // Each has `rax` and `[rbx]` as its operands.
+        let [load, store, xor, exchange] =
+            [0x8b, 0x89, 0x31, 0x87].map(|opcode| remedy(&[0x48, opcode, 0x03], &registers));
+        assert!(matches!([load, store], [Remedy::Bounce { .. }, Remedy::Bounce { .. }]));
+        assert_eq!([xor, exchange], [Remedy::WholePage, Remedy::WholePage]);
+    }
 }
