@@ -5,7 +5,7 @@ defects were mended. Someone who wrote none of that read it, ran every campaign 
 checked the tests that had been changed. The campaigns ran on virtual machines of 8 AMD cores, whereas the code was written on Intel.
 The fixes below are the checker's own, and nobody else has reviewed them.
 
-**No run gave a wrong answer, lost a confirmed checkpoint, or ran a thread without a lease.** Four bugs were found in the runtime,
+**One run read a wrong value, which is bug 5.** None lost a confirmed checkpoint, or ran a thread without a lease. Five bugs were found in the runtime,
 and four gaps in the checks.
 
 ## Bugs in the runtime
@@ -46,6 +46,13 @@ core, messages then waited for the listener, which looks every 50 ms. It was fou
 **4. Translated code ran some branches as Intel does, on AMD too.** AMD obeys an operand-size prefix on a branch, and Intel ignores it. The
 instruction fuzzer failed at its 86th case, so the project's tests failed on AMD. No compiler emits such a branch. They are now left to the CPU, and
 the fuzzer reads them as its host does. It then passed 100,000 cases on AMD.
+
+**5. An instruction that straddled a split page could be applied twice.** In the last of three memory campaigns, with random splits, the last seven bytes of a page
+had their old value. An operand that lies in two pages is worked on in a copy, which is then stored. That store can fault when it is partly done: if the split
+page has just been joined, or the whole one is taken away meanwhile. The registers were then put back and the instruction run again, so an `xor` undid itself.
+A guest that only adds to words which straddle pages went wrong in 2 of 3 runs of 12 s. Making the store indivisible would need the pages pinned, and was not
+tried. Instead an instruction that both reads and writes such an operand now joins the page, and that guest has been right since. Plain stores can safely be repeated.
+The fuzzer missed it because nothing changes there between the copy and the store, and the checker's own reading had missed it too.
 
 ## Gaps in the checks
 
@@ -94,4 +101,18 @@ test can still time out there.
 
 ## Runs
 
-RUNS
+| Check | Build | Amount | Result |
+|---|---|---|---|
+| Fault campaign, seeds 112 and 113 | 0b98ab4 | 110 trials, 473 faults | Bug 1 in one trial |
+| The same with stale stores and random splits, seeds 200 to 205 | 061c84d | 102 trials, 438 faults | None failed |
+| The same with the new prefetcher, seeds 207, 212 to 214 and 216 | 23cc30f | 85 trials, 378 faults | None failed. Seed 207 had the calling ledger |
+| Only blackouts and lost records, seed 21 | Before 44d15cc | 18 trials, 36 faults | The slow SQLite trial above |
+| Litmus tests and memory tester | 0b98ab4 | 300,000 trials, 14 runs | Nothing |
+| The same | 061c84d, 23cc30f | 90,000 trials and 14 runs each | Bug 5 in one run |
+| Simulator, model checker, recovery model | 0b98ab4 | 100,000 seeds, and the large scenarios | One seed met the documented exception |
+| Seeded bugs | 0b98ab4, or as each was mended | 77 | All caught, three of them after the changes above |
+
+On four separate machines the ledger ran with random splits, and beside it hifiasm and minimap2, over and over. At 02b4add there were two losses of power, pauses of
+2 and 14 s, a node cut off, a pair split one way, and an empty disk. At 23cc30f there were a loss of power with an empty disk, a pause, a node cut off, and a machine
+destroyed. Both records passed, with 82 checkpoints traced and no stall over 10.6 s. All 42 runs of the two programs that finished gave their native answers, 13 of them after recoveries.
+Four more ended with status 125, rightly: three were started on the destroyed machine, and one lost three of its four nodes when the test was dismantled.
