@@ -172,7 +172,7 @@ impl Splitting {
             record.split_at = Some(now);
             // A short fight may have shown less than an earlier one did.
             let measured = record.waits.waiters() * WORTHWHILE;
-            record.allowance = measured.max(record.allowance / 2.0).max(LEAST_ALLOWANCE);
+            record.allowance = measured.max(record.allowance).max(LEAST_ALLOWANCE);
             record.waits = Waits { last: now, ..Waits::default() };
         }
     }
