@@ -3,7 +3,8 @@
 One page for each design decision: the problem, the options with their figures, the choice, and the wrong guesses.
 A page describes the system as it was when the decision was made. [The architecture](../docs/architecture.md) describes it now.
 
-To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-pages.md) and [placement](placement.md).
+To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](scheduling.md), [split-pages](split-pages.md) and
+[new-pager-on-machines](new-pager-on-machines.md).
 
 ## Memory
 
@@ -79,6 +80,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [hot-pages](hot-page
 
 - [stand-in](stand-in.md): an assembler of the right shape, and how answers are checked
 - [main-job](main-job.md): 1,024 threads on 32 machines
+- [new-pager-on-machines](new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
 - [capacity](capacity.md): a 240 GB heap
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
