@@ -210,9 +210,13 @@ fn string_move(instruction: &Instruction, registers: &Registers) -> Option<Strin
         && !instruction.has_segment_prefix()
         && !instruction.has_repne_prefix()
         && registers.rflags & DOWNWARDS == 0;
-    is_plain.then(|| StringMove {
-        element_len: instruction.memory_size().size() as u64,
-        is_copy: instruction.op1_kind() == OpKind::MemorySegRSI,
+    let element_len = instruction.memory_size().size() as u64;
+    let is_copy = instruction.op1_kind() == OpKind::MemorySegRSI;
+    // An element that overlaps its source could not be copied again after a fault.
+    let can_repeat = !is_copy || registers.rdi.abs_diff(registers.rsi) >= element_len;
+    (is_plain && can_repeat).then(|| StringMove {
+        element_len,
+        is_copy,
         is_repeated: instruction.has_rep_prefix(),
         next_rip: instruction.next_ip(),
     })
@@ -230,5 +234,14 @@ mod tests {
             [0x8b, 0x89, 0x31, 0x87].map(|opcode| remedy(&[0x48, opcode, 0x03], &registers));
         assert!(matches!([load, store], [Remedy::Bounce { .. }, Remedy::Bounce { .. }]));
         assert_eq!([xor, exchange], [Remedy::WholePage, Remedy::WholePage]);
+    }
+
+    #[test]
+    fn an_element_that_overlaps_its_source_needs_the_whole_page() {
+        let rep_movsq = [0xf3, 0x48, 0xa5];
+        let copy_from =
+            |rsi| remedy(&rep_movsq, &Registers { rdi: 0x10008, rsi, ..Registers::default() });
+        assert_eq!([0x10001, 0x1000f].map(copy_from), [Remedy::WholePage, Remedy::WholePage]);
+        assert!(matches!(copy_from(0x10010), Remedy::Emulate(_)));
     }
 }

@@ -64,8 +64,9 @@ pub fn string_move(
         let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
         let mut room = rest_of_page(to);
         if string.is_copy {
-            // Elements that it has stored may be loaded again.
-            let lead = if to > from { (to - from) as usize } else { usize::MAX };
+            // A piece must not overlap its source. Upwards, what it stores is to be loaded again.
+            // Downwards, its store may fault when partly done, and the source is then read again.
+            let lead = to.0.abs_diff(from.0) as usize;
             room = room.min(rest_of_page(from)).min(lead);
         }
         let left = if string.is_repeated { registers.rcx as usize } else { 1 };
@@ -91,5 +92,46 @@ pub fn string_move(
         if !(is_split(registers.rdi) || string.is_copy && is_split(registers.rsi)) {
             return Ok(());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::{Duration, Instant};
+
+    use tessellate_types::{Prot, Span};
+
+    use super::*;
+
+    /// The page was split when the instruction faulted, but has been joined since.
+    #[test]
+    fn a_copy_down_onto_itself_survives_losing_its_page() {
+        let (window, page) = (crate::vcpu::fuzz::window(), Span::at(Addr(3 << 32), PAGE_SIZE));
+        window.set_prot(page, Prot::READ_WRITE).unwrap();
+        window.install_zeroes(page, true);
+        let string = StringMove { element_len: 1, is_copy: true, is_repeated: true, next_rip: 1 };
+        let before = Vec::from_iter((0..PAGE_SIZE).map(|at| (at % 251) as u8));
+        let began = Instant::now();
+        let goes_on = || began.elapsed() < Duration::from_secs(1);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while goes_on() {
+                    window.write_protect(page);
+                    window.unprotect(page);
+                }
+            });
+            while goes_on() {
+                while window.try_write(page.start, &before).is_err() {}
+                let (rdi, rcx) = (page.start.0, PAGE_SIZE - 64);
+                let mut registers = Registers { rdi, rsi: rdi + 64, rcx, ..Registers::default() };
+                while registers.rip != string.next_rip {
+                    let _ = string_move(window, &mut registers, string);
+                }
+                let mut after = vec![0; rcx as usize];
+                window.try_read(page.start, &mut after).unwrap();
+                assert!(after == before[64..]);
+            }
+        });
     }
 }

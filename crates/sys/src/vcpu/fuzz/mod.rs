@@ -9,6 +9,7 @@ mod case;
 mod memory;
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::LazyLock;
 use std::time::Instant;
 
 use iced_x86::FlowControl;
@@ -23,6 +24,12 @@ use super::{RESUME_FLAG, Trap, Vcpu};
 use crate::{Cause, PageFault, Window, cpu};
 use case::{ARENAS, Case};
 use memory::Data;
+
+/// A process has only one.
+pub(super) fn window() -> &'static Window {
+    static WINDOW: LazyLock<Window> = LazyLock::new(|| Window::reserve().unwrap());
+    &WINDOW
+}
 
 #[derive(PartialEq)]
 struct State {
@@ -136,7 +143,7 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
 fn translated_instructions_do_what_the_cpu_does() {
     let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or("0..12000".into());
     let (from, to) = seeds.split_once("..").expect("a range");
-    let (window, mut vcpu) = (Window::reserve().unwrap(), Vcpu::new(&cpu::detect()));
+    let (window, mut vcpu) = (window(), Vcpu::new(&cpu::detect()));
     for arena in ARENAS {
         window.set_prot(arena.page().span(), Prot::EXEC).unwrap();
         window.set_prot(case::data_of(arena), Prot::READ_WRITE).unwrap();
@@ -148,8 +155,7 @@ fn translated_instructions_do_what_the_cpu_does() {
     for seed in from.parse().unwrap()..to.parse().unwrap() {
         let mut rng = StdRng::seed_from_u64(seed);
         let case = Case::draw(&mut rng);
-        let attempt =
-            std::panic::AssertUnwindSafe(|| try_case(&mut vcpu, &window, &case, &mut rng));
+        let attempt = std::panic::AssertUnwindSafe(|| try_case(&mut vcpu, window, &case, &mut rng));
         let outcome = std::panic::catch_unwind(attempt).unwrap_or_else(|_| {
             panic!("TRANSLATION_SEEDS={seed}..{}: {:?}", seed + 1, case.instruction.code())
         });
