@@ -1,0 +1,52 @@
+# The scorecard: one host, against the targets
+
+We set targets for the new pager and for real programs. This page says which of those for one host of 32 cores were met. Most were
+not. [results/speed.tsv](../results/speed.tsv) has the runs, and [Speed](../docs/speed.md) says how they were made.
+
+The runs fall short of the plan in three ways. The inputs took 5 to 31 s natively, and not a minute. Native runs had one thread for
+each core, and no better count was sought, which can only flatter us. And the figures come from two commits, which are marked
+A (`64b35d1`) and B (`4879481`). Each figure is the median of three runs that alternated with native ones. Every answer was right.
+
+## Speed-up on four nodes, over 8 native cores
+
+"Before" is the figure from which the target was set, on other inputs. The slow link has a round trip of 1 ms and 200 MB/s.
+
+| Program | Commit | Before | Target | Measured | Slow link: target | Measured | Verdict |
+|---|---|--:|--:|--:|--:|--:|---|
+| racon | A | 0.8 | 3.0 | 1.78 | 2.5 | 1.19 | missed |
+| `minimap2 -c` | A | 1.0 | 3.0 | 1.08 | 2.0 | 0.95 | missed |
+| wtpoa-cns | A | 1.0 | 2.5 | 1.25 | 1.5 | 0.82 | missed |
+| SKESA | B | 0.9 | 1.8 | 0.60 | 1.5 | 0.71 | missed, and worse than before |
+| bwa | B | 1.1 | 1.5 | 0.91 | | 0.93 | missed, and worse than before |
+| The stand-in's `lean` | B | 0.7 | 1.5 | 0.84 | | 0.57 | missed |
+| Counters 8 bytes apart, no work | A | 0.7 | 3.0 | 4.0 | 3.0 | 4.1 | met; but native runs vary twofold, and one pair gave 2.3 and 2.2 |
+| The same, with 20 us of work | A | 1.8 | 3.5 | 3.55 | 3.5 | 3.36 | met on loopback only |
+| Tasks of 1 ms from the parent's stack | A | | 3.0 | 1.57 | | 0.73 | missed |
+
+The last three run for 2 s each, with `--placement spread`, as does the mutex below.
+
+## The other rows
+
+| Case | Commit | Target | Measured | Verdict |
+|---|---|---|---|---|
+| The stand-in on four nodes | B | no worse | 5.6 s (5.5–6.0); `49ee6da` took 6.7 (6.5–6.8) | met |
+| xz on four nodes | B | no worse | 7.8 s (7.4–8.9); `49ee6da` took 7.5 (7.0–8.5) | within the noise |
+| The stand-in, `--consistency sequential`, 32 nodes of one core | B | 75% of native | 64% (59–66); it was 49% | missed |
+| One mutex | A | half the operations of 8 cores | 1.32x; it was 2.05x | met, but worse |
+| One mutex, slow link | A | the same | 0.33x (0.32–0.63); it was 1.29x | **missed, and met before** |
+| One mutex, either link | A | under 1,000 transfers a second; no wait over 1 s | at most 1,872 in 2 s; 0.25 s | met |
+| One node | B | 1.05x the native time on average | 1.00x over four programs, side by side on cores of their own; SKESA 1.08x | met for those |
+| A miss in racon, loopback: median; 99th percentile | A | 200 us; 2 ms | 441 us; 5.0 ms | missed |
+| The same in minimap2 | A | 200 us; 2 ms | 551 us; 5.3 ms | missed |
+| The report's estimate for racon: loopback; slow link | A | within 25% | 2.7x for 1.78x; 2.1x for 1.19x | missed |
+| The same for minimap2 | A | within 25% | 2.4x for 1.08x; 1.7x for 0.95x | missed |
+
+The estimates came from the last loopback run of each program. In that run minimap2 used 550 s of CPU time and racon 396 s, where
+8 native cores can have spent at most about 240 s and 250 s. The estimate takes all of that for useful work, which is probably why it is so
+high. We did not find out how much of the extra time is checked code, spinning, or cores that slow each other down.
+
+## Not run
+
+- "No other workload over 1.15 times its native time on four nodes", with the same thread count. SKESA and `lean` are over it, against 8 native threads.
+- One node, for all but four programs; the stand-in and xz on the slow link; anything at `74c9edc`; the MPI assemblers.
+- hifiasm, the directory's rate, migration, reading in order and the miss on busy nodes are not on this page.
