@@ -3,7 +3,7 @@
 The problem: in one round the pager's driver, the allocator and placement were replaced, pages came to be split, and seventeen
 defects were mended. Someone who wrote none of that read it, ran every campaign against [the promises](../docs/promises.md), and
 checked the tests that had been changed. The campaigns ran on virtual machines of 8 AMD cores, whereas the code was written on Intel.
-The fixes below are the checker's own, and nobody else has reviewed them.
+The fixes below are the checker's own. [A second checker](#the-check-repeated-on-the-last-commit) reviewed them, and found a sixth bug.
 
 **One run read a wrong value, which is bug 5.** None lost a confirmed checkpoint, or ran a thread without a lease. Five bugs were found in the runtime,
 and four gaps in the checks.
@@ -116,3 +116,40 @@ On four separate machines the ledger ran with random splits, and beside it hifia
 2 and 14 s, a node cut off, a pair split one way, and an empty disk. At 23cc30f there were a loss of power with an empty disk, a pause, a node cut off, and a machine
 destroyed. Both records passed, with 82 checkpoints traced and no stall over 10.6 s. All 42 runs of the two programs that finished gave their native answers, 13 of them after recoveries.
 Four more ended with status 125, rightly: three were started on the destroyed machine, and one lost three of its four nodes when the test was dismantled.
+
+## The check repeated on the last commit
+
+Someone else then read the five fixes and the commits after 23cc30f, and ran everything again.
+
+**6. A string move could read bytes that it had overwritten.** This is bug 5's sibling, and was found by reading. On a split page the runtime carries out
+`rep movs` itself, by reading up to a page and then storing it. If the page has just been joined, and is taken away during that store, the piece is done again.
+When it overlapped its own source downwards, as in a `memmove`, the second reading was wrong. No campaign met this, but a test that keeps taking the page away failed three times
+in three. Now no piece overlaps its source (4879481). Nobody else has reviewed that fix.
+
+**One gap is left.** Bug 5 says that plain stores can safely be repeated, which holds only if no other thread writes those bytes meanwhile. A store that
+straddles a split page's edge, or a string store that uses a split page, can be partly made, fault, and be made again. A thread that overwrote the first bytes in between
+would lose its store. That takes a data race with the unfinished instruction. It was found by reading and has not been seen.
+
+| Check | Build | Amount | Result |
+|---|---|---|---|
+| Fault campaign, seeds 200 to 207 | 5fad519 | 136 trials, 599 faults, 773 checkpoints traced | None failed |
+| The same | 4879481 | 136 trials, 594 faults, 784 checkpoints traced | None failed |
+| Only SQLite, all split at random, seed 31 | 4879481 | 6 trials, 45 faults | **One failed**: see below |
+| Litmus tests and memory tester | 5fad519, 4879481 | 90,000 trials and 14 runs each | Nothing |
+| Simulator, model checker, recovery model | 5fad519 | 100,000 seeds, and the large scenarios | One seed met the documented exception |
+| Seeded bugs | 5fad519 | 77 | All caught. The two in the mended file were caught at 4879481 too |
+| Four separate machines | 4879481 | A loss of power, pauses of 2 and 14 s, a node cut off, an empty disk, a machine destroyed | 55 checkpoints traced, and no stall over 10.8 s |
+
+Beside that last run, all 26 runs of hifiasm and minimap2 that started gave their native answers, 8 of them after recoveries. One more was rightly refused, since it named the destroyed machine.
+
+The trial that failed had the combination that the campaign leaves out: SQLite, random splits and constant migration. It broke `RunsAgainSoon` with 34.9 s of silence after a kill.
+Threads were running again after 0.8 s, and the answer was right, but Python took 77 s to start and so had written no line yet. That slowness of the two test modes together is not mended.
+
+| Changed test | Verdict |
+|---|---|
+| SQLite with migration is not split at random | No older trial is weaker, but it avoids the failure above instead of mending it |
+| The fuzzer decodes as its host does | As strict: the CPU is still the judge of every case |
+| `stores_to_a_huge_frame_are_in_the_next_checkpoint` | New and sound, but it passes idly where there are no huge frames |
+| `a_thread_goes_back_to_native_code_at_once_or_else_at_a_review` | As strict, with a second case and a time limit |
+| Two models of placement (3bca8be) | **Looser**, by the 2 s that a trial is now charged: 31.2 to 33.2 s, and 32 to 34 s. They bound speed, not answers |
+| `trials_of_a_truly_shared_page_become_ever_rarer` (96341fc) | **Looser**: a vain split may last 200 misses instead of 60. It too bounds only speed |
