@@ -81,6 +81,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 
 - [stand-in](stand-in.md): an assembler of the right shape, and how answers are checked
 - [main-job](main-job.md): 1,024 threads on 32 machines
+- [scale-before-the-new-pager](scale-before-the-new-pager.md): the figures at `49ee6da`, from one machine to 1,000 nodes
 - [new-pager-on-machines](new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
 - [capacity](capacity.md): a 240 GB heap
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read

@@ -94,7 +94,7 @@ stand-in. A time limit was only reasoned about: a pause would pass for a lack of
 
 ## The real run
 
-It took 848 s, where we had worked out 15 minutes; [Scale](../docs/scale.md#a-240-gb-heap) has the figures. The parts were further off than the sum.
+It took 848 s, where we had worked out 15 minutes; [another page](scale-before-the-new-pager.md#a-240-gb-heap) has the figures. The parts were further off than the sum.
 
 | Phase | Expected, s | Took, s |
 |---|--:|--:|

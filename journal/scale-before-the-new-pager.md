@@ -1,6 +1,7 @@
-# Scale
+# Scale before the new pager
 
-What has been measured on many machines. They were virtual, with 8 AMD EPYC cores and 32 GiB each. The round trip was 0.9 to
+What had been measured on many machines by `49ee6da`; [Scale](../docs/scale.md) has the present figures.
+They were virtual, with 8 AMD EPYC cores and 32 GiB each. The round trip was 0.9 to
 1.3 ms and encrypted TCP gave 168 MB/s, through tunnels that use the machines' own cores. Their speeds differ by up to a half.
 Every run checked its answer. A figure is from one run unless it says otherwise.
 
@@ -18,8 +19,8 @@ Every run checked its answer. A figure is from one run unless it says otherwise.
 | The runtime's memory | 2% of the heap and 32 MB a node | 5.1 GB of 5.9 at 240 GB, and 8.4 GB of page tables besides. 2.1 GB of 1.1 with a 2 GB heap | met only for large heaps |
 | An idle node | 1% of a core | 0.25%; 0.93% at most | met |
 
-The causes of the misses are in the journal: [main job](../journal/main-job.md), [directory](../journal/directory-rate.md),
-[barrier](../journal/delegation.md), [wide writes](../journal/wide-invalidation.md), [memory](../journal/capacity.md).
+The causes of the misses are in the journal: [main job](main-job.md), [directory](directory-rate.md),
+[barrier](delegation.md), [wide writes](wide-invalidation.md), [memory](capacity.md).
 The directory and barrier figures on 32 machines are from `dc0e849`, before pages went straight from writer to writer.
 
 ## The main job
@@ -55,7 +56,7 @@ cmp native.fa spread.fa
 times as long for each GB. We have not run on machines of that size.
 
 Real programs are another matter. On eight of these machines, `wtpoa-cns` with 64 threads took 1.10 times (1.02 to 1.18, in three runs) as
-long as natively on one. See [Speed](speed.md).
+long as natively on one. See [Speed](../docs/speed.md).
 
 ## A worse day
 
@@ -72,7 +73,7 @@ older commit there, so we cannot tell how much is the machines and how much the 
 ## A 240 GB heap
 
 The `lean` profile with 1,024 threads, on 32 machines with the launcher on another, at `c210d9d`. The benchmark spreads the
-threads from the start, takes one checkpoint by hand and [turns off two guesses](capacity.md#measuring-it).
+threads from the start, takes one checkpoint by hand and [turns off two guesses](capacity.md).
 
 | | |
 |---|--:|
