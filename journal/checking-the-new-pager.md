@@ -126,9 +126,11 @@ Someone else then read the five fixes and the commits after 23cc30f, and ran eve
 When it overlapped its own source downwards, as in a `memmove`, the second reading was wrong. No campaign met this, but a test that keeps taking the page away failed three times
 in three. Now no piece overlaps its source (4879481). Nobody else has reviewed that fix.
 
-**One gap is left.** Bug 5 says that plain stores can safely be repeated, which holds only if no other thread writes those bytes meanwhile. A store that
+**7. A store could be partly made twice.** Bug 5 says that plain stores can safely be repeated, which holds only if no other thread writes those bytes meanwhile. A store that
 straddles a split page's edge, or a string store that uses a split page, can be partly made, fault, and be made again. A thread that overwrote the first bytes in between
 would lose its store. That takes a data race with the unfinished instruction. It was found by reading and has not been seen.
+Bugs 5 to 7 have one cause, which is that the runtime stored to a whole page for the program. Now it stores only to split pages, where a lock makes the store indivisible.
+Otherwise the split page is joined and the CPU makes the store. So a string move *from* a split page joins it too. The test of bug 6 now checks that nothing is stored.
 
 | Check | Build | Amount | Result |
 |---|---|---|---|

@@ -160,27 +160,20 @@ impl SplitPages {
         self.in_use()?.verdict(span, access)?.err()
     }
 
-    /// Writes to both of two pages or to neither, provided that one is split. `write_plainly` is for
-    /// a page that is not.
-    pub(crate) fn write_whole(
-        &self,
-        to: Addr,
-        bytes: &[u8],
-        write_plainly: impl Fn(Addr, &[u8]) -> Result<(), PageFault>,
-    ) -> Result<(), PageFault> {
+    /// Writes all of the bytes, which lie in at most two pages, or none. `None` unless each page is
+    /// split: a page that is whole can be taken away when the write is partly done.
+    pub(crate) fn write_whole(&self, to: Addr, bytes: &[u8]) -> Option<Result<(), PageFault>> {
         let (first, second) = bytes.split_at(rest_of_page(to).min(bytes.len()));
         let halves = [(to, first), (to + first.len() as u64, second)];
+        let halves = halves.into_iter().filter(|(_, half)| !half.is_empty());
         let table = self.table.read();
-        let (mut split, mut plain) = (Vec::new(), Vec::new());
-        for (at, half) in halves.into_iter().filter(|(_, half)| !half.is_empty()) {
-            match table.verdict(Span::at(at, half.len() as u64), Access::Write).transpose()? {
-                Some(()) => split.push((at, half)),
-                None => plain.push((at, half)),
+        for (at, half) in halves.clone() {
+            if let Err(fault) = table.verdict(Span::at(at, half.len() as u64), Access::Write)? {
+                return Some(Err(fault));
             }
         }
-        plain.into_iter().try_for_each(|(at, half)| write_plainly(at, half))?;
-        split.into_iter().for_each(|(at, half)| table.shadows_for(at, half.len()).write(at, half));
-        Ok(())
+        halves.for_each(|(at, half)| table.shadows_for(at, half.len()).write(at, half));
+        Some(Ok(()))
     }
 
     fn in_use(&self) -> Option<RwLockReadGuard<'_, Table>> {

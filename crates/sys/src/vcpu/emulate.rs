@@ -1,4 +1,7 @@
 //! Accesses to split pages that have no inline check, and cost a trap each.
+//!
+//! Stores are made here only to split pages. One to a whole page could fault when partly done, and
+//! making it again might undo another thread's. That is left to the CPU, by the fault `whole`.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,6 +22,7 @@ impl Vcpu {
         touch: Touch,
         reads: bool,
         next_rip: u64,
+        whole: PageFault,
     ) -> Result<(), Trap> {
         let (mut copy, len) = ([0; LONGEST_ACCESS as usize], touch.span.len() as usize);
         if reads {
@@ -42,7 +46,8 @@ impl Vcpu {
         for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks_mut().0) {
             *word = slot.load(Relaxed).to_le_bytes();
         }
-        let stored = window.try_write_whole(touch.span.start, &copy[..len]);
+        let stored =
+            window.split().write_whole(touch.span.start, &copy[..len]).unwrap_or(Err(whole));
         if stored.is_err() {
             *registers = before.0;
             self.set_vector_state(&before.1).expect("it was this CPU's");
@@ -57,15 +62,15 @@ pub fn string_move(
     window: &Window,
     registers: &mut Registers,
     string: StringMove,
+    whole: PageFault,
 ) -> Result<(), PageFault> {
     let element = string.element_len as usize;
-    let mut buffer = [0; PAGE_SIZE as usize];
+    let (mut buffer, start) = ([0; PAGE_SIZE as usize], registers.rdi);
     loop {
         let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
         let mut room = rest_of_page(to);
         if string.is_copy {
-            // A piece must not overlap its source. Upwards, what it stores is to be loaded again.
-            // Downwards, its store may fault when partly done, and the source is then read again.
+            // A piece must not overlap its source: what it stores may have to be loaded again.
             let lead = to.0.abs_diff(from.0) as usize;
             room = room.min(rest_of_page(from)).min(lead);
         }
@@ -78,7 +83,12 @@ pub fn string_move(
             let value = &registers.rax.to_le_bytes()[..element];
             piece.chunks_mut(element).for_each(|it| it.copy_from_slice(value));
         }
-        window.try_write_whole(to, piece)?;
+        match window.split().write_whole(to, piece) {
+            Some(outcome) => outcome?,
+            None if to.0 == start => return Err(whole),
+            // `whole` may be about a page that it has passed.
+            None => return Ok(()),
+        }
 
         registers.rdi += piece.len() as u64;
         registers.rsi += if string.is_copy { piece.len() as u64 } else { 0 };
@@ -97,41 +107,30 @@ pub fn string_move(
 
 #[cfg(test)]
 mod tests {
-    use std::thread;
-    use std::time::{Duration, Instant};
-
     use tessellate_types::{Prot, Span};
 
     use super::*;
+    use crate::Cause;
 
     /// The page was split when the instruction faulted, but has been joined since.
     #[test]
-    fn a_copy_down_onto_itself_survives_losing_its_page() {
+    fn a_store_to_a_whole_page_is_left_to_the_cpu() {
         let (window, page) = (crate::vcpu::fuzz::window(), Span::at(Addr(3 << 32), PAGE_SIZE));
         window.set_prot(page, Prot::READ_WRITE).unwrap();
         window.install_zeroes(page, true);
-        let string = StringMove { element_len: 1, is_copy: true, is_repeated: true, next_rip: 1 };
         let before = Vec::from_iter((0..PAGE_SIZE).map(|at| (at % 251) as u8));
-        let began = Instant::now();
-        let goes_on = || began.elapsed() < Duration::from_secs(1);
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                while goes_on() {
-                    window.write_protect(page);
-                    window.unprotect(page);
-                }
-            });
-            while goes_on() {
-                while window.try_write(page.start, &before).is_err() {}
-                let (rdi, rcx) = (page.start.0, PAGE_SIZE - 64);
-                let mut registers = Registers { rdi, rsi: rdi + 64, rcx, ..Registers::default() };
-                while registers.rip != string.next_rip {
-                    let _ = string_move(window, &mut registers, string);
-                }
-                let mut after = vec![0; rcx as usize];
-                window.try_read(page.start, &mut after).unwrap();
-                assert!(after == before[64..]);
-            }
-        });
+        window.try_write(page.start, &before).unwrap();
+        let (addr, cause) = (page.start, Cause::NeedsWholePage);
+        let whole = PageFault { addr, access: Access::Write, fetch: false, cause };
+        for is_copy in [true, false] {
+            let string = StringMove { element_len: 1, is_copy, is_repeated: true, next_rip: 1 };
+            let (rdi, rcx) = (addr.0, PAGE_SIZE - 64);
+            let mut registers = Registers { rdi, rsi: rdi + 64, rcx, ..Registers::default() };
+            assert_eq!(string_move(window, &mut registers, string, whole), Err(whole));
+            assert_eq!((registers.rdi, registers.rcx, registers.rip), (rdi, rcx, 0));
+            let mut after = vec![0; before.len()];
+            window.try_read(addr, &mut after).unwrap();
+            assert!(after == before);
+        }
     }
 }

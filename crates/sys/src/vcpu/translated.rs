@@ -115,7 +115,8 @@ impl Vcpu {
         if std::mem::take(&mut self.was_in_gate) {
             return Next::Enter(Entrance::Plain(registers.rip));
         }
-        let whole = Trap::Fault(PageFault { cause: Cause::NeedsWholePage, ..fault });
+        let needs_whole = PageFault { cause: Cause::NeedsWholePage, ..fault };
+        let whole = Trap::Fault(needs_whole);
         if fault.fetch || !self.can_translate(registers) {
             return Next::Report(whole);
         }
@@ -140,10 +141,10 @@ impl Vcpu {
                 };
             }
             Remedy::Bounce { touch, reads, next_rip } => {
-                self.bounce(window, registers, touch, reads, next_rip)
+                self.bounce(window, registers, touch, reads, next_rip, needs_whole)
             }
             Remedy::Emulate(string) => {
-                emulate::string_move(window, registers, string).map_err(Trap::Fault)
+                emulate::string_move(window, registers, string, needs_whole).map_err(Trap::Fault)
             }
         };
         outcome.map_or_else(Next::Report, |()| Next::Enter(Entrance::Plain(registers.rip)))

@@ -31,14 +31,6 @@ impl Window {
         })
     }
 
-    /// Writes all of the bytes or none. They lie in at most two pages.
-    pub(crate) fn try_write_whole(&self, to: Addr, bytes: &[u8]) -> Outcome<()> {
-        self.split.write_whole(to, bytes, |at, bytes| {
-            // SAFETY: no Rust object lives in the reservation.
-            unsafe { access::write(self.span(), at, bytes) }.map_err(|copy| copy.fault)
-        })
-    }
-
     /// Atomic if the word is aligned.
     pub fn try_load_u32(&self, word: Addr) -> Outcome<u32> {
         if self.split_end(word).is_none() {
