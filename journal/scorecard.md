@@ -5,7 +5,7 @@ not. [results/speed.tsv](../results/speed.tsv) has the runs, and [Speed](../docs
 
 The runs fall short of the plan in three ways. The inputs took 5 to 31 s natively, and not a minute. Native runs had one thread for
 each core, and no better count was sought, which can only flatter us. And the figures come from two commits, which are marked
-A (`64b35d1`) and B (`4879481`). Each figure is the median of three runs that alternated with native ones. Every answer was right.
+A (`64b35d1`) and B (`4879481`). Unless it says otherwise, each figure is the median of three runs that alternated with native ones. Every answer was right.
 
 ## Speed-up on four nodes, over 8 native cores
 
@@ -36,6 +36,7 @@ The last three run for 2 s each, with `--placement spread`, as does the mutex be
 | One mutex, slow link | A | the same | 0.33x (0.32–0.63); it was 1.29x | **missed, and met before** |
 | One mutex, either link | A | under 1,000 transfers a second; no wait over 1 s | at most 1,872 in 2 s; 0.25 s | met |
 | One node | B | 1.05x the native time on average | 1.00x over four programs, side by side on cores of their own; SKESA 1.08x | met for those |
+| Other workloads on four nodes, against 32 threads on 8 cores; **one run each** | B | none over 1.15x the native time | bowtie2 0.61x; MEGAHIT's `read2sdbg` 1.28x; wtdbg2 1.43x; SOAPdenovo2 1.44x; ABySS 1.44x; pigz 1.53x | missed |
 | A miss in racon, loopback: median; 99th percentile | A | 200 us; 2 ms | 441 us; 5.0 ms | missed |
 | The same in minimap2 | A | 200 us; 2 ms | 551 us; 5.3 ms | missed |
 | The report's estimate for racon: loopback; slow link | A | within 25% | 2.7x for 1.78x; 2.1x for 1.19x | missed |
@@ -47,6 +48,6 @@ high. We did not find out how much of the extra time is checked code, spinning, 
 
 ## Not run
 
-- "No other workload over 1.15 times its native time on four nodes", with the same thread count. SKESA and `lean` are over it, against 8 native threads.
+- The other workloads on the slow link; and on either link Flye, Shasta, minimap2's overlaps, MEGAHIT's `assemble`, BCALM, Minia, KMC and zstd.
 - One node, for all but four programs; the stand-in and xz on the slow link; anything at `74c9edc`; the MPI assemblers.
 - hifiasm, the directory's rate, migration, reading in order and the miss on busy nodes are not on this page.
