@@ -73,7 +73,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [placement](placement.md): finding out by trial whether a phase gains from being spread
 - [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
 - [one-rule-for-placement](one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
-- [scorecard](scorecard.md): the figures on one host against the targets, most of which were missed
+- [scorecard](scorecard.md): the figures against the targets, most of which were missed
 - [programs-that-gain](programs-that-gain.md): what stops real programs from gaining
 - [flye-is-slow-not-stuck](flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 

@@ -1,6 +1,6 @@
-# The scorecard: one host, against the targets
+# The scorecard: our figures against our targets
 
-We set targets for the new pager and for real programs. This page says which of those for one host of 32 cores were met. Most were
+We set targets for the new pager and for real programs. This page says which were met, on one host of 32 cores and then on separate machines. Most were
 not. [results/speed.tsv](../results/speed.tsv) has the runs, and [Speed](../docs/speed.md) says how they were made.
 
 The runs fall short of the plan in three ways. The inputs took 5 to 31 s natively, and not a minute. Native runs had one thread for
@@ -50,4 +50,50 @@ high. We did not find out how much of the extra time is checked code, spinning, 
 
 - The other workloads on the slow link; and on either link Flye, Shasta, minimap2's overlaps, MEGAHIT's `assemble`, BCALM, Minia, KMC and zstd.
 - One node, for all but four programs; the stand-in and xz on the slow link; anything at `74c9edc`; the MPI assemblers.
-- hifiasm, the directory's rate, migration, reading in order and the miss on busy nodes are not on this page.
+- The 90-minute run with faults, 1,000 machines, the store to 500 sharers, and racon and hifiasm in half of their heap.
+
+## The pager
+
+At `5fad519`. "One host" here is a quiet Intel host of 32 cores. The machines are those of [Scale](../docs/scale.md).
+
+| Case | Target | `49ee6da` | Now | Verdict |
+|---|---|---|---|---|
+| A miss with every core computing, 99th percentile, three runs | 5x the floor | 39 to 42x | 2.1 to 2.4x | **met** |
+| The same with four threads for each core | 5x | 43 to 83x | 2.3 to 3.1x, but 6.6x once for stores | met in the median |
+| An idle miss, median | no worse | 32 to 37 us | 32 to 37 us | met |
+| A migration, three runs | 324 us | 353, 442, 367 | 384, 344, 486 | missed |
+| Reading in order, three runs | 80% of encrypted TCP | 57, 58, 55% | 66, 64, 64% | missed |
+| The directory on one host, one run of a minute | 1,000,000 a second | [the same, in runs of 4 s](directory-rate-again.md) | 172,000 | missed |
+| The directory on 32 machines, one run of 30 s | 124,000: three quarters of bare messages' 166,000 | 119,000, with prefetches; 126,000 accesses | 93,000; 97,000 accesses | missed, and **worse** |
+| The busiest shard: one host; 32 machines | 2x the mean | 3.2x; 3.2x | 3.4x; 3.9x | missed |
+| A miss in racon, minimap2 and hifiasm on four nodes: median | 200 us | | 335, 457 and 415 us | missed |
+| The same: 99th percentile | 2 ms | | 3.9, 4.2 and 6.9 ms | missed |
+| The stand-in's CPU time with 1,024 threads on one node, three runs | 1.05x native | 1.15, 1.07, 1.18x | 1.10, 0.95, 1.11x | missed |
+| A barrier of 1,024 threads on 32 machines, one run | 20 round trips, or about 30 ms | 43 ms | 101 ms | missed, and **worse** |
+| The main job | no worse; 24x | 103.2, 100.9 s | 104.3, 100.8, 105.8 s | 2% slower, within the noise; 19 to 24x |
+| Off switches; constants in `policy` | 10; 50 | 29; 125 | 8; 77 | met; missed |
+| Lines in `worker` and `policy` | fewer | 11,065 | 12,416, without `translate`, `runahead` and `allocator` | missed |
+
+The barrier most likely lost what [delegation](delegation.md) gave it: its counter's page now tours the nodes. Delegation went because [no real program gained](subtraction.md) from it.
+Sending an atomic operation to its page is still the next idea, for this and for [stores that do not wait](new-pager-on-machines.md#what-to-try-next).
+The mutex on the slow link gave another verdict on this host: 11.6 and 13.7 million operations a second, against 8.5 in one run of `49ee6da`.
+
+## Real programs, in longer runs
+
+| Case | Target | Measured | Verdict |
+|---|---|---|---|
+| hifiasm on four nodes of one host, against 86.6 s natively | 1.8 | 1.2 (72.2 and 71.7 s) | missed |
+| Its second and third rounds, with their indexing | 3.0 | 1.2 (28.8 and 28.1 s, against 33.6) | missed |
+| hifiasm on the slow link, one run | 1.5 | 0.97 | missed |
+| racon and minimap2 on four nodes, one run each, against 42 and 44 s | 3.0 | 2.2 and 1.3 | missed |
+| SKESA on eight machines | 2 | @SKX@ | @SKV@ |
+| racon, minimap2 and hifiasm on eight machines | 5, 3 and 1.8 | 1.6, 1.0 and 0.9 | missed |
+
+## Full size
+
+| Case | Target | Measured | Verdict |
+|---|---|---|---|
+| The dial at 300, with four threads for each core | 24x | 18.6x | missed |
+| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s | missed, but it needs no options now |
+| The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 13% | missed, and worse than the 5.6% before |
+| `bins` with 100 GB on 32 machines | half the cores busy | @BINS@ |
