@@ -86,7 +86,7 @@ The mutex on the slow link gave another verdict on this host: 11.6 and 13.7 mill
 | Its second and third rounds, with their indexing | 3.0 | 1.2 (28.8 and 28.1 s, against 33.6) | missed |
 | hifiasm on the slow link, one run | 1.5 | 0.97 | missed |
 | racon and minimap2 on four nodes, one run each, against 42 and 44 s | 3.0 | 2.2 and 1.3 | missed |
-| SKESA on eight machines | 2 | @SKX@ | @SKV@ |
+| SKESA on eight machines | 2 | 1.98; 2.2 and 2.4 on other sets of machines | about met |
 | racon, minimap2 and hifiasm on eight machines | 5, 3 and 1.8 | 1.6, 1.0 and 0.9 | missed |
 
 ## Full size
@@ -94,6 +94,6 @@ The mutex on the slow link gave another verdict on this host: 11.6 and 13.7 mill
 | Case | Target | Measured | Verdict |
 |---|---|---|---|
 | The dial at 300, with four threads for each core | 24x | 18.6x | missed |
-| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s | missed, but it needs no options now |
+| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s | missed, but with no options now |
 | The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 13% | missed, and worse than the 5.6% before |
-| `bins` with 100 GB on 32 machines | half the cores busy | @BINS@ |
+| `bins` with 100 GB on 32 machines | half the cores busy | Stopped unfinished at 150 s, with 3% of the cores busy and 20 GB sent. Not traced | missed |

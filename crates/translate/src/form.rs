@@ -193,8 +193,8 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     }
 }
 
-/// A copy is not atomic, and touches the bytes that a mask would spare. Its store may fault
-/// when partly done, and the instruction is then run again, so it must not have read those bytes.
+/// A copy is not atomic, and touches the bytes that a mask would spare. An operand that is
+/// both read and written is left to the CPU too.
 fn can_bounce(instruction: &Instruction, access: OpAccess) -> bool {
     use Mnemonic::*;
     matches!(access, OpAccess::Read | OpAccess::CondRead | OpAccess::Write)
