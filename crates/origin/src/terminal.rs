@@ -5,6 +5,7 @@
 
 use std::io::stderr;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rustix::process::Pid;
@@ -23,6 +24,18 @@ struct Screen {
 
 static SCREEN: Mutex<Screen> =
     Mutex::new(Screen { is_shown: false, is_mid_line: false, writers: 0, is_retired: false });
+
+/// Whether the guest has left a line of its standard error unfinished, on a terminal or not.
+static IS_LINE_OPEN: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn on_stderr(bytes: &[u8]) {
+    bytes.last().inspect(|&&last| IS_LINE_OPEN.store(last != b'\n', Relaxed));
+}
+
+/// What a message of ours must begin with, so that people and scripts find it on a line of its own.
+pub fn take_line_break() -> &'static str {
+    if IS_LINE_OPEN.swap(false, Relaxed) { "\n" } else { "" }
+}
 
 /// Does nothing unless standard error is a terminal that has us in its foreground. `line` is told
 /// how long it may be.

@@ -42,6 +42,11 @@ impl Request<'_> {
                 }
                 _ => write()?,
             };
+            // A shell writes to it through a duplicate.
+            let stderr = self.with_table(|table| table.get(Fd(libc::STDERR_FILENO)));
+            if stderr.is_ok_and(|it| std::ptr::eq(&*it, &*file)) {
+                terminal::on_stderr(bytes.get(..count as usize).unwrap_or(bytes));
+            }
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {

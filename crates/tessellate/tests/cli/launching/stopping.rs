@@ -206,6 +206,13 @@ fn no_checkpoint_holds_the_end_of_an_input_whose_writer_the_signal_killed() {
 }
 
 #[test]
+fn the_stop_is_reported_on_a_line_of_its_own() {
+    let desk = Desk::new();
+    stop(&desk, &format!("{RUN} -n 2 -- bash -c 'printf half >&2; exec accounts log' > out"), 2);
+    assert!(desk.read("stderr").contains("half\ntessellate: "), "{}", desk.read("stderr"));
+}
+
+#[test]
 fn no_checkpoint_holds_a_child_that_the_signal_killed() {
     let desk = Desk::new();
     let program = "bash -c 'accounts log; while :; do :; done'";
