@@ -155,3 +155,15 @@ Threads were running again after 0.8 s, and the answer was right, but Python too
 | `a_thread_goes_back_to_native_code_at_once_or_else_at_a_review` | As strict, with a second case and a time limit |
 | Two models of placement (3bca8be) | **Looser**, by the 2 s that a trial is now charged: 31.2 to 33.2 s, and 32 to 34 s. They bound speed, not answers |
 | `trials_of_a_truly_shared_page_become_ever_rarer` (96341fc) | **Looser**: a vain split may last 200 misses instead of 60. It too bounds only speed |
+
+## And after bug 7
+
+A third reader found no fault in that fix, and judged its replaced test as strict. At 4d9caab, 180,000 litmus trials and 40 runs of the memory tester found nothing.
+
+**8. A message of ours could begin in the middle of the program's line.** One of 136 fault trials, with 601 faults, failed. SKESA was stopped with half a line on standard
+error, and "stopped at checkpoint 4" followed on that line, where the checker does not look. The stop and the resumption were right. A user's script would have missed the message
+too, so the launcher was changed and the checker was not: it now ends the program's line first. The first version watched only descriptor 2, and its new test
+showed that a shell writes through a duplicate.
+
+One thing was left. The instruction fuzzer allows a quarter of its misses to end in a join. Its own seeds give 23.9%, and eight new ones gave 25.0 to 26.2%, with no difference
+from the CPU in 400,000 cases. A change to its generator may trip that limit.
