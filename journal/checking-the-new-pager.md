@@ -163,7 +163,7 @@ A third reader found no fault in that fix, and judged its replaced test as stric
 **8. A message of ours could begin in the middle of the program's line.** One of 136 fault trials, with 601 faults, failed. SKESA was stopped with half a line on standard
 error, and "stopped at checkpoint 4" followed on that line, where the checker does not look. The stop and the resumption were right. A user's script would have missed the message
 too, so the launcher was changed and the checker was not: it now ends the program's line first. The first version watched only descriptor 2, and its new test
-showed that a shell writes through a duplicate.
+showed that a shell writes through a duplicate. With the same seeds, the campaign then passed at 6799280: 136 trials and 597 faults.
 
 One thing was left. The instruction fuzzer allows a quarter of its misses to end in a join. Its own seeds give 23.9%, and eight new ones gave 25.0 to 26.2%, with no difference
 from the CPU in 400,000 cases. A change to its generator may trip that limit.
