@@ -33,6 +33,8 @@ pub struct Recipe {
     pub checkpoint_every: Option<Pace>,
     /// It is safe to run a child process again after a rollback.
     pub rerun_children: bool,
+    /// It is safe to go back past traffic on a socket.
+    pub reset_connections: bool,
     pub nodes: Nodes,
     /// The file that holds the nodes' key. Without one, each launcher makes a key up.
     pub key: Option<OsString>,
@@ -76,6 +78,7 @@ pub struct Site {
     pub stats: Option<PathBuf>,
     pub watching: crate::Watching,
     pub rerun_children: bool,
+    pub reset_connections: bool,
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
     pub keep_new_files: bool,
@@ -97,6 +100,7 @@ impl Site {
             stats: None,
             watching: crate::Watching::default(),
             rerun_children: false,
+            reset_connections: false,
             output_received: None,
             keep_new_files: false,
             stop_signals: Vec::new(),

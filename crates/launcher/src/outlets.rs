@@ -86,6 +86,7 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
     let settings = Settings {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
         rerun_children: recipe.rerun_children || site.rerun_children,
+        reset_connections: recipe.reset_connections || site.reset_connections,
         output_received: site.output_received,
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,

@@ -31,6 +31,8 @@ pub(crate) struct Progress {
     /// Bytes already transferred. If there are any, a signal handler makes the call return this.
     pub done: u64,
     pub deadline: Option<JobTime>,
+    /// When the time-out of the socket that it waits for ends.
+    pub socket_deadline: Option<JobTime>,
     /// Its time-out is zero.
     pub only_looks: bool,
     pub time_left_at: Option<(Addr, TimeFormat)>,

@@ -1,5 +1,6 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_linux::{Errno, Interrupted};
@@ -21,18 +22,25 @@ impl Cancel {
         self.alarm.lock().iter().for_each(Alarm::ring);
     }
 
-    /// Runs `wait`, whose blocking system calls fail with `EINTR` once the call is cancelled.
-    pub fn interrupting<T>(&self, wait: impl FnOnce() -> T) -> Result<T, Errno> {
+    /// Runs `wait`, whose blocking system calls fail with `EINTR` once the call is cancelled, or
+    /// `limit` has passed.
+    pub fn interrupting<T>(
+        &self,
+        limit: Option<Duration>,
+        wait: impl FnOnce() -> T,
+    ) -> Result<T, Errno> {
         let alarm = SPARE_ALARM.take().map_or_else(Alarm::for_this_thread, Ok)?;
         let mut armed = self.alarm.lock();
         if self.check().is_err() {
             alarm.ring();
+        } else if let Some(limit) = limit {
+            alarm.ring_after(limit);
         }
         *armed = Some(alarm);
         drop(armed);
         let result = wait();
         let alarm = self.alarm.lock().take();
-        SPARE_ALARM.set(alarm.filter(|_| self.check().is_ok()));
+        SPARE_ALARM.set(alarm.filter(|_| self.check().is_ok() && limit.is_none()));
         Ok(result)
     }
 

@@ -14,7 +14,7 @@ use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
 use tessellate_types::{Epoch, JobTime, Tid};
 
-use crate::files::Files;
+use crate::files::{Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage, Sink, Source, VERSION};
 use crate::streams::{HeldOutput, ReplayedInput, SavedInput};
 use crate::undo::{self, FilesCut, Tracker};
@@ -121,7 +121,12 @@ impl Origin {
         ensure!(version == VERSION, "the checkpoint is of format {version}, not {VERSION}");
 
         let fence = Arc::new(host.raise_fence(epoch)?);
+        let descriptors = image.map(|image| &image.process.descriptors);
+        let sockets = descriptors.into_iter().flat_map(SavedDescriptors::endpoints);
+        host.sockets.keep_only(sockets.clone());
         let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
+        plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
+        let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
         let pipes = host.attach_streams(&fence, image, source.as_deref_mut())?;
         let mut restored = plan.carry_out(source, events.clone())?;
         let tracker = restored.tracker.clone();
@@ -143,6 +148,8 @@ impl Origin {
             }
         };
         host.remember(tracker);
+        host.sockets.let_go();
+        resets.inspect(|warning| origin.0.events.warn(warning));
         if let Some(image) = image {
             origin.committed(image);
         }
@@ -184,10 +191,11 @@ impl Origin {
         has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)
     }
 
-    /// Whether a pipe from outside the job may have come to its end since then.
+    /// Whether a pipe or a connection from outside the job may have come to its end since then.
     pub fn may_have_lost_pipe_since(&self, moment: Instant) -> bool {
-        let Files { rollback, named_pipes, .. } = &self.0.files;
+        let Files { rollback, named_pipes, network, .. } = &self.0.files;
         named_pipes.was_any_open_since(moment)
+            || network.has_lost_peer_since(moment)
             || rollback.as_ref().is_some_and(|it| it.host.streams.has_input_ended_since(moment))
     }
 

@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tessellate_types::{Epoch, Tid};
 
+use crate::files::KeptSockets;
 use crate::given::Given;
 use crate::process::{self, Table};
 use crate::streams::Streams;
@@ -24,6 +25,8 @@ pub struct Settings {
     pub directory: Option<PathBuf>,
     /// It is safe to run again a child process that has run before.
     pub rerun_children: bool,
+    /// It is safe for the job to find its connections reset, and to send again what it has sent.
+    pub reset_connections: bool,
     /// How many bytes of piped standard output earlier launchers delivered, if the user knows.
     pub output_received: Option<u64>,
     /// If the undo log is lost: what has appeared since the checkpoint is not the job's.
@@ -43,6 +46,7 @@ pub struct Shared {
     pub(crate) settings: Settings,
     pub(crate) given: Given,
     pub(crate) streams: Streams,
+    pub(crate) sockets: KeptSockets,
     directory: PathBuf,
     first_process: Table,
     /// Its name, and a lock that lasts as long as this launcher does.
@@ -85,6 +89,7 @@ impl Host {
             given: Given::new(descriptors, settings.output_is_log)?,
             settings,
             streams: Streams::default(),
+            sockets: KeptSockets::default(),
             directory,
             first_process: process::first_table(Tid(std::process::id() as i32), "".as_ref()),
             last_tracker: Mutex::default(),

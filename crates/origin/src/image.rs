@@ -12,7 +12,7 @@ use crate::streams::{SavedInput, SavedOutput};
 use crate::undo::{Location, SavedFiles};
 
 /// Changes whenever any saved type does.
-pub(crate) const VERSION: u32 = 6;
+pub(crate) const VERSION: u32 = 7;
 
 /// Where a [`Cut`](crate::Cut) puts its bulk.
 pub trait Sink {

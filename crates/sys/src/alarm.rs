@@ -26,7 +26,11 @@ impl Alarm {
     }
 
     pub fn ring(&self) {
-        self.0.set(0, Duration::from_nanos(1), Duration::from_millis(1));
+        self.ring_after(Duration::ZERO);
+    }
+
+    pub fn ring_after(&self, delay: Duration) {
+        self.0.set(0, delay.max(Duration::from_nanos(1)), Duration::from_millis(1));
     }
 }
 

@@ -55,19 +55,26 @@ pub fn lock_range(fd: BorrowedFd, command: i32, lock: &mut flock) -> io::Result<
 pub const IOCTL_ROOM: usize = 64;
 
 /// A terminal's `ioctl`, or another whose argument points at a few bytes that hold no pointer.
+#[rustfmt::skip]
 pub fn plain_ioctl(fd: BorrowedFd, request: u32, bytes: &mut [u8; IOCTL_ROOM]) -> io::Result<()> {
-    let request = Ioctl::from(request);
-    match request {
+    let is_plain = matches!(
+        request as Ioctl,
         TCGETS | TCSETS | TCSETSW | TCSETSF | TCGETS2 | TCSETS2 | TCSETSW2 | TCSETSF2
-        | TIOCGWINSZ | TIOCSWINSZ | TIOCGPGRP | TIOCSPGRP | FIONREAD | FIONBIO => {
-            // SAFETY: these requests touch no memory but their argument, which fits.
-            checked(unsafe { ioctl(fd.as_raw_fd(), request, bytes.as_mut_ptr()) }).map(drop)
-        }
-        _ => Err(io::Error::from_raw_os_error(ENOTTY)),
+            | TIOCGWINSZ | TIOCSWINSZ | TIOCGPGRP | TIOCSPGRP | TIOCOUTQ | FIONREAD | FIONBIO
+    );
+    let describes_interface = matches!(
+        c_ulong::from(request),
+        SIOCGIFNAME | SIOCGIFFLAGS | SIOCGIFADDR | SIOCGIFDSTADDR | SIOCGIFBRDADDR | SIOCGIFNETMASK
+            | SIOCGIFMETRIC | SIOCGIFMTU | SIOCGIFHWADDR | SIOCGIFINDEX | SIOCGIFTXQLEN | SIOCGIFMAP
+    );
+    if !is_plain && !describes_interface {
+        return Err(io::Error::from_raw_os_error(ENOTTY));
     }
+    // SAFETY: these requests touch no memory but their argument, which fits.
+    checked(unsafe { ioctl(fd.as_raw_fd(), request as Ioctl, bytes.as_mut_ptr()) }).map(drop)
 }
 
-/// Gives the calling thread a umask of its own, for the rest of its life.
+/// Gives the calling thread a umask and a working directory of its own, for the rest of its life.
 pub fn set_thread_umask(mask: u32) -> io::Result<()> {
     // SAFETY: neither call touches memory, and `CLONE_FS` leaves descriptors shared.
     unsafe {

@@ -31,6 +31,7 @@ pub mod resolver;
 mod self_test;
 mod signals;
 mod slate;
+pub mod socket;
 mod split;
 pub mod thread;
 mod timer;

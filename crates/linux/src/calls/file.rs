@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::{Addr, FileId, Region, Span, Usage};
+use tessellate_types::{Addr, FileId, JobTime, Region, Span, Usage};
 
+use super::{Accepted, Incoming, SocketCall};
 use crate::Errno;
 
 /// The most file data in one message.
@@ -52,8 +53,6 @@ pub enum Position {
     /// At the descriptor's offset, which moves.
     Current,
     At(u64),
-    /// On a socket, with these `MSG_*` flags.
-    Socket(u32),
 }
 
 /// Each says which [`FileReply`] it gets on success, unless that is `Number(0)`.
@@ -63,6 +62,7 @@ pub enum FileCall {
     // Descriptors. Those that make one get its `Number`, and those that make two a `Pair`.
     Open { path: Path, flags: u32, mode: u32 },
     Pipe { flags: u32 },
+    NewSocket { family: i32, kind: u32, protocol: i32 },
     SocketPair { kind: u32 },
     EventCounter { initial: u32, flags: u32 },
     MemoryFile { name: ByteBuf, flags: u32 },
@@ -79,7 +79,7 @@ pub enum FileCall {
     /// An `fcntl` on a `struct flock`. Gets `Lock`.
     LockRange { fd: Fd, command: i32, lock: RangeLock },
     LockFile { fd: Fd, operation: i32 },
-    Shutdown { fd: Fd, how: i32 },
+    Socket(Fd, SocketCall),
 
     // Data. A transfer of more than a chunk is one step for the descriptor's offset.
     /// Gets `Data`.
@@ -153,6 +153,8 @@ pub enum Groundwork {
     Settled(Overlap),
     /// Answers [`FileReply::NeedsSurvey`].
     Surveyed(Survey),
+    /// Answers [`FileReply::Paused`].
+    Until(JobTime),
 }
 
 /// A change to a name, or to a file other than by writing to it.
@@ -186,6 +188,10 @@ pub enum FileReply {
     Data { bytes: ByteBuf, more: bool },
     /// `count` is since the `Write`. With `more`, the caller must go on with `WriteMore`.
     Written { count: u64, more: bool },
+    Accepted(Accepted),
+    Received(Box<Incoming>),
+    /// It was cancelled, with no effect, while a socket's time-out ran. That ends at this time.
+    Paused(JobTime),
     Lock(RangeLock),
     Events(Vec<u16>),
     EpollEvents(Vec<EpollEvent>),

@@ -3,11 +3,13 @@
 mod file;
 mod process;
 mod signal;
+mod socket;
 
 pub use file::*;
 pub use process::*;
 use serde::{Deserialize, Serialize};
 pub use signal::*;
+pub use socket::*;
 use tessellate_types::Tid;
 
 /// Who asks. `process` differs from the job's only in a child that has not yet called `execve`.

@@ -4,7 +4,8 @@ use tessellate_types::WINDOW;
 
 use super::mapped;
 use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
-use crate::context::{Context, SysResult};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
 use crate::table::Argument;
 use crate::{Errno, Machine};
 
@@ -64,8 +65,17 @@ impl Context<'_> {
     }
 
     pub(super) fn ask_blocking(&mut self, call: FileCall) -> SysResult<FileReply> {
-        let reply = self.call_blocking(Call::File(call))?;
-        Ok(conclude(self.machine, self.thread.caller(), reply)?)
+        let reply = self.call_blocking(match self.progress.socket_deadline {
+            Some(deadline) => Call::FileAgain(Groundwork::Until(deadline), call.into()),
+            None => Call::File(call),
+        })?;
+        match conclude(self.machine, self.thread.caller(), reply)? {
+            FileReply::Paused(deadline) => {
+                self.progress.socket_deadline = Some(deadline);
+                Err(Stop::Interrupted(Restart::Never))
+            }
+            reply => Ok(reply),
+        }
     }
 
     /// For a system call that returns whatever number the origin does.

@@ -72,7 +72,11 @@ pub fn ioctl(cx: &mut Context, fd: Fd, request: u32, at: Addr) -> SysResult {
         TCSETS2 | TCSETSW2 | TCSETSF2 => (TERMIOS2, 0),
         TIOCGWINSZ => (0, size_of::<winsize>()),
         TIOCSWINSZ => (size_of::<winsize>(), 0),
-        TIOCGPGRP | FIONREAD => (0, size_of::<i32>()),
+        SIOCGIFCONF => return super::socket::list_interfaces(cx, fd, at),
+        SIOCGIFNAME | SIOCGIFFLAGS | SIOCGIFADDR | SIOCGIFDSTADDR | SIOCGIFBRDADDR
+        | SIOCGIFNETMASK | SIOCGIFMETRIC | SIOCGIFMTU | SIOCGIFHWADDR | SIOCGIFINDEX
+        | SIOCGIFTXQLEN | SIOCGIFMAP => (size_of::<ifreq>(), size_of::<ifreq>()),
+        TIOCGPGRP | FIONREAD | TIOCOUTQ => (0, size_of::<i32>()),
         TIOCSPGRP | FIONBIO => (size_of::<i32>(), 0),
         _ => return cx.refuse(&format!("request {request:#x}"), Errno::ENOTTY),
     };

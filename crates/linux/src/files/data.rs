@@ -39,24 +39,6 @@ pub fn preadv2(
     receive(cx, fd, at, &buffers)
 }
 
-pub fn recvfrom(
-    cx: &mut Context,
-    fd: Fd,
-    to: Addr,
-    len: u64,
-    flags: i32,
-    sender: Addr,
-    sender_len: Addr,
-) -> SysResult {
-    if flags & (libc::MSG_WAITALL | libc::MSG_TRUNC) != 0 {
-        return cx.refuse("MSG_WAITALL or MSG_TRUNC", Errno::EOPNOTSUPP);
-    }
-    if !sender.is_null() {
-        cx.machine.write_value(sender_len, &0_u32)?;
-    }
-    receive(cx, fd, Position::Socket(flags as u32), &Buffers::one(to, len))
-}
-
 pub fn write(cx: &mut Context, fd: Fd, from: Addr, len: u64) -> SysResult {
     send(cx, fd, Position::Current, &Buffers::one(from, len))
 }
@@ -88,13 +70,6 @@ pub fn pwritev2(
     send(cx, fd, at, &buffers)
 }
 
-pub fn sendto(cx: &mut Context, fd: Fd, from: Addr, len: u64, flags: u32, to: Addr) -> SysResult {
-    if !to.is_null() {
-        return cx.refuse("an address", Errno::EOPNOTSUPP);
-    }
-    send(cx, fd, Position::Socket(flags), &Buffers::one(from, len))
-}
-
 pub fn unsigned(offset: i64) -> Result<u64, Errno> {
     offset.try_into().map_err(|_| Errno::EINVAL)
 }
@@ -108,7 +83,7 @@ fn vector_position(cx: &mut Context, offset: i64, flags: u32) -> SysResult<Posit
 }
 
 /// An error is reported only if nothing was transferred before it.
-fn partial_or(done: u64, stop: Stop) -> SysResult {
+pub fn partial_or(done: u64, stop: Stop) -> SysResult {
     if done > 0 && matches!(stop, Stop::Failed(_)) { Ok(done) } else { Err(stop) }
 }
 
@@ -133,19 +108,28 @@ fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResu
     }
 }
 
-/// A pipe takes what it has room for until the thread is interrupted. Unless that was for a
-/// signal handler, the call goes on from there, perhaps on another node.
 fn send(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResult {
+    send_all(cx, buffers.len(), true, |cx, skip| send_some(cx, fd, at, buffers, skip))
+}
+
+/// A pipe or a socket takes what it has room for until the thread is interrupted. Unless that was
+/// for a signal handler, the call goes on from there, perhaps on another node.
+pub fn send_all(
+    cx: &mut Context,
+    len: u64,
+    may_signal: bool,
+    mut send_from: impl FnMut(&mut Context, u64) -> SysResult,
+) -> SysResult {
     loop {
-        match send_some(cx, fd, at, buffers, cx.progress.done) {
+        match send_from(cx, cx.progress.done) {
             Ok(count) => {
                 cx.progress.done += count;
-                if count == 0 || cx.progress.done == buffers.len() {
+                if count == 0 || cx.progress.done >= len {
                     return Ok(cx.progress.done);
                 }
             }
             Err(stop) => {
-                raise_if_broken(cx, &stop, at);
+                raise_if_broken(cx, &stop, may_signal);
                 return partial_or(cx.progress.done, stop);
             }
         }
@@ -171,9 +155,8 @@ fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u6
     }
 }
 
-fn raise_if_broken(cx: &mut Context, stop: &Stop, at: Position) {
-    let quiet = matches!(at, Position::Socket(flags) if flags as i32 & libc::MSG_NOSIGNAL != 0);
-    if *stop == Stop::Failed(Errno::EPIPE) && !quiet {
+pub fn raise_if_broken(cx: &mut Context, stop: &Stop, may_signal: bool) {
+    if *stop == Stop::Failed(Errno::EPIPE) && may_signal {
         cx.raise(libc::SIGPIPE);
     }
 }
@@ -207,7 +190,7 @@ fn copy(cx: &mut Context, ends: [(Fd, Option<Addr>); 2], len: u64, send: bool) -
     let (from, to) = (with_offset(ends[0])?, with_offset(ends[1])?);
     let count = cx
         .forward_blocking(FileCall::Copy { from, to, len: len.min(MOST_BYTES), send })
-        .inspect_err(|stop| raise_if_broken(cx, stop, Position::Current))?;
+        .inspect_err(|stop| raise_if_broken(cx, stop, true))?;
     for ((_, at), (_, offset)) in ends.into_iter().zip([from, to]) {
         cx.machine.write_optional(at, &(offset.unwrap_or(0) + count))?;
     }

@@ -64,14 +64,7 @@ pub fn pipe2(cx: &mut Context, to: Addr, flags: u32) -> SysResult {
     make_pair(cx, FileCall::Pipe { flags }, to)
 }
 
-pub fn socketpair(cx: &mut Context, family: i32, kind: u32, _protocol: i32, to: Addr) -> SysResult {
-    if family != libc::AF_UNIX {
-        return Err(Errno::EOPNOTSUPP.into());
-    }
-    make_pair(cx, FileCall::SocketPair { kind }, to)
-}
-
-fn make_pair(cx: &mut Context, call: FileCall, to: Addr) -> SysResult {
+pub fn make_pair(cx: &mut Context, call: FileCall, to: Addr) -> SysResult {
     let ends = answer!(cx.ask(call)?, FileReply::Pair(first, second) => [first, second]);
     if let Err(errno) = cx.machine.write_value(to, &ends.map(|fd| fd.0)) {
         for end in ends {
@@ -80,27 +73,6 @@ fn make_pair(cx: &mut Context, call: FileCall, to: Addr) -> SysResult {
         return Err(errno.into());
     }
     Ok(0)
-}
-
-pub fn socket(cx: &mut Context, family: i32, kind: i32) -> SysResult {
-    /// glibc tries this before it looks up a user or a host, and does without.
-    const NSCD: (i32, i32) =
-        (libc::AF_UNIX, libc::SOCK_STREAM | libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK);
-    let errno = Errno(libc::EAFNOSUPPORT);
-    if (family, kind) == NSCD { Err(errno.into()) } else { cx.refuse("making a socket", errno) }
-}
-
-/// bash asks this of its input, and on most errors concludes that it is a remote shell.
-pub fn getpeername(cx: &mut Context, fd: Fd) -> SysResult {
-    let caller = cx.caller();
-    if super::status(cx.machine, caller, fd)?.mode & libc::S_IFMT != libc::S_IFSOCK {
-        return Err(Errno(libc::ENOTSOCK).into());
-    }
-    cx.refuse("a socket's address", Errno(libc::ENOTCONN))
-}
-
-pub fn shutdown(cx: &mut Context, fd: Fd, how: i32) -> SysResult {
-    cx.forward(FileCall::Shutdown { fd, how })
 }
 
 pub fn eventfd(cx: &mut Context, initial: u32) -> SysResult {

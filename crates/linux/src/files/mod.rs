@@ -12,8 +12,10 @@ mod data;
 mod descriptors;
 mod look;
 mod mapped;
+mod messages;
 mod own_use;
 mod paths;
+mod socket;
 mod wait;
 
 pub use mapped::{
@@ -36,13 +38,28 @@ crate::table::syscall_table! {
     full eventfd => descriptors::eventfd;
     full eventfd2 => descriptors::eventfd2;
     full memfd_create => descriptors::memfd_create;
-    partial socket => descriptors::socket, "Always fails. It is named, unless it is the C library looking for `nscd`.";
-    partial socketpair => descriptors::socketpair, "Only `AF_UNIX`. Descriptors cannot be sent. No checkpoint is taken while a datagram waits.";
-    partial getpeername => descriptors::getpeername, "Only to learn that a descriptor is not a socket.";
-    full shutdown => descriptors::shutdown;
+
+    partial socket => socket::socket, "Unix, IPv4 and IPv6, and netlink for asking about routes and interfaces. It is made on the launching machine. Its traffic [cannot be rolled back](sockets.md).";
+    partial socketpair => socket::socketpair, "Only `AF_UNIX`. Its ends can be given no address. No checkpoint is taken while a datagram waits.";
+    full bind => socket::bind;
+    partial connect => socket::connect, "`nscd` seems not to be running, so the C library looks names up by itself.";
+    full listen => socket::listen;
+    full accept => socket::accept;
+    full accept4 => socket::accept4;
+    full shutdown => socket::shutdown;
+    full getsockname => socket::getsockname;
+    full getpeername => socket::getpeername;
+    partial setsockopt => socket::setsockopt, "The common options of sockets, IP, IPv6, TCP and netlink. No filters, zero-copy or kernel TLS.";
+    partial getsockopt => socket::getsockopt, "See `setsockopt`.";
+    partial sendto => messages::sendto, "No `MSG_FASTOPEN`, and no datagram of over 1 MiB.";
+    partial sendmsg => messages::sendmsg, "As `sendto`. Descriptors cannot be sent.";
+    partial sendmmsg => messages::sendmmsg, "See `sendmsg`.";
+    full recvfrom => messages::recvfrom;
+    partial recvmsg => messages::recvmsg, "Descriptors that arrive are closed, and reported as `MSG_CTRUNC`.";
+    partial recvmmsg => messages::recvmmsg, "See `recvmsg`.";
 
     partial fcntl => control::fcntl, "Flags, duplicates, locks, pipe sizes and seals. No leases, notification or `O_ASYNC`, and no `F_SETLK` in a child before `execve`.";
-    partial ioctl => control::ioctl, "A terminal's settings, size and process group, `FIONREAD`, `FIONBIO` and `FIOCLEX`.";
+    partial ioctl => control::ioctl, "A terminal's settings, size and process group, `FIONREAD`, `FIONBIO` and `FIOCLEX`. The requests that list and describe network interfaces, which are the launching machine's; not `SIOCETHTOOL`.";
     full flock => control::flock;
 
     full read => data::read;
@@ -50,13 +67,11 @@ crate::table::syscall_table! {
     full readv => data::readv;
     full preadv => data::preadv;
     partial preadv2 => data::preadv2, "No flags.";
-    partial recvfrom => data::recvfrom, "No `MSG_WAITALL` or `MSG_TRUNC`, and the sender has no address.";
     full write => data::write;
     full pwrite64 => data::pwrite;
     full writev => data::writev;
     full pwritev => data::pwritev;
     partial pwritev2 => data::pwritev2, "No flags.";
-    partial sendto => data::sendto, "No address.";
     full lseek => data::lseek;
     partial sendfile => data::sendfile, "Not on a file that has been mapped shared.";
     partial copy_file_range => data::copy_file_range, "Not on a file that has been mapped shared.";

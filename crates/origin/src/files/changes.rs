@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use rustix::fs::{self, AtFlags, FallocateFlags, FileType, Gid, Mode, OFlags, RenameFlags, Uid};
 use rustix::io::{self, pwrite};
-use rustix::net::{SendFlags, send};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Change, Path, Position, Subject, Timestamp};
 use tessellate_sys::descriptor::set_thread_umask;
@@ -27,7 +26,6 @@ impl Files {
         let write = || match at {
             Position::Current => io::write(file, bytes),
             Position::At(offset) => pwrite(file, bytes, offset),
-            Position::Socket(flags) => send(file, bytes, SendFlags::from_bits_retain(flags)),
         };
         self.on_content(file, || extent(file, offset, bytes.len()), || Ok(write()? as u64))
     }
@@ -212,7 +210,7 @@ impl Request<'_> {
     }
 
     /// A name in a directory, not what it leads to.
-    fn entry(&self, path: &Path) -> Outcome<Name> {
+    pub fn entry(&self, path: &Path) -> Outcome<Name> {
         real(self.resolve(path, false)?)
     }
 

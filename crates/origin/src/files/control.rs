@@ -8,13 +8,12 @@ use libc::{
     F_ADD_SEALS, F_GET_SEALS, F_GETFD, F_GETFL, F_GETPIPE_SZ, F_SETFD, F_SETFL, F_SETPIPE_SZ,
 };
 use rustix::fs::{self, Advice, FlockOperation, OFlags, SealFlags, SeekFrom};
-use rustix::net::Shutdown;
 use rustix::pipe;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, RangeLock};
 use tessellate_sys::descriptor::{IOCTL_ROOM, lock_range, plain_ioctl};
 
-use super::description::{Kind, Made};
+use super::description::Kind;
 use super::request::{Outcome, Request, done};
 use crate::process::process_group;
 
@@ -154,19 +153,5 @@ impl Request<'_> {
             _ => return Err(Errno::EINVAL.into()),
         };
         done(fs::fadvise(file, offset, NonZeroU64::new(len), advice))
-    }
-
-    pub fn shutdown(&self, fd: Fd, how: i32) -> Outcome {
-        let how = match how {
-            libc::SHUT_RD => Shutdown::Read,
-            libc::SHUT_WR => Shutdown::Write,
-            libc::SHUT_RDWR => Shutdown::Both,
-            _ => return Err(Errno::EINVAL.into()),
-        };
-        let file = self.file(fd)?;
-        if let Some(Made::Socket { has_shut_writing, .. }) = &file.made {
-            has_shut_writing.fetch_or(how != Shutdown::Read, Relaxed);
-        }
-        done(rustix::net::shutdown(file, how))
     }
 }

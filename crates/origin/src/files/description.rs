@@ -16,6 +16,7 @@ use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
+use super::sockets::{Endpoint, Options};
 use crate::undo::Held;
 
 /// The major number of `/dev/null`, `/dev/zero` and their like.
@@ -56,11 +57,14 @@ pub struct Former {
 
 /// What a checkpoint must know of an object, and the kernel will not say.
 pub enum Made {
-    /// With the number of the other end's inode.
+    /// One of a pair, with the number of the other end's inode.
     Socket {
         peer: u64,
         has_shut_writing: AtomicBool,
+        options: Mutex<Options>,
     },
+    /// Any other socket.
+    Endpoint(Box<Mutex<Endpoint>>),
     Counter {
         is_semaphore: bool,
     },

@@ -105,6 +105,7 @@ impl Files {
         let Some(tracker) = self.tracker() else { return Ok(()) };
         for file in open {
             self.will_read(file);
+            file.will_share_socket();
             self.ready_to_write(file)?;
         }
         tracker.will_start_child(String::from_utf8_lossy(program).into())

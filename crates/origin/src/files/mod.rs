@@ -20,6 +20,7 @@ mod read;
 mod request;
 mod resolve;
 mod saved;
+mod sockets;
 mod table;
 mod unreadable;
 mod wait;
@@ -36,6 +37,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
+pub(crate) use sockets::KeptSockets;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
@@ -45,6 +47,7 @@ use self::loans::Loans;
 use self::mapped::MappedFiles;
 use self::named_pipes::NamedPipes;
 use self::request::{Request, Stop};
+use self::sockets::Network;
 use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
@@ -56,6 +59,7 @@ pub(crate) struct Files {
     tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
     mapped: MappedFiles,
     pub named_pipes: NamedPipes,
+    pub network: Network,
     pub loans: Arc<Loans>,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
@@ -93,6 +97,7 @@ impl Files {
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
             named_pipes: NamedPipes::default(),
+            network: Network::default(),
             loans: Arc::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
@@ -126,10 +131,11 @@ impl Files {
         groundwork: Option<Groundwork>,
         cancel: Option<&Cancel>,
     ) -> Served {
-        let (settled, survey) = match groundwork {
-            Some(Groundwork::Settled(overlap)) => (Some(overlap), None),
-            Some(Groundwork::Surveyed(survey)) => (None, Some(survey)),
-            None => (None, None),
+        let (settled, survey, deadline) = match groundwork {
+            Some(Groundwork::Settled(overlap)) => (Some(overlap), None, None),
+            Some(Groundwork::Surveyed(survey)) => (None, Some(survey), None),
+            Some(Groundwork::Until(deadline)) => (None, None, Some(deadline)),
+            None => (None, None, None),
         };
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
@@ -143,6 +149,7 @@ impl Files {
             embargoes: Mutex::default(),
             settled,
             survey,
+            deadline,
         };
         let outcome = request.serve(&call);
         if !self.writes.lock().contains_key(&caller.thread) {
@@ -158,6 +165,7 @@ impl Files {
             Err(Stop::Refused(what, errno)) => FileReply::Refused { what, errno },
             Err(Stop::Overlaps(overlap)) => FileReply::Overlaps(overlap, Box::new(call)),
             Err(Stop::NeedsSurvey) => FileReply::NeedsSurvey(Box::new(call)),
+            Err(Stop::Paused(deadline)) => FileReply::Paused(deadline),
             Err(Stop::WouldWait) => return Served::WouldWait(Call::File(call)),
             Err(Stop::Interrupted) => return Served::Done(Err(Interrupted)),
         };
@@ -185,6 +193,7 @@ impl Files {
     }
 
     pub fn close_all(&self) {
+        self.keep_sockets();
         self.tables.write().clear();
         self.reads.lock().clear();
         self.writes.lock().clear();

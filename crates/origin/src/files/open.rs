@@ -72,7 +72,8 @@ impl Request<'_> {
         let ends = socketpair(AddressFamily::UNIX, kind_alone, flags, None)?;
         let peers = (fstat(&ends.1)?.st_ino, fstat(&ends.0)?.st_ino);
         let end = |real, peer| {
-            Description::made(real, Some(Made::Socket { peer, has_shut_writing: false.into() }))
+            let (has_shut_writing, options) = Default::default();
+            Description::made(real, Some(Made::Socket { peer, has_shut_writing, options }))
         };
         self.install_pair((end(ends.0, peers.0)?, end(ends.1, peers.1)?), kind & CLOSE_ON_EXEC != 0)
     }
@@ -94,7 +95,7 @@ impl Request<'_> {
         self.install(Description::made(real, Some(Made::Epoll(Default::default())))?, close_on_exec)
     }
 
-    fn install(&self, file: Arc<Description>, close_on_exec: bool) -> Outcome {
+    pub fn install(&self, file: Arc<Description>, close_on_exec: bool) -> Outcome {
         self.install_from(Fd(0), file, close_on_exec)
     }
 
@@ -163,6 +164,7 @@ impl Request<'_> {
         if self.with_table(|table| Ok(table.has_posix_locks))? {
             let _ = fcntl_lock(&slot.file, FlockOperation::NonBlockingUnlock);
         }
+        self.will_close_socket(&slot.file);
         done(slot.file.close())
     }
 }

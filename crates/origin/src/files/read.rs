@@ -10,7 +10,6 @@ use std::sync::Arc;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{SeekFrom, seek, tell};
 use rustix::io::{ReadWriteFlags, pread, preadv2};
-use rustix::net::{RecvFlags, recv};
 use tessellate_linux::calls::{CHUNK, Fd, FileReply, Position};
 
 use super::Description;
@@ -52,6 +51,11 @@ fn move_back(file: &Description, len: u64) {
 impl Request<'_> {
     pub fn read(&self, fd: Fd, at: Position, len: u64) -> Outcome {
         let file = self.file(fd)?;
+        // Unlike `recv`, a read of nothing leaves a datagram where it is.
+        if file.file_type.is_socket() && at == Position::Current && len > 0 {
+            let bytes = self.receive(&file, len, 0, 0, false)?.bytes;
+            return Ok(FileReply::Data { bytes, more: false });
+        }
         self.files.will_read(&file);
         self.refresh_made_up(&file, at)?;
         self.settle(file.kind, false, || span(&file, at, len))?;
@@ -60,7 +64,8 @@ impl Request<'_> {
             return self.read_claimed(Claim::new(file, at, long)?);
         }
         let len = len.min(CHUNK) as usize;
-        let bytes = match take_unread(&file, at, len) {
+        let bytes = match (at == Position::Current).then(|| take_unread(&file, true, len)).flatten()
+        {
             Some(bytes) => bytes,
             None => self.transfer(&file, || read_once(&file, at, len))?,
         };
@@ -95,7 +100,7 @@ impl Request<'_> {
         }
         let file = self.file(fd)?;
         match file.kind {
-            _ if !consumes(at) => {}
+            _ if at != Position::Current || !file.is_byte_stream() => {}
             Kind::Stream => drop(file.unread.lock().splice(..0, bytes.iter().copied())),
             _ => move_back(&file, bytes.len() as u64),
         }
@@ -124,28 +129,16 @@ pub fn span(file: &Description, at: Position, len: u64) -> Outcome<Range<u64>> {
 /// How much a read is known to get without waiting.
 fn available(file: &Description, at: Position) -> Outcome<u64> {
     Ok(match file.kind {
-        _ if matches!(at, Position::Socket(_)) => 0,
         Kind::Regular(_) => file.len()?.saturating_sub(span(file, at, 0)?.start),
         Kind::Device => u64::MAX,
         Kind::Directory | Kind::Stream => 0,
     })
 }
 
-fn consumes(at: Position) -> bool {
-    match at {
-        Position::Current => true,
-        Position::At(_) => false,
-        Position::Socket(flags) => flags & libc::MSG_PEEK as u32 == 0,
-    }
-}
-
-fn take_unread(file: &Description, at: Position, len: usize) -> Option<Vec<u8>> {
-    let mut unread = file.unread.lock();
-    if unread.is_empty() || matches!(at, Position::At(_)) {
-        return None;
-    }
+pub fn take_unread(file: &Description, consumes: bool, len: usize) -> Option<Vec<u8>> {
+    let mut unread = Some(file.unread.lock()).filter(|unread| !unread.is_empty())?;
     let len = len.min(unread.len());
-    Some(if consumes(at) { unread.drain(..len).collect() } else { unread[..len].to_vec() })
+    Some(if consumes { unread.drain(..len).collect() } else { unread[..len].to_vec() })
 }
 
 pub fn read_once(file: &Description, at: Position, len: usize) -> rustix::io::Result<Vec<u8>> {
@@ -156,7 +149,6 @@ pub fn read_once(file: &Description, at: Position, len: usize) -> rustix::io::Re
     match at {
         Position::Current => rustix::io::read(file, room)?,
         Position::At(offset) => pread(file, room, offset)?,
-        Position::Socket(flags) => recv(file, room, RecvFlags::from_bits_retain(flags))?.0,
     };
     Ok(bytes)
 }

@@ -2,10 +2,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_types::JobTime;
 
 use super::description::Kind;
 use super::{Description, Embargo, Files, Table};
@@ -25,6 +27,8 @@ pub enum Stop {
     /// For a loan to come back.
     WouldWait,
     Interrupted,
+    /// The same, while a socket's time-out ran, which ends at this time.
+    Paused(JobTime),
 }
 
 impl From<Errno> for Stop {
@@ -66,6 +70,7 @@ pub struct Request<'a> {
     /// On a second attempt, what the first one asked for.
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,
+    pub deadline: Option<JobTime>,
 }
 
 impl Request<'_> {
@@ -75,6 +80,7 @@ impl Request<'_> {
         self.will_serve(call)?;
         if let Open { .. }
         | Pipe { .. }
+        | NewSocket { .. }
         | SocketPair { .. }
         | EventCounter { .. }
         | MemoryFile { .. }
@@ -85,6 +91,7 @@ impl Request<'_> {
         match *call {
             Open { ref path, flags, mode } => self.open(path, flags, mode),
             Pipe { flags } => self.pipe(flags),
+            NewSocket { family, kind, protocol } => self.new_socket(family, kind as i32, protocol),
             SocketPair { kind } => self.socket_pair(kind),
             EventCounter { initial, flags } => self.event_counter(initial, flags),
             MemoryFile { ref name, flags } => self.memory_file(name, flags),
@@ -99,7 +106,7 @@ impl Request<'_> {
             Device { fd, request, ref argument } => self.device(fd, request, argument),
             LockRange { fd, command, lock } => self.lock_range(fd, command, lock),
             LockFile { fd, operation } => self.lock_file(fd, operation),
-            Shutdown { fd, how } => self.shutdown(fd, how),
+            Socket(fd, ref call) => self.on_socket(fd, call),
 
             Read { fd, at, len } => self.read(fd, at, len),
             ReadMore => self.read_more(),
@@ -162,10 +169,24 @@ impl Request<'_> {
     /// Makes a real call that might wait for ever, but only until this one is cancelled.
     ///
     /// The kernel says `EINTR` only if the call had no effect, which makes that exact.
-    pub fn blocking<T, E: Into<Stop>>(&self, mut call: impl FnMut() -> Result<T, E>) -> Outcome<T> {
-        self.cancel.interrupting(|| {
+    pub fn blocking<T, E: Into<Stop>>(&self, call: impl FnMut() -> Result<T, E>) -> Outcome<T> {
+        self.blocking_for(None, call)
+    }
+
+    /// The same, but it fails with `EAGAIN` after `limit`.
+    pub fn blocking_for<T, E: Into<Stop>>(
+        &self,
+        limit: Option<Duration>,
+        mut call: impl FnMut() -> Result<T, E>,
+    ) -> Outcome<T> {
+        let start = Instant::now();
+        let is_late = || limit.is_some_and(|limit| start.elapsed() >= limit);
+        self.cancel.interrupting(limit, || {
             loop {
                 match call().map_err(Into::into) {
+                    Err(Stop::Failed(Errno::EINTR)) if is_late() => {
+                        return Err(Errno::EAGAIN.into());
+                    }
                     Err(Stop::Failed(Errno::EINTR)) => self.cancel.check()?,
                     result => return result,
                 }

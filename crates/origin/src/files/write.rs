@@ -30,15 +30,16 @@ impl Request<'_> {
         let len = bytes.len() as u64;
         self.settle(file.kind, true, || destination(&file, at, len))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
-        let is_long = len < total
-            && matches!(file.kind, Kind::Regular(_))
-            && !matches!(at, Position::Socket(_))
-            && self.settled.is_none();
+        let is_long =
+            len < total && matches!(file.kind, Kind::Regular(_)) && self.settled.is_none();
         if !is_long {
             let write = || self.transfer(&file, || self.files.write(&file, at, bytes));
             let count = match file.file_type {
                 FileType::CharacterDevice if file.kind == Kind::Stream => {
                     terminal::make_way(&file, bytes, write)?
+                }
+                FileType::Socket if at == Position::Current => {
+                    self.send(&file, bytes, len == total, None, &[], 0)?
                 }
                 _ => write()?,
             };
@@ -83,6 +84,9 @@ impl Request<'_> {
         send: bool,
     ) -> Outcome {
         let (from, to) = (self.file(from)?, self.file(to)?);
+        if from.file_type.is_socket() {
+            return Err(Errno::EINVAL.into());
+        }
         let mapped = &self.files.mapped;
         // A copy from a stream may wait for ever, so no mapping may wait for it.
         let shared = match from.kind {
@@ -96,6 +100,9 @@ impl Request<'_> {
         self.will_change(to.kind)?;
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from);
+        if to.file_type.is_socket() {
+            return self.sending(&to, None, copy).map(FileReply::Number);
+        }
         let stream = if from.kind == Kind::Stream { &from } else { &to };
         Ok(FileReply::Number(self.transfer(stream, copy)?))
     }

@@ -205,6 +205,7 @@ impl Ledger {
         let touched = std::mem::take(&mut self.touched);
         self.unsynced.extend(parents(&touched));
         (self.child_ran, self.is_irreversible, self.is_unrepeatable) = (false, false, false);
+        self.has_traffic = false;
     }
 }
 

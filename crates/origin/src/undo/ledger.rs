@@ -38,6 +38,7 @@ pub struct Ledger {
     pub child_ran: bool,
     pub is_irreversible: bool,
     pub is_unrepeatable: bool,
+    pub has_traffic: bool,
     pub is_saving: bool,
     /// How many bytes each segment had in use at first, and those with under half of that left.
     pub segments: BTreeMap<Segment, u64>,
@@ -84,6 +85,7 @@ impl Ledger {
             child_ran: false,
             is_irreversible: false,
             is_unrepeatable: false,
+            has_traffic: false,
             is_saving: false,
             segments: BTreeMap::new(),
             sparse: BTreeSet::new(),

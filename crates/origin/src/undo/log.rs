@@ -30,6 +30,8 @@ pub enum Record {
     Irreversible(String),
     /// The job did this to a stream, which only running its whole command again can repeat.
     Unrepeatable(String),
+    /// The job did this on a socket that leads outside.
+    Traffic(String),
 }
 
 pub struct Log {

@@ -114,6 +114,17 @@ impl Tracker {
         })
     }
 
+    /// It also fails once another launcher has taken over, so that this one sends no more.
+    pub fn used_network(&self, what: impl FnOnce() -> String) -> Result<(), Errno> {
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            if !std::mem::replace(&mut ledger.has_traffic, true) {
+                ledger.log.add(Record::Traffic(what()));
+            }
+            ledger.log.flush()
+        })
+    }
+
     /// A child's writes give no warning, so none may run while files are being saved.
     pub fn await_save(&self, cancel: &Cancel) -> Result<(), Interrupted> {
         let mut ledger = self.ledger.lock();

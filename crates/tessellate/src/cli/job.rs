@@ -86,6 +86,10 @@ pub struct RunArguments {
     #[arg(long)]
     #[arg(help_heading = "Checkpoints")]
     pub rerun_children: bool,
+    /// Allow a recovery to reset the program's connections, and the program to send things again
+    #[arg(long)]
+    #[arg(help_heading = "Checkpoints")]
+    pub reset_connections: bool,
     /// Give a silent node this long before going on without it [default and least: 8s]
     #[arg(long, value_name = "TIME", value_parser = values::interval)]
     #[arg(help_heading = "Checkpoints")]
@@ -177,6 +181,9 @@ pub struct ResumeArguments {
     /// Run again the child processes that ran since the last checkpoint
     #[arg(long)]
     pub rerun_children: bool,
+    /// Reset the program's connections, and let it send again what it sent since the last checkpoint
+    #[arg(long)]
+    pub reset_connections: bool,
     /// How many bytes of piped output were received, if the last launcher could not note that
     #[arg(long, value_name = "BYTES")]
     pub output_received: Option<u64>,

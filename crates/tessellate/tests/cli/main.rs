@@ -22,6 +22,7 @@ mod placement;
 mod prefetch;
 mod recovery;
 mod resume;
+mod sockets;
 mod strangers;
 mod support;
 mod switches;

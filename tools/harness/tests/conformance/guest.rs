@@ -18,6 +18,7 @@ pub struct Guest {
     /// Files that it leaves behind, to be compared too.
     pub outputs: Vec<String>,
     pub starts_children: bool,
+    pub uses_network: bool,
     source: PathBuf,
     linkage: Linkage,
     flags: Vec<String>,
@@ -110,6 +111,7 @@ impl Header {
             memory: "4M".into(),
             outputs: Vec::new(),
             starts_children: false,
+            uses_network: false,
             source: source.into(),
             linkage: Linkage::default(),
             flags: Vec::new(),
@@ -138,6 +140,7 @@ impl Header {
             ("linkages", "all") => self.linkages = Linkage::ALL.into(),
             ("linkages", _) => self.linkages = words.map(|w| w.parse()).collect::<Result<_>>()?,
             ("cases", _) => self.cases.extend(words),
+            ("network", "yes") => self.guest.uses_network = true,
             ("children", "yes") => self.guest.starts_children = true,
             ("compare", "no") => self.compared = false,
             ("flags", _) => self.guest.flags.extend(words),

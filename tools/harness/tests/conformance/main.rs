@@ -75,13 +75,14 @@ fn agrees_when_translated(guest: &Guest) -> Result<()> {
     compare(guest, &run.finish()?, &on_linux(guest)?)
 }
 
-/// Going back past the start of a child process halts the job. Nothing else may.
+/// Going back past the start of a child process, or past traffic on a socket, halts the job. Nothing else may.
 fn survives(guest: &Guest) -> Result<()> {
     const HALTED: Status = Status::Exited(125);
     let (native, actual) = (on_linux(guest)?, recovery::under_fire(guest.run()?, None)?);
-    if guest.starts_children && actual.status == HALTED {
+    if (guest.starts_children || guest.uses_network) && actual.status == HALTED {
         let reason = actual.stderr.lines().last().unwrap_or_default();
-        ensure!(reason.contains("--rerun-children"), "halted for another reason: {actual}");
+        let option = if guest.uses_network { "--reset-connections" } else { "--rerun-children" };
+        ensure!(reason.contains(option), "halted for another reason: {actual}");
         ensure!(native.stdout.starts_with(&actual.stdout), "{actual}contradicts {native}");
         return Ok(());
     }

@@ -177,7 +177,6 @@ impl Request<'_> {
             // A name may lead to any file, and a new name may tell others that one is ready.
             Status(Subject::Named { .. }) | Change(_) => Scope::Writes,
             Open { flags, .. } if flags & CHANGING != 0 => Scope::Writes,
-            Shutdown { .. } => Scope::Writes,
             _ => return Ok(()),
         })
     }

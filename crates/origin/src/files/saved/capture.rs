@@ -15,6 +15,7 @@ use super::kernel::Info;
 use super::{Index, Object, SavedDescription, SavedDescriptors};
 use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
+use crate::files::sockets::SavedEndpoint;
 use crate::files::{Description, Files, examine, magic_link};
 use crate::given::Role;
 use crate::undo::{Attributes, Location, OpenFiles, Translation};
@@ -81,6 +82,7 @@ impl Files {
             umask: table.umask,
             limit: table.limit,
             has_posix_locks: table.has_posix_locks,
+            has_used_network: self.network.was_used.load(Relaxed),
             mapped,
             next_mapped,
             loaded: self.image.lock().clone(),
@@ -134,10 +136,14 @@ impl Capture<'_> {
             return Ok(Object::Stream(number));
         }
         match file.made {
-            Some(Made::Socket { peer, ref has_shut_writing }) => {
-                let saved = SavedSocket::of(file, peer, has_shut_writing.load(Relaxed))?;
+            Some(Made::Socket { peer, ref has_shut_writing, ref options }) => {
+                let (has_shut_writing, options) = (has_shut_writing.load(Relaxed), options.lock());
+                let saved = SavedSocket::of(file, peer, has_shut_writing, options.clone())?;
                 self.sockets.insert(file.inode.number, saved);
                 return Ok(Object::Socket(file.inode.number));
+            }
+            Some(Made::Endpoint(_)) => {
+                return Ok(Object::Endpoint(SavedEndpoint::of(file)?.into()));
             }
             Some(Made::Counter { is_semaphore }) => {
                 return Info::of(file)?.counter(is_semaphore).context("an eventfd is unreadable");

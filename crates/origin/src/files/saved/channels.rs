@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::files::reopen;
+use crate::files::sockets::Options;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedPipe {
@@ -65,10 +66,16 @@ pub struct SavedSocket {
     pub has_shut_writing: bool,
     /// The other end was closed with bytes unread, and nobody has been told yet.
     is_reset: bool,
+    pub options: Options,
 }
 
 impl SavedSocket {
-    pub fn of(end: impl AsFd, peer: u64, has_shut_writing: bool) -> Result<SavedSocket> {
+    pub fn of(
+        end: impl AsFd,
+        peer: u64,
+        has_shut_writing: bool,
+        options: Options,
+    ) -> Result<SavedSocket> {
         let kind = sockopt::socket_type(&end)?;
         let mut watched = [PollFd::new(&end, PollFlags::IN | PollFlags::RDHUP)];
         poll(&mut watched, Some(&Default::default()))?;
@@ -82,7 +89,7 @@ impl SavedSocket {
         }
         let (kind, is_reset) = (kind.as_raw(), events.contains(PollFlags::ERR));
         let bytes = bytes.into();
-        Ok(SavedSocket { peer, kind, bytes, has_shut_reading, has_shut_writing, is_reset })
+        Ok(SavedSocket { peer, kind, bytes, has_shut_reading, has_shut_writing, is_reset, options })
     }
 
     /// This end, and the other. That must be closed if the job no longer had it.
@@ -90,6 +97,8 @@ impl SavedSocket {
         let kind = SocketType::from_raw(self.kind);
         let (own, other) = net::socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None)?;
         let lost: &[u8] = if self.is_reset { b"?" } else { b"" };
+        self.options.apply(&own)?;
+        peer.map(|peer| peer.options.apply(&other)).transpose()?;
         send_all(&other, &self.bytes)?;
         send_all(&own, peer.map_or(lost, |peer| &peer.bytes))?;
         self.shut(&own)?;

@@ -15,6 +15,7 @@ use tessellate_types::FileId;
 
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
+use super::sockets::SavedEndpoint;
 use crate::undo::{Attributes, Key, Location};
 
 /// A place in [`SavedDescriptors::descriptions`].
@@ -32,6 +33,7 @@ pub struct SavedDescriptors {
     umask: u32,
     limit: u64,
     has_posix_locks: bool,
+    pub has_used_network: bool,
     /// The reader, the writer, and whether it was ever mapped shared.
     mapped: BTreeMap<FileId, (Index, Option<Index>, bool)>,
     next_mapped: u32,
@@ -63,6 +65,7 @@ enum Object {
     Stream(i32),
     Pipe(u64),
     Socket(u64),
+    Endpoint(Box<SavedEndpoint>),
     Counter { count: u64, is_semaphore: bool },
     Epoll(Vec<(Index, EpollEvent)>),
     MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
@@ -84,6 +87,13 @@ impl SavedDescriptors {
     pub fn rehearse(&self) -> Result<()> {
         self.pipes.values().try_for_each(|pipe| pipe.make().map(drop))?;
         self.sockets.values().try_for_each(|it| it.make(self.sockets.get(&it.peer)).map(drop))
+    }
+
+    pub fn endpoints(&self) -> impl Iterator<Item = &SavedEndpoint> + Clone {
+        self.descriptions.iter().filter_map(|it| match &it.object {
+            Object::Endpoint(saved) => Some(&**saved),
+            _ => None,
+        })
     }
 
     pub fn uses_stream(&self, number: i32) -> bool {

@@ -105,6 +105,7 @@ impl SavedDescriptors {
         });
         files.mapped.restore(mapped.collect(), self.next_mapped);
         *files.image.get_mut() = self.loaded.clone();
+        *files.network.was_used.get_mut() = self.has_used_network;
         *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());
         Ok(files)
     }
@@ -133,8 +134,13 @@ impl Builder<'_> {
             Object::Pipe(id) => (self.pipe_end(id, at_once)?, None),
             Object::Socket(id) => {
                 let (real, peer) = self.socket(id)?;
-                let has_shut_writing = self.saved.sockets[&id].has_shut_writing.into();
-                (real, Some(Made::Socket { peer, has_shut_writing }))
+                let saved = &self.saved.sockets[&id];
+                let (has_shut_writing, options) =
+                    (saved.has_shut_writing.into(), saved.options.clone().into());
+                (real, Some(Made::Socket { peer, has_shut_writing, options }))
+            }
+            Object::Endpoint(ref saved) => {
+                return self.host.sockets.restore(saved, &self.restored.tracker.fence);
             }
             Object::Counter { count, is_semaphore } => {
                 let mut flags = EventfdFlags::CLOEXEC;
@@ -212,6 +218,10 @@ impl SavedDescription {
         match self.object {
             Object::Passed(_) => return Ok(()),
             Object::Named(_) | Object::Stream(_) => restored.reopened(file, &self.attributes),
+            Object::Endpoint(ref saved) => {
+                file.connect_again(saved);
+                restored.remade(file, &self.attributes)?;
+            }
             Object::Pipe(_) | Object::Socket(_) => restored.remade(file, &self.attributes)?,
             Object::Epoll(ref watched) => {
                 watched.iter().try_for_each(|&(it, event)| file.restore_watch(&all[it], event))?;

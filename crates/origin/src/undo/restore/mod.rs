@@ -65,10 +65,11 @@ impl<'a> Plan<'a> {
     }
 
     /// Returns the files to how the job first found them. From then on they are not the job's, and
-    /// the log holds only what it did to streams.
+    /// the log holds only what it did to streams and sockets.
     pub fn undo_everything(host: &Host, fence: &Arc<Fence>, events: Arc<dyn Events>) -> Result<()> {
         let records = log::seal_since(fence, Mark::default())?.into_iter();
-        let (streams, files) = records.partition(|it| matches!(it, Record::Unrepeatable(_)));
+        let (streams, files) =
+            records.partition(|it| matches!(it, Record::Unrepeatable(_) | Record::Traffic(_)));
         let restored = Plan::of_records(host, fence, None, files)?.carry_out(None, events)?;
         let tracker = restored.tracker.clone();
         restored.finish()?;
@@ -106,6 +107,11 @@ impl<'a> Plan<'a> {
                     "since its last checkpoint the job has run {program}, whose effects cannot be \
                      undone; if it is safe to run again, say so with --rerun-children"
                 ),
+                Record::Traffic(_) if host.settings.reset_connections => {}
+                Record::Traffic(what) => bail!(
+                    "since its last checkpoint the job {what}, which cannot be undone; if the \
+                     program can connect and send again, say so with --reset-connections"
+                ),
                 Record::Irreversible(what) | Record::Unrepeatable(what) => {
                     bail!("since its last checkpoint the job {what}, which cannot be undone")
                 }
@@ -124,6 +130,16 @@ impl<'a> Plan<'a> {
         }
         let has_log = floor.is_some() || image.is_none();
         Ok(Plan { host, fence, image, names, files, child_ran, has_log })
+    }
+
+    /// Without the log, a job that had used the network may have done so again since the cut.
+    pub fn check_traffic(&self, had_used_network: bool) -> Result<()> {
+        ensure!(
+            self.has_log || !had_used_network || self.host.settings.reset_connections,
+            "the undo log is gone, so the job may have sent something since its last checkpoint; \
+             if the program can connect and send again, say so with --reset-connections"
+        );
+        Ok(())
     }
 
     pub fn carry_out(

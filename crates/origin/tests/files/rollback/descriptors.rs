@@ -2,6 +2,8 @@
 
 use tessellate_linux::calls::{EpollEvent, RangeLock, SigSet, TimerId, TimerReading, TimerSetting};
 
+use tessellate_linux::calls::SocketCall;
+
 use super::*;
 
 fn new_fd(job: &Job, call: FileCall) -> Fd {
@@ -23,7 +25,7 @@ fn pipes_sockets_counters_and_epoll_sets_return() {
     job.put(writer, b"piped");
     job.number(FileCall::Close(writer)).unwrap();
     job.put(near, b"sent");
-    job.number(FileCall::Shutdown { fd: near, how: libc::SHUT_WR }).unwrap();
+    job.number(FileCall::Socket(near, SocketCall::Shutdown { how: libc::SHUT_WR })).unwrap();
 
     for round in 0..3 {
         if round < 2 {
@@ -177,7 +179,7 @@ fn a_reset_and_a_shut_datagram_socket_return() {
         (socket_pair(&job, libc::SOCK_STREAM), socket_pair(&job, libc::SOCK_DGRAM));
     job.put(reset, b"never read");
     job.number(FileCall::Close(closed)).unwrap();
-    job.number(FileCall::Shutdown { fd: shut, how: libc::SHUT_WR }).unwrap();
+    job.number(FileCall::Socket(shut, SocketCall::Shutdown { how: libc::SHUT_WR })).unwrap();
     for _ in 0..2 {
         job.checkpoint();
         job.recover().unwrap();

@@ -7,6 +7,7 @@ mod inputs;
 mod model;
 mod output;
 mod rights;
+mod sockets;
 mod tree;
 
 use std::collections::BTreeMap;
