@@ -102,12 +102,6 @@ pub trait Machine {
     fn heap(&mut self) -> Span;
     fn set_heap(&mut self, heap: Span);
 
-    /// A word outside the window, at the same address on every node. Code that jumps through it, with
-    /// the address of a `syscall` instruction in `rcx`, makes that call. `r11` and the flags are lost.
-    fn call_entrance(&self) -> Option<Addr> {
-        None
-    }
-
     // Futexes. Words are aligned. Private and shared futexes are the same thing.
 
     /// `EAGAIN` if the word is not `expected`. Can be interrupted.

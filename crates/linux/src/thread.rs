@@ -110,7 +110,6 @@ impl Thread {
 
     /// A poke, not yet taken, arrived while the thread was running its own code.
     pub fn on_poke(&mut self, machine: &mut dyn Machine) -> Flow {
-        crate::loader::leave_detour(machine, &mut self.registers);
         self.enter(machine, |_| Ok(()))
     }
 

@@ -45,16 +45,6 @@ pub fn accept(accepts: bool) {
     signals::set_blocked(INTERRUPTS, !accepts);
 }
 
-/// For work that may sleep or start threads: a guest's direct call leaves interrupts accepted.
-pub fn masked<T>(work: impl FnOnce() -> T) -> T {
-    let accepted = signals::set_blocked(INTERRUPTS, true);
-    let result = work();
-    if accepted != 0 {
-        signals::set_blocked(accepted, false);
-    }
-    result
-}
-
 /// Sleeps until the calling thread, which accepts interrupts, gets one. May return early.
 pub fn wait(limit: Duration) {
     let (wait, limit) = (libc::FUTEX_WAIT | libc::FUTEX_PRIVATE_FLAG, timespec(limit));

@@ -42,10 +42,10 @@ pub fn replace_mask(mask: u64) -> u64 {
     change_mask(libc::SIG_SETMASK, mask)
 }
 
-/// For the calling thread. Returns those of `signals` that were not blocked.
-pub fn set_blocked(signals: u64, blocked: bool) -> u64 {
+/// For the calling thread.
+pub fn set_blocked(signals: u64, blocked: bool) {
     let how = if blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
-    signals & !change_mask(how, signals)
+    change_mask(how, signals);
 }
 
 fn change_mask(how: c_int, mask: u64) -> u64 {

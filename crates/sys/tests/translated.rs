@@ -266,7 +266,7 @@ fn reading_the_clock_on_a_split_stack_needs_no_whole_page() {
     vdso::open_gate(Default::default(), Duration::ZERO).unwrap();
     let start =
         guest!("lea rax, [rip + 2f]", "movq xmm0, rax", "xor eax, eax", "jmp rdi", "2:", "syscall");
-    let gate = vdso::CALL_ENTRANCE.page_floor().0;
+    let gate = vdso::GATE;
     let mut registers = Registers { rdi: gate, rsp: split_page().end.0, ..start };
     assert_eq!(run(&mut Vcpu::new(&cpu::detect()), &mut registers), Trap::Syscall);
     assert_ne!(registers.rax, 0);

@@ -163,7 +163,7 @@ impl<M: CodeMemory> Cache<M> {
     fn add_run(&mut self, run: u64, code: &impl GuestCode) -> Result<(), Untranslated> {
         let mut a = self.assembler();
         if !WINDOW.contains(Addr(run)) {
-            // The runtime's own code, for the clock and for direct calls.
+            // The runtime's own code, for the clock.
             go_native(&mut a, run);
             return self.append(a, &[(run, Entry { offset: self.len, run })]);
         }

@@ -11,9 +11,6 @@ pub struct Shortcuts {
     /// Keep all memory in 4 KiB frames
     #[arg(long = "no-huge-pages", action = SetFalse, hide = true)]
     pub huge_pages: bool,
-    /// Leave glibc's code as it is, so that each of its system calls is a signal
-    #[arg(long = "no-direct-calls", action = SetFalse, hide = true)]
-    pub direct_calls: bool,
     /// Evict the extents that have gone longest without a fault, whatever they are worth
     #[arg(long = "no-ranked-eviction", action = SetFalse, hide = true)]
     pub ranked_eviction: bool,

@@ -36,8 +36,6 @@ pub struct Elf {
     pub interpreter: Option<Range<u64>>,
     pub executable_stack: bool,
     pub dynamic: Option<Span>,
-    /// The sorted table of functions that unwinders search.
-    pub unwind_table: Option<Addr>,
 }
 
 #[derive(Debug)]
@@ -99,16 +97,9 @@ impl Elf {
             dynamic: of_kind(abi::PT_DYNAMIC)
                 .next()
                 .map(|it| Span::at(Addr(it.p_vaddr), it.p_memsz)),
-            unwind_table: of_kind(abi::PT_GNU_EH_FRAME).next().map(|entry| Addr(entry.p_vaddr)),
             executable_stack: of_kind(abi::PT_GNU_STACK)
                 .any(|entry| entry.p_flags & abi::PF_X != 0),
         })
-    }
-
-    /// Where the byte at this address is in the file.
-    pub fn in_file(&self, addr: Addr) -> Option<u64> {
-        let segment = self.segments.iter().find(|segment| segment.memory.contains(addr))?;
-        Some(segment.file.start + (addr - segment.memory.start))
     }
 }
 

@@ -13,7 +13,7 @@ mod stack;
 
 pub use check::{HEAD_LEN, Unloadable, check};
 pub use relink::Relink;
-pub(crate) use relink::{add_allocator, leave_detour, shorten_calls};
+pub(crate) use relink::add_allocator;
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
 use crate::calls::{self, Caller, Description, Limit, ProcessCall};

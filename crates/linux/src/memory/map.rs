@@ -39,9 +39,6 @@ pub fn mmap(
     shared_files::warn_of_children(cx, mapping)?;
     // The kernel ignores this flag, and only the dynamic linker still gives it.
     let is_library = has(libc::MAP_DENYWRITE) && mapping.sharing == Sharing::Private;
-    if is_library && has(MAP_FIXED) && mapping.prot.covers(Prot::EXEC) {
-        loader::shorten_calls(cx.machine, Span::at(Addr(start), len), offset)?;
-    }
     if let Backing::File { file, offset: 1.. } = mapping.backing
         && is_library
         && mapping.prot.covers(Prot::WRITE)

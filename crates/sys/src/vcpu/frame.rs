@@ -13,7 +13,6 @@ use linux_raw_sys::prctl::{
 };
 use tessellate_types::Registers;
 
-use super::direct::{self, OwnFrame};
 use super::switch::{self, Switch};
 use crate::split::runners::{self, Runner};
 use crate::{arch, checked, signals};
@@ -23,15 +22,6 @@ thread_local!(static IN_USE: Cell<bool> = const { Cell::new(false) });
 /// The code and stack selectors of a 64-bit program, as a frame packs them.
 const LONG_MODE_SELECTORS: i64 = 0x33 | 0x2b << 48;
 
-/// How a guest came back.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Arrival {
-    Signal,
-    DirectCall,
-    /// It never left.
-    OwedKick,
-}
-
 /// The pointer keeps it on its thread, whose settings it puts back when dropped.
 pub struct Frame {
     switch: NonNull<Switch>,
@@ -39,12 +29,8 @@ pub struct Frame {
     gs_base: u64,
     /// What GS really holds while the guest's is zero.
     unused_gs: u64,
-    /// The guest came by a direct call, and kicks have not been blocked since.
-    is_open_to_kicks: bool,
     /// For the guest's next run.
     pub guest_mask: u64,
-    /// What the guest last ran with, and a direct call has left in force.
-    last_mask: u64,
     old_mask: u64,
     old_stack: stack_t,
 }
@@ -59,9 +45,7 @@ impl Frame {
             switch: allocate(has_fsgsbase),
             gs_base: 0,
             unused_gs: 0,
-            is_open_to_kicks: false,
             guest_mask: signals::guest_mask(),
-            last_mask: signals::guest_mask(),
             old_mask,
             old_stack,
         };
@@ -89,52 +73,18 @@ impl Frame {
         Ok(())
     }
 
-    pub fn allow_direct_calls(&mut self) {
-        let switch = self.switch.as_ptr();
-        if self.has_fsgsbase() && self.unused_gs == 0 {
-            // SAFETY: until now the frame has always been the kernel's.
-            unsafe {
-                let frame = OwnFrame::copy_of((*switch).context, self.xsave_pointer());
-                (*switch).own_frame = Box::into_raw(frame);
-            }
-            self.unused_gs = switch as u64;
-            self.set_gs_base(self.gs_base);
-        }
-    }
-
     /// Points GS at the switch, if it can, which is where translated code looks for its slots.
     pub fn prepare_for_translation(&mut self) -> bool {
-        self.allow_direct_calls();
+        if self.has_fsgsbase() && self.unused_gs == 0 {
+            self.unused_gs = self.switch.as_ptr() as u64;
+            self.set_gs_base(self.gs_base);
+        }
         self.unused_gs != 0
     }
 
     pub fn runner(&self) -> &Runner {
         // SAFETY: the switch is ours until we are dropped, and this part of it is all atomics.
         unsafe { &(*self.switch.as_ptr()).runner }
-    }
-
-    /// Whether a kick came during a direct call. Kicks must be blocked.
-    fn take_owed_kick(&mut self) -> bool {
-        let plain = direct::plain_way_out();
-        // SAFETY: the switch is ours, and no handler can be changing it.
-        unsafe { (&raw mut (*self.switch.as_ptr()).way_out).replace(plain) != plain }
-    }
-
-    /// Has the guest entered through the kernel next, which sets its signal mask. Returns whether a
-    /// kick is owed.
-    pub fn end_direct_call(&mut self) -> bool {
-        std::mem::take(&mut self.is_open_to_kicks) && {
-            signals::replace_mask(signals::runtime_mask());
-            self.take_owed_kick()
-        }
-    }
-
-    /// Without the kernel, only what an ordinary call leaves behind can be put back.
-    fn can_go_back(&self, registers: &Registers) -> bool {
-        let flags = self.context().gregs[libc::REG_EFL as usize] as u64;
-        self.is_open_to_kicks
-            && self.guest_mask == self.last_mask
-            && (registers.rip, registers.rflags, registers.gs_base) == (registers.rcx, flags, 0)
     }
 
     fn trap_syscalls(&self) -> io::Result<()> {
@@ -156,13 +106,9 @@ impl Frame {
         is_valid(registers.fs_base) && is_valid(registers.gs_base)
     }
 
-    /// Runs the guest until the next signal or direct call.
-    pub fn run(&mut self, registers: &mut Registers) -> Arrival {
+    /// Runs the guest until the next signal.
+    pub fn run(&mut self, registers: &mut Registers) {
         assert!(self.accepts(registers));
-        let goes_back = self.can_go_back(registers);
-        if !goes_back && self.end_direct_call() {
-            return Arrival::OwedKick;
-        }
         if registers.gs_base != self.gs_base {
             self.set_gs_base(registers.gs_base);
         }
@@ -170,22 +116,16 @@ impl Frame {
         saved.iter_mut().zip(in_frame_order(registers)).for_each(|(slot, r)| *slot = *r as i64);
         saved[libc::REG_CSGSFS as usize] = LONG_MODE_SELECTORS;
 
-        self.last_mask = self.guest_mask;
         let switch = self.switch.as_ptr();
         // SAFETY: the frame is the kernel's own, changed only in ways that it accepts, and FS is
-        // valid. Whatever the guest does ends in a signal or a direct call, and either restores the
-        // host's state. The kernel's signal mask is the first word of libc's.
-        self.is_open_to_kicks = unsafe {
+        // valid. Whatever the guest does ends in a signal, which restores the host's state. The
+        // kernel's signal mask is the first word of libc's.
+        unsafe {
             (&raw mut (*(*switch).context).uc_sigmask).cast::<u64>().write(self.guest_mask);
             (*switch).guest_fs = registers.fs_base;
-            if goes_back {
-                direct::go_back(switch)
-            } else {
-                switch::enter(switch)
-            }
+            switch::enter(switch);
             registers.fs_base = (*switch).guest_fs;
-            (*switch).info.is_null()
-        };
+        }
 
         let saved = &self.context().gregs;
         saved.iter().zip(in_frame_order(registers)).for_each(|(slot, r)| *r = *slot as u64);
@@ -197,12 +137,6 @@ impl Frame {
             }
             registers.gs_base = self.gs_base;
         }
-        if self.is_open_to_kicks {
-            return Arrival::DirectCall;
-        }
-        // If one was owed, the guest got no further than the threshold, which counts as a kick.
-        self.take_owed_kick();
-        Arrival::Signal
     }
 
     /// The runtime's own code makes no use of GS, so the guest's stays loaded.
@@ -228,7 +162,6 @@ impl Frame {
         self.context().gregs[libc::REG_CSGSFS as usize] as u16 == LONG_MODE_SELECTORS as u16
     }
 
-    /// Only just after [`Arrival::Signal`].
     pub fn info(&self) -> &siginfo_t {
         // SAFETY: it is in the frame, which changes only in methods that borrow us mutably.
         unsafe { &*(*self.switch.as_ptr()).info }
@@ -276,11 +209,8 @@ impl Drop for Frame {
         self.set_gs_base(0);
         replace_stack(Some(&self.old_stack)).expect("the old signal stack was valid");
         signals::replace_mask(self.old_mask);
-        // SAFETY: both came from boxes, and the kernel no longer refers to them.
-        unsafe {
-            let switch = Box::from_raw(self.switch.as_ptr());
-            drop(NonNull::new(switch.own_frame).map(|frame| Box::from_raw(frame.as_ptr())));
-        }
+        // SAFETY: it came from a box, and the kernel no longer refers to it.
+        drop(unsafe { Box::from_raw(self.switch.as_ptr()) });
         IN_USE.set(false);
     }
 }
@@ -292,7 +222,6 @@ fn allocate(has_fsgsbase: bool) -> NonNull<Switch> {
     unsafe {
         switch.cast::<u8>().write_bytes(0, std::mem::offset_of!(Switch, stack));
         (*switch).has_fsgsbase = has_fsgsbase;
-        (*switch).way_out = direct::plain_way_out();
         checked(libc::syscall(libc::SYS_arch_prctl, arch::GET_FS, &raw mut (*switch).host_fs))
             .expect("a thread can ask for its own FS");
         NonNull::new_unchecked(switch)

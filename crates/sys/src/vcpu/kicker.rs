@@ -31,7 +31,7 @@ impl Kicker {
 
     /// Makes the guest return [`Trap::Kicked`](crate::Trap): promptly if it is running, and
     /// otherwise before its next instruction. Kicks that are not yet seen count as one.
-    /// The runtime's own system calls are interrupted only after a direct call.
+    /// The runtime's own system calls are never interrupted.
     pub fn kick(&self) {
         if let Target::Thread { process, thread, .. } = *self.0.lock() {
             // SAFETY: the call takes only numbers, and the signal has a handler.

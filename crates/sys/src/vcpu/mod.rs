@@ -2,7 +2,6 @@
 
 mod deadline;
 mod decode;
-pub(crate) mod direct;
 mod emulate;
 mod frame;
 #[cfg(test)]
@@ -21,7 +20,7 @@ use crate::cpu::host;
 use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
-use frame::{Arrival, Frame};
+use frame::Frame;
 pub use kicker::Kicker;
 use pace::Pace;
 pub use xsave::InvalidVectorState;
@@ -45,7 +44,7 @@ pub enum Trap {
     /// This includes `SIGSYS` for a 32-bit system call and `SIGILL` for leaving 64-bit mode.
     Exception(Exception),
     Kicked,
-    /// See [`interrupt`](crate::interrupt). One that comes during a direct call counts as a kick.
+    /// See [`interrupt`](crate::interrupt).
     Interrupted,
     /// Only from [`Vcpu::step`].
     Stepped,
@@ -89,15 +88,6 @@ impl Vcpu {
         }
     }
 
-    /// Lets the guest make a system call without a signal, by a jump through
-    /// [`vdso::CALL_ENTRANCE`] with the address of its `syscall` instruction in `rcx`.
-    ///
-    /// Kicks may then interrupt the runtime's own system calls, and a guest that has left GS at zero
-    /// finds otherwise with `rdgsbase`.
-    pub fn allow_direct_calls(&mut self) {
-        self.frame.allow_direct_calls();
-    }
-
     /// Whether the guest runs on when a socket raises an [`interrupt`](crate::interrupt), which is
     /// then left for another thread, or for later. It takes no system call to change.
     pub fn ignore_arrivals(&mut self, ignores: bool) {
@@ -113,8 +103,6 @@ impl Vcpu {
     pub fn start_afresh(&mut self) {
         std::mem::replace(&mut self.kicker, Kicker::for_this_thread()).retire();
         self.pace = Pace::default();
-        // Or it would run with whatever the last guest's thread had blocked.
-        self.frame.end_direct_call();
     }
 
     /// Runs the guest from `registers` until it traps, and leaves them as they then were.
@@ -175,16 +163,12 @@ impl Vcpu {
             let trap_number = GENERAL_PROTECTION_VECTOR;
             return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
         }
-        let arrival = self.frame.run(registers);
-        self.interpret(arrival, registers)
+        self.frame.run(registers);
+        self.interpret(registers)
     }
 
-    fn interpret(&mut self, arrival: Arrival, registers: &mut Registers) -> Option<Trap> {
-        let trap = match arrival {
-            Arrival::Signal => self.classify(registers),
-            Arrival::DirectCall => return Some(Trap::Syscall),
-            Arrival::OwedKick => return Some(Trap::Kicked),
-        };
+    fn interpret(&mut self, registers: &mut Registers) -> Option<Trap> {
+        let trap = self.classify(registers);
         self.was_in_gate = vdso::leave_gate(registers, self.frame.xsave_area());
         match trap {
             // The host's vDSO cannot read this machine's clock.
@@ -209,12 +193,6 @@ impl Vcpu {
         }
         if !self.frame.was_in_long_mode() {
             return Trap::Exception(refusal(libc::SIGILL));
-        }
-        if direct::is_on_threshold(registers.rip) {
-            (registers.rip, registers.rflags) = (registers.rcx, registers.rflags & !RESUME_FLAG);
-            if signal != libc::SIGTRAP {
-                return Trap::Kicked;
-            }
         }
         match signal {
             signals::KICK => Trap::Kicked,

@@ -6,8 +6,7 @@
 //!
 //! Delivering a signal disarms the alternate stack (`SS_AUTODISARM`), and only entering the guest
 //! arms it again. So the runtime's own signals cannot overwrite the frame, and a signal came from a
-//! guest only if the stack was armed. (After a [direct call](super::direct) it stays armed, and the
-//! selector decides.) The handler needs no TLS to tell, nor to find its state.
+//! guest only if the stack was armed. The handler needs no TLS to tell, nor to find its state.
 
 use std::arch::global_asm;
 use std::mem::{MaybeUninit, offset_of};
@@ -16,7 +15,6 @@ use libc::{c_int, siginfo_t, stack_t, ucontext_t};
 use linux_raw_sys::general::SS_AUTODISARM;
 use linux_raw_sys::prctl::{SYSCALL_DISPATCH_FILTER_ALLOW, SYSCALL_DISPATCH_FILTER_BLOCK};
 
-use super::direct::OwnFrame;
 use crate::split::runners::Runner;
 use crate::{arch, interrupt, signals};
 
@@ -28,12 +26,9 @@ pub struct Switch {
     pub host_rsp: u64,
     pub host_fs: u64,
     pub guest_fs: u64,
-    /// Parts of the latest frame. It lies in `stack`, unless `info` is null: then it is `own_frame`.
+    /// Parts of the latest frame, which lies in `stack`.
     pub context: *mut ucontext_t,
     pub info: *const siginfo_t,
-    pub own_frame: *mut OwnFrame,
-    /// The last jump of a direct call's return goes through this.
-    pub way_out: u64,
     /// The kernel reads this at each system call, to decide whether to trap it.
     pub selector: u8,
     /// Without the `FSGSBASE` instructions, changing FS takes a system call.
@@ -96,8 +91,6 @@ global_asm!(
     "    test dword ptr [rdx + {stack_flags}], {armed}",
     "    jz {on_host_signal}",
     "    mov rbx, [rdx + {stack_base}]",
-    "    cmp byte ptr [rbx + {selector}], {allow}",
-    "    je 5f",
     "    mov byte ptr [rbx + {selector}], {allow}",
     "    mov [rbx + {info}], rsi",
     "    mov [rbx + {context}], rdx",
@@ -115,22 +108,10 @@ global_asm!(
     "    pop \\register",
     "    .endr",
     "    ret",
-    // The runtime was serving a direct call.
-    "5:  cmp edi, {interrupt}",
-    "    je 7f",
-    "    cmp edi, {arrival}",
-    "    je 7f",
-    "    cmp edi, {kick}",
-    "    jne {on_host_signal}",
-    "7:  lea rax, [rip + tessellate_owed_kick]",
-    "    mov [rbx + {way_out}], rax",
-    "    ret",
 
-    kick = const signals::KICK,
     interrupt = const signals::INTERRUPT,
     arrival = const signals::ARRIVAL,
     raised = sym interrupt::RAISED,
-    way_out = const offset_of!(Switch, way_out),
     host_rsp = const offset_of!(Switch, host_rsp),
     host_fs = const offset_of!(Switch, host_fs),
     guest_fs = const offset_of!(Switch, guest_fs),

@@ -6,7 +6,6 @@ use std::time::Instant;
 use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
 use tessellate_types::{Addr, Exception, Registers, WINDOW};
 
-use super::frame::Arrival;
 use super::{
     GENERAL_PROTECTION_VECTOR, RESUME_FLAG, TRAP_FLAG, Trap, Vcpu, emulate, is_single_step,
 };
@@ -199,17 +198,17 @@ impl Vcpu {
         let mut host =
             Registers { rip: address, rflags: registers.rflags | stepping, ..*registers };
         loop {
-            let arrival = self.frame.run(&mut host);
+            self.frame.run(&mut host);
             *registers = Registers { rflags: host.rflags & !stepping, ..host };
             let point = code.point(host.rip);
             if let Some(point) = point {
                 point.recover(registers, &self.frame.runner().slots);
             }
-            if let Some(point) = point.filter(|point| point.is_exit && self.is_illegal(arrival)) {
+            if let Some(point) = point.filter(|point| point.is_exit && self.is_illegal()) {
                 registers.rflags &= !RESUME_FLAG;
                 return Stay::Exit(entrance_after(point, registers.rip));
             }
-            let mut trap = match self.interpret(arrival, registers) {
+            let mut trap = match self.interpret(registers) {
                 Some(trap) => trap,
                 None => return Stay::Exit(Entrance::Plain(registers.rip)),
             };
@@ -228,8 +227,8 @@ impl Vcpu {
         }
     }
 
-    fn is_illegal(&self, arrival: Arrival) -> bool {
-        arrival == Arrival::Signal && self.frame.info().si_signo == libc::SIGILL
+    fn is_illegal(&self) -> bool {
+        self.frame.info().si_signo == libc::SIGILL
     }
 }
 

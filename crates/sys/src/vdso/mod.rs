@@ -18,22 +18,16 @@ use std::time::Duration;
 use std::{io, ptr, slice};
 
 pub use image::image;
-use tessellate_types::{Addr, PAGE_SIZE, Registers, WINDOW};
+use tessellate_types::{PAGE_SIZE, Registers, WINDOW};
 
 use crate::checked;
-use crate::cpu::host;
-use crate::vcpu::direct;
 
 /// Far enough from the window that no access runs into it.
-const GATE: u64 = WINDOW.end.0 + (1 << 40);
+pub const GATE: u64 = WINDOW.end.0 + (1 << 40);
 /// The gate's page ends with these words.
-const ENTRANCE: u64 = PAGE_SIZE - 32;
 const HOST_CLOCK: u64 = PAGE_SIZE - 24;
 const OFFSET_POINTER: u64 = PAGE_SIZE - 16;
 const REALTIME_AT_ZERO: u64 = PAGE_SIZE - 8;
-
-/// Holds the address for [direct calls](crate::Vcpu::allow_direct_calls), once the gate is open.
-pub const CALL_ENTRANCE: Addr = Addr(GATE + ENTRANCE);
 
 static OPENED: OnceLock<Gate> = OnceLock::new();
 
@@ -81,8 +75,7 @@ pub fn open_gate(offset_ns: Arc<AtomicI64>, realtime_at_zero: Duration) -> io::R
     // SAFETY: the assembly above put that many bytes there, read-only.
     let mut page = unsafe { slice::from_raw_parts(start, len + SYSCALL_LEN) }.to_vec();
     let (host_clock, host_vdso) = host_vdso().unwrap_or((GATE + len as u64, 0..0));
-    page.resize(ENTRANCE as usize, 0);
-    page.extend(direct::entrance(host::has_fsgsbase()).to_le_bytes());
+    page.resize(HOST_CLOCK as usize, 0);
     let words = [host_clock, offset_ns.as_ptr() as u64, realtime_at_zero.as_nanos() as u64];
     page.extend(words.into_iter().flat_map(u64::to_le_bytes));
 

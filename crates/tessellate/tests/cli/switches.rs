@@ -15,12 +15,6 @@ fn run(switches: &[&str]) -> Outcome {
 }
 
 #[test]
-fn glibc_is_rewritten_unless_direct_calls_are_off() {
-    assert_eq!(run(&[]).stdout, "rewritten\n");
-    assert_eq!(run(&["--no-direct-calls"]).stdout, "intact\n");
-}
-
-#[test]
 fn a_large_mapping_gets_huge_pages_unless_they_are_off() {
     let has_huge_pages = |switches| {
         let stats = fs::read(run(switches).directory().join("stats")).unwrap();

@@ -157,40 +157,36 @@ impl Admission {
             return;
         }
         let deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
-        interrupt::masked(|| {
-            if self.cores.is_coalescing() {
-                self.lend(|| self.cores.before_sleep());
+        if self.cores.is_coalescing() {
+            self.lend(|| self.cores.before_sleep());
+        }
+        if !self.release(Some(why)) {
+            return;
+        }
+        if why == Wake::Reply {
+            let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
+            self.lend(|| self.cores.idle.spin(self.cores, limit, |_| self.task.has_core()));
+        }
+        self.leave_interrupts();
+        while let Some(deadline) = deadline.filter(|_| self.task.is_asleep()) {
+            match deadline.checked_duration_since(Instant::now()) {
+                Some(left) => thread::park_timeout(left),
+                None => self.wake_self(),
             }
-            if !self.release(Some(why)) {
-                return;
-            }
-            if why == Wake::Reply {
-                let limit = limit.map_or(SPIN, |limit| limit.min(SPIN));
-                self.lend(|| self.cores.idle.spin(self.cores, limit, |_| self.task.has_core()));
-            }
-            self.leave_interrupts();
-            while let Some(deadline) = deadline.filter(|_| self.task.is_asleep()) {
-                match deadline.checked_duration_since(Instant::now()) {
-                    Some(left) => thread::park_timeout(left),
-                    None => self.wake_self(),
-                }
-            }
-            self.await_core();
-        });
+        }
+        self.await_core();
     }
 
     /// For a wait that is not ended through the task.
     pub fn without_core<T>(&self, why: Wake, wait: impl FnOnce() -> T) -> T {
-        interrupt::masked(|| {
-            self.release(None);
-            self.leave_interrupts();
-            let result = wait();
-            self.task.sleep.lock().is_away = false;
-            self.note_core();
-            self.cores.request(&self.task, why);
-            self.await_core();
-            result
-        })
+        self.release(None);
+        self.leave_interrupts();
+        let result = wait();
+        self.task.sleep.lock().is_away = false;
+        self.note_core();
+        self.cores.request(&self.task, why);
+        self.await_core();
+        result
     }
 
     /// For what another process on this host is about to do. If there is no core to spare for
@@ -198,7 +194,7 @@ impl Admission {
     pub fn wait_briefly(&self, is_done: impl Fn() -> bool, sleep: impl FnOnce(Duration)) {
         let end = Instant::now() + SPIN;
         if !(self.cores.has_free() && self.cores.idle.may_spin()) {
-            return interrupt::masked(|| sleep(SPIN));
+            return sleep(SPIN);
         }
         self.lend(|| {
             while !is_done() && Instant::now() < end && !self.task.is_victim.load(Relaxed) {
@@ -228,15 +224,13 @@ impl Admission {
     }
 
     fn give_way(&self, is_idle: bool) {
-        interrupt::masked(|| {
-            let mut scheduler = self.cores.scheduler.lock();
-            let next = scheduler.preempt(&self.task, self.cores.here(), is_idle, monotonic_now());
-            self.task.has_core.store(next.is_none(), SeqCst);
-            self.task.is_victim.store(false, SeqCst);
-            self.cores.carry_out(scheduler, next);
-            self.leave_interrupts();
-            self.await_core();
-        });
+        let mut scheduler = self.cores.scheduler.lock();
+        let next = scheduler.preempt(&self.task, self.cores.here(), is_idle, monotonic_now());
+        self.task.has_core.store(next.is_none(), SeqCst);
+        self.task.is_victim.store(false, SeqCst);
+        self.cores.carry_out(scheduler, next);
+        self.leave_interrupts();
+        self.await_core();
     }
 
     /// Before sleeping: an interrupt that this thread has been sent must not sleep with it.
@@ -278,7 +272,6 @@ impl Admission {
 
 impl Drop for Admission {
     fn drop(&mut self) {
-        interrupt::accept(false);
         self.release(None);
         self.leave_interrupts();
     }

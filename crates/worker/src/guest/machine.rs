@@ -122,10 +122,6 @@ impl Machine for Guest {
         self.link.now()
     }
 
-    fn call_entrance(&self) -> Option<Addr> {
-        self.link.plan.shortcuts.direct_calls.then_some(tessellate_sys::vdso::CALL_ENTRANCE)
-    }
-
     fn vdso(&self) -> Option<&'static [u8]> {
         Some(tessellate_sys::vdso::image())
     }

@@ -71,15 +71,12 @@ struct Guest {
 impl Guest {
     fn new(
         services: &'static Services,
-        mut host: HostThread,
+        host: HostThread,
         caller: Caller,
         placed_by_hand: bool,
         moves: u64,
     ) -> Guest {
         let Services { link, faults, .. } = services;
-        if link.plan.shortcuts.direct_calls {
-            host.vcpu.allow_direct_calls();
-        }
         let mailbox = Rc::new(services.mailboxes.open_for_guest(host.vcpu.kicker()));
         let (status, kicker) = (mailbox.status.clone(), host.vcpu.kicker());
         let handle = Arc::new(ThreadHandle::new(status, kicker, placed_by_hand, moves));

@@ -16,7 +16,6 @@ use rustc_hash::FxHashSet;
 use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
-use tessellate_sys::interrupt;
 use tessellate_types::{JobTime, NodeId};
 use tessellate_wire::{Plan, ToLauncher};
 
@@ -89,7 +88,7 @@ impl Link {
 
     pub fn spawn(&self, name: &str, work: impl FnOnce() + Send + 'static) {
         let builder = thread::Builder::new().name(name.into());
-        if let Err(error) = interrupt::masked(|| builder.spawn(work)) {
+        if let Err(error) = builder.spawn(work) {
             self.fail(format!("cannot start a thread: {error}: raise `ulimit -u`"));
         }
     }

@@ -16,10 +16,10 @@ const CORES_PER_TEST: usize = 4;
 /// They look at their own registers, stacks or code. `TESSELLATE_TRANSLATE=checked` does this to all.
 const MIGHT_NOTICE_TRANSLATION: [&str; 9] = [
     "cancel",
-    "direct_calls",
     "discard_code",
     "dlopen",
     "exceptions",
+    "frequent_calls",
     "jit",
     "registers",
     "signal_",

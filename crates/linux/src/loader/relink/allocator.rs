@@ -88,6 +88,6 @@ fn recognise(
     let below = Span { start: Addr(data.start.0.saturating_sub(glibc::LARGEST)), end: data.start };
     let is_head = |region: &&Region| region.mapping.backing == Backing::File { file, offset: 0 };
     let library = Span { start: machine.regions(below).iter().rfind(is_head)?.span.start, ..data };
-    let (elf, dynamic) = glibc::recognise(machine, library, soname, glibc::Data::InPlace)?;
+    let (elf, dynamic) = glibc::recognise(machine, library, soname)?;
     Some((library, elf, dynamic))
 }

@@ -11,19 +11,11 @@ use crate::loader::elf::{Elf, Header};
 pub const LARGEST: u64 = 64 << 20;
 pub const NAME: &[u8] = b"libc.so.6\0";
 
-/// How far the dynamic linker has got. It maps the whole file, and then each segment over its place.
-#[derive(Clone, Copy)]
-pub enum Data {
-    AsInFile,
-    InPlace,
-}
-
 /// Whether `library`, which is mapped from the start of a file, has this name.
 pub fn recognise(
     machine: &mut dyn Machine,
     library: Span,
     soname: &[u8],
-    data: Data,
 ) -> Option<(Elf, Dynamic)> {
     let head = read(machine, library, 0, PAGE_SIZE)?;
     let header = Header::parse(&head, library.len()).ok()?;
@@ -31,11 +23,7 @@ pub fn recognise(
     let elf = Elf::parse(&header, table, u64::MAX).ok()?;
 
     elf.segments.first().filter(|it| it.file.start == 0 && it.memory.start.0 == 0)?;
-    let dynamic = match data {
-        Data::AsInFile => elf.in_file(elf.dynamic?.start),
-        Data::InPlace => Some(elf.dynamic?.start.0),
-    };
-    let dynamic = dynamic.filter(|&offset| offset < library.len())?;
+    let dynamic = Some(elf.dynamic?.start.0).filter(|&offset| offset < library.len())?;
     let dynamic = Dynamic::read(machine, library.start + dynamic).ok()?;
     let name = dynamic.value(abi::DT_STRTAB).checked_add(dynamic.value(abi::DT_SONAME))?;
     (read(machine, library, name, soname.len() as u64)? == soname).then_some((elf, dynamic))

@@ -7,18 +7,14 @@
 //! - glibc's `malloc` packs blocks end to end, so a thread's scratch space can share a page with the end of
 //!   a table that everybody reads. So ours takes its place: see [`allocator`].
 //!
-//! A third change only makes system calls cheaper: see [`calls`].
-//!
 //! A slot is reached through its stub and its relocation, so those are rewritten. A program that
 //! discards its own code gets the old stubs back from the file, so each old slot leads to the new.
 
 mod allocator;
-mod calls;
 mod glibc;
 mod imports;
 
 pub(crate) use allocator::{add_allocator, expect_glibc};
-pub(crate) use calls::{leave_detour, shorten_calls};
 use imports::{Import, JUMP_LEN, jump_via};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Span};

@@ -1,59 +1,24 @@
 mod common;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Once};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
-use tessellate_sys::{Deadline, Trap, Vcpu, interrupt, uptime, vdso};
+use tessellate_sys::{Deadline, Trap, Vcpu, uptime};
 use tessellate_types::{CpuModel, Registers};
 
-/// A guest that makes direct calls for ever, and counts their returns in `r8`.
+/// A guest that makes system calls for ever, and counts their returns in `r8`.
 fn caller() -> (Vcpu, Registers) {
-    static GATE: Once = Once::new();
-    GATE.call_once(|| vdso::open_gate(Arc::default(), Duration::ZERO).unwrap());
-    let mut vcpu = Vcpu::new(&CpuModel::default());
-    vcpu.allow_direct_calls();
-    let start =
-        guest!("2: lea rcx, [rip + 3f]", "jmp qword ptr [rbx]", "3: syscall", "inc r8", "jmp 2b");
-    (vcpu, Registers { rbx: vdso::CALL_ENTRANCE.0, ..start })
-}
-
-/// A signal leaves kicks blocked, and a direct call does not.
-fn came_directly() -> bool {
-    !is_blocked(libc::SIGURG)
-}
-
-fn is_blocked(signal: i32) -> bool {
-    let status = fs::read_to_string("/proc/thread-self/status").unwrap();
-    let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:\t")).unwrap();
-    u64::from_str_radix(mask, 16).unwrap() & 1 << (signal - 1) != 0
-}
-
-#[test]
-fn a_direct_call_leaves_what_a_trapped_one_would() {
-    let (mut vcpu, start) = caller();
-    let [direct, trapped] = [0, 0x1000].map(|gs_base| {
-        let mut registers = Registers { gs_base, rax: 1, rdx: 2, r9: 3, r15: 4, ..start };
-        for _ in 0..3 {
-            assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
-            assert_eq!((registers.gs_base, came_directly()), (gs_base, gs_base == 0));
-        }
-        Registers { gs_base: 0, rflags: 0, r11: 0, ..registers }
-    });
-    assert_eq!((direct, direct.r8), (trapped, 2));
+    (Vcpu::new(&CpuModel::default()), guest!("2: syscall", "inc r8", "jmp 2b"))
 }
 
 #[test]
 fn after_a_kick_during_a_call_no_instruction_runs() {
     let (mut vcpu, mut registers) = caller();
-    for needs_the_kernel in [false, true] {
-        assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
-        registers.rcx += u64::from(needs_the_kernel);
-        let before = registers;
-        vcpu.kicker().kick();
-        assert_eq!((vcpu.run(&mut registers), registers), (Trap::Kicked, before));
-    }
+    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
+    let before = registers;
+    vcpu.kicker().kick();
+    assert_eq!((vcpu.run(&mut registers), registers), (Trap::Kicked, before));
     assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
 }
 
@@ -96,17 +61,6 @@ fn every_deadline_stops_a_guest_that_keeps_calling() {
             assert!(uptime() < end + PATIENCE, "deadline {round} was lost");
         }
     }
-}
-
-/// The last guest's thread went to sleep in a call, and so stopped taking interrupts.
-#[test]
-fn the_next_guest_takes_interrupts_again() {
-    let (mut vcpu, mut registers) = caller();
-    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
-    interrupt::accept(false);
-    vcpu.start_afresh();
-    assert_eq!(vcpu.run(&mut registers), Trap::Syscall);
-    assert!(!is_blocked(libc::SIGIO));
 }
 
 /// Sends the calling thread what a socket would.

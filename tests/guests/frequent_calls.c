@@ -1,4 +1,4 @@
-// glibc's frequent calls reach the runtime without a signal. Nobody should be able to tell.
+// A thread that does nothing but make system calls still takes its signals, and keeps its GS.
 // flags: -fexceptions
 #include "guest.h"
 #include <asm/prctl.h>
