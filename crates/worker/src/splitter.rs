@@ -92,6 +92,14 @@ impl Splitter {
         }
     }
 
+    pub fn on_jump_slot_miss(&self, page: Page) {
+        self.memory.shard(page.extent()).splitting().on_jump_slot_miss(page);
+    }
+
+    fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
+        self.memory.shard(page.extent()).splitting().outlasts_term(page, now)
+    }
+
     fn suggest(&self, conversion: Conversion, page: Page) {
         self.suggestions.lock().insert((conversion, page));
         self.thread.get().inspect(|thread| thread.unpark());
@@ -107,7 +115,9 @@ impl Splitter {
                 next_tick = now + TICK;
                 self.memory.window.split().review();
                 let terms = self.terms.lock();
-                let ended = terms.iter().filter(|(_, end)| **end <= now);
+                let ended = terms
+                    .iter()
+                    .filter(|&(&page, &end)| end <= now && !self.outlasts_term(page, now));
                 ended.for_each(|(&page, _)| self.suggest(Conversion::Join, page));
             }
             let next = self.suggestions.lock().pop_first();

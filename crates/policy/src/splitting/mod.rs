@@ -9,6 +9,10 @@
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
 //! share of their time to trials. Terms are needed because a page that has gone calm cannot be told
 //! from one that is split well: neither causes any misses.
+//!
+//! A page with *jump slots* needs no trial. Linkers put those beside the first global variables, and every
+//! call of a library reads one, so all of a node's threads stop whenever the whole page is away. It is
+//! split as soon as it is costly, and stays so while its parts move.
 
 mod parts;
 #[cfg(test)]
@@ -64,6 +68,7 @@ struct Record {
     allowance: f64,
     failures: u32,
     renewals: u32,
+    has_jump_slots: bool,
 }
 
 /// A leaky bucket of waiting time.
@@ -102,6 +107,11 @@ fn weight(waited: Duration, limit: Duration) -> Duration {
 
 fn nanos(time: Duration) -> u64 {
     time.as_nanos() as u64
+}
+
+/// Whether an instruction is `jmp *slot(%rip)`, perhaps after a `bnd` prefix.
+pub fn jumps_through_slot(code: &[u8]) -> bool {
+    matches!(code, [0xff, 0x25, ..] | [0xf2, 0xff, 0x25, ..])
 }
 
 impl Splitting {
@@ -162,7 +172,18 @@ impl Splitting {
             None => record.evidence,
         };
         record.evidence = evidence.min(level);
-        record.evidence >= limit
+        record.evidence >= limit || record.has_jump_slots && level >= TRIAL_COST
+    }
+
+    /// A thread has missed a word that it jumps through.
+    pub fn on_jump_slot_miss(&mut self, page: Page) {
+        self.records.entry(page).and_modify(|record| record.has_jump_slots = true);
+    }
+
+    /// Whether a page whose term has ended should stay split.
+    pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
+        let is_busy = |it: &Record| it.has_jump_slots && now.since(it.waits.last) < FIRST_TERM;
+        self.records.get(&page).is_some_and(is_busy)
     }
 
     /// Some node has split the page. Every node that uses it judges the trial for itself.
@@ -192,6 +213,10 @@ impl Splitting {
     ) -> bool {
         self.on_found_split(page, now);
         let record = self.records.get_mut(&page).expect("it is there now");
+        if record.has_jump_slots {
+            record.waits.last = now;
+            return false;
+        }
         if !is_repeat {
             record.first_misses += 1;
             return record.first_misses.is_multiple_of(MOST_FIRST_MISSES);

@@ -65,6 +65,19 @@ fn a_page_that_is_better_split_gets_ever_longer_terms() {
 }
 
 #[test]
+fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
+    let truly_shared: Judge =
+        |policy, waited, now| policy.on_page_wait(PAGE.addr(), [waited, MS], Some(false), now);
+    let mut node = Node::new();
+    assert_eq!(node.wait(truly_shared, MS), None);
+    node.policy.on_jump_slot_miss(PAGE);
+    assert_eq!(node.wait(truly_shared, MS), Some(1));
+    assert_eq!(node.wait(PARTS, 10 * MS), None);
+    assert!(node.policy.outlasts_term(PAGE, node.now));
+    assert!(!node.policy.outlasts_term(PAGE, node.now + FIRST_TERM));
+}
+
+#[test]
 fn parts_that_move_travel_together_and_a_private_one_stays() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
     let [mutex, data, private] = [3, 9, 11].map(PageSet::single);

@@ -21,6 +21,7 @@ use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_policy::spin::has_pause;
+use tessellate_policy::splitting::jumps_through_slot;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
@@ -38,6 +39,9 @@ use crate::placement::Meter;
 use crate::prefetch::{FaultPlan, Predictors, Prefetcher};
 use crate::splitter::Splitter;
 use crate::stats::Stats;
+
+/// How many bytes of code on either side of a faulting instruction are looked at.
+const CODE_REACH: usize = 24;
 
 /// The parts of the node that serving a fault calls on.
 #[derive(Clone, Copy)]
@@ -89,9 +93,16 @@ impl Faults {
     /// Serves a fault of the guest's own code.
     pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         self.pinner.last_fault = fault.addr;
-        self.pinner.is_spinning = self.looks_like_spinning(registers);
+        let mut code = [0; 2 * CODE_REACH];
+        let around = Addr(registers.rip) - CODE_REACH as u64;
+        let _ = self.parts.memory.window.try_read(around, &mut code);
+        // Nothing has changed since the thread's last fault, or it is next to a `pause`.
+        self.pinner.is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let served = self.serve(registers, fault);
         self.pinner.is_spinning = false;
+        if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
+            self.parts.splitter.on_jump_slot_miss(fault.addr.page());
+        }
         served.inspect(|()| self.stall.on_fault(registers, fault))
     }
 
@@ -202,13 +213,6 @@ impl Faults {
         if !self.is_forked_child() {
             self.parts.huge.speculate_on_block(region, fault.addr);
         }
-    }
-
-    /// Nothing has changed since the thread's last fault, or it is next to a `pause`.
-    fn looks_like_spinning(&self, registers: &Registers) -> bool {
-        let mut code = [0; 48];
-        let _ = self.parts.memory.window.try_read(Addr(registers.rip) - 24, &mut code);
-        self.stall.is_repeat(registers) || has_pause(&code)
     }
 
     /// Whether the next instruction must be run by [`Faults::force_one_instruction`].
