@@ -51,6 +51,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [clocks-pace-and-exit](clocks-pace-and-exit.md): a cheap CPU clock that never goes back, how often to take a checkpoint, and why an exit takes seconds
 - [tables-in-huge-pages](tables-in-huge-pages.md): taking `MADV_HUGEPAGE` at its word, and keeping frames whole through a checkpoint
 - [direct-calls-and-open-heaps](direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
+- [code-as-linked](code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
 - [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
 
 ## Speed on several

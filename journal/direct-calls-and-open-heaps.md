@@ -51,7 +51,7 @@ Kicks are not blocked during such a call. The handler only redirects the call's 
 runs no further instruction. The test of that found the trap's resume flag leaking into the guest's flags.
 
 `--no-direct-calls` turns it off. It adds 4 to 13 ms of CPU time to a start (measured with all 400 sites rewritten; now only those of
-nineteen calls are), and [a few things that a program can see](../docs/relinking.md#system-calls).
+nineteen calls are), and a program can see that glibc has changed. For that reason direct calls [were later removed](code-as-linked.md).
 
 | µs, three runs | Native | Before | After both changes |
 |---|--:|--:|--:|
