@@ -135,4 +135,4 @@ A stub holds the distance to its slot, so the slot cannot move unless the stub c
 change no byte, but it breaks page-aligned variables and every protection, and cannot be done to a program that is not position-independent.
 
 Nor can the move simply go. On the quiet host the stand-in took 27.3, 25.6 and 28.7 s without it, against the 10.6, 10.1 and 12.0 s above. racon showed no
-clear difference. It can go once a page that is falsely shared can be split at little cost, which should be measured then.
+clear difference. It can go once a page that is falsely shared can be split at little cost, which should be measured then. [It has since gone](code-as-linked.md).

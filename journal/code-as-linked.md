@@ -1,0 +1,57 @@
+# A program's code reads as it was linked
+
+## The problem
+
+A small program that compares its own code in memory with its file, as licence checks do, printed "0 bytes differ" on Linux and another number on
+several nodes. Nothing warned of it. Two mechanisms rewrote code as it was loaded.
+
+- **The move of the jump slots.** A program calls a library through a *stub*, which jumps through a word of data, its *slot*. Unless the program was linked
+  with `-z now`, the slots share a page with its first global variables. If one of those is a lock, [every store to it stops every library call](hot-pages.md)
+  on the other nodes. So the loader moved the slots, which changed each stub and each relocation.
+- **Direct calls.** The loader turned glibc's frequent system calls into [jumps to the runtime](direct-calls-and-open-heaps.md). For `getpid`, `lseek` and others that put a jump at
+  the very start of the function, which is exactly what a check for hooks looks for.
+
+Nothing else writes to a read-only segment. Our allocator is named in a spare entry of glibc's dynamic section, which is data that the dynamic linker also
+changes, and translated code is a copy. The guest `own_code` now compares every read-only segment of the program and its libraries with their files. It failed before.
+
+## Direct calls are gone
+
+[Timed alone](subtraction.md), they gained 12 to 14% on ABySS, and nothing that stood clear of the noise on 24 other cases. That does not pay for a wrong answer. With them
+went the only state in which the runtime ran with kicks unblocked, and so the two changes of signal mask around every sleep.
+
+## The jump slots stay where they are
+
+Debian links racon, minimap2, bwa, bowtie2, SKESA and xz with `-z now`, so the move never applied to them. Of our programs it touched only hifiasm and the stand-in.
+
+| Way to keep the speed | Verdict |
+|---|---|
+| Make the changed page execute-only, and put the old bytes back at the first read | It needs protection keys, which our test machine lacks. Not built |
+| Load the program a fraction of a page higher, so that a page ends after the slots | No byte changes, but aligned variables, protections and `/proc/self/maps` all do. Not built |
+| Move the slots only if the program shows no sign of reading itself | A program that hides its licence check hides the signs too. Not built |
+| Leave the page to [split pages](split-pages.md), as they were | Measured below |
+| **The same, but keep a page with slots split** | Chosen |
+
+The figures are for the stand-in at depth 400, with 256 threads spread over 8 nodes of 2 cores, and a link of 2 ms and 200 MB/s. They are from half of a shared host. Each
+new run alternated with one that moved the slots, and every run that finished gave the right answer.
+
+| | Correction phase, s | With the move | Whole run, s | With the move |
+|---|--:|--:|--:|--:|
+| Split pages as they were | 17.4, 16.2 | 13.2, 12.8 | 21.3, 19.9 | 16.7, 16.6 |
+| **Kept split** | 15.3, 14.5 | 17.4, 10.7 | 22.4, 21.3 | 20.5, 14.3 |
+| Kept split, unless waits leave a core idle | 13.5, 13.6 | 11.9, 10.7 | 20.2, 20.5 | 15.5, 14.1 |
+| Kept split, and all parts that several nodes write travel together | 14.5; one run had not ended at 30 s | 13.6, 12.7 | 20.6 | 17.4, 16.5 |
+
+The trace showed why the old rule did badly. It split the page and joined it again 52 times in a run, and threads waited 366 s at one stub in 11 s. The rule joins a page whose parts cost nearly
+as much as the page did, and it measures the page for only the first milliseconds of a fight, before all threads have come to a stop. With the page kept split, that stub was no longer among the costly instructions.
+So a node now notes when a miss is at a `jmp *slot(%rip)`, and such a page stays split for as long as its parts move. That also serves the slots of libraries, of programs linked with mold, and of adopted processes, none of which were moved.
+
+The third row is no different from the second, since the page was still seldom joined. When I made it join readily, correction took 23.5 s against 14.6 on a busy host. The fourth row
+cut the misses on parts from 48,000 to 30,000, but one run made 447,000 of them and did not finish, and I did not find out why. Neither was committed.
+
+## What it costs
+
+**The stand-in is slower than it was.** The long phase takes 15 to 25% longer at this size. Nearly a second of that is its start and end, and about 5% is the CPU time of running translated. The short phases, which are
+mostly barriers and condition variables in that same page, take twice as long when they are forced to be spread, because a lock and its condition variable are several parts and were one page. A run of 2 s phases exaggerates
+that, but the main job has not been timed since the change.
+
+The next idea is to split such a page in two, the slots and the rest, so that the rest keeps the residence of a whole page.
