@@ -111,12 +111,17 @@ impl Arena {
         pages * PAGE <= run.segment().label().tier.largest() && self.runs.grow(run, pages)
     }
 
-    pub fn free(&'static self, block: usize) {
+    /// Returns its size.
+    pub fn free(&'static self, block: usize) -> usize {
         let Some(segment) = Segment::of(block) else { invalid() };
         let entry = segment.entry_at(block);
         let run = segment.descriptor(entry.descriptor);
         match run.usage.get() {
-            Use::Block if run.start() == block => return self.runs.give_back(run, Use::Dirty),
+            Use::Block if run.start() == block => {
+                let size = run.pages() * PAGE;
+                self.runs.give_back(run, Use::Dirty);
+                return size;
+            }
             Use::Slab | Use::Apart => {}
             _ => invalid(),
         }
@@ -142,6 +147,7 @@ impl Arena {
         } else if run.from.get().is_none() {
             run.push_on(if is_own { &slabs.open } else { &slabs.inherited });
         }
+        shape.size.into()
     }
 
     /// The bytes of its pages in use, and of those the bytes that are not given out.

@@ -8,17 +8,13 @@ use core::sync::atomic::{AtomicU16, AtomicU64};
 
 use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
-use crate::layout::{self, HeapId, Label, OwnPage, Segment};
+use crate::layout::{self, HeapId, Label, Segment};
 use crate::lock::Lock;
 use crate::remote::{Inbox, Outbox};
 use crate::sites::Credits;
 
 /// A thread that exits leaves a batch that is no larger than this to the heap's next thread.
 const LEFT_IN_OUTBOX: usize = 1 << 20;
-
-/// In a forked child, the first heap that is its own. Any of the parent's may have been locked or
-/// half changed, so the child leaves them alone, and the blocks that it frees there are not reused.
-static FIRST_AFTER_FORK: OwnPage<AtomicU16> = OwnPage(AtomicU16::new(0));
 
 /// Freed blocks of one class, the latest last.
 #[repr(C)]
@@ -54,23 +50,11 @@ impl HeapId {
         // SAFETY: as above.
         unsafe { &*((self.start() + layout::INBOX_AT) as *const Inbox) }
     }
-
-    pub fn is_usable(self) -> bool {
-        self.0 >= FIRST_AFTER_FORK.0.load(Relaxed)
-    }
-
-    pub fn all_usable() -> impl Iterator<Item = HeapId> {
-        (HeapId::FIRST.0..HeapId::next().0).map(HeapId).filter(|id| id.is_usable())
-    }
-}
-
-pub fn on_fork_in_child() {
-    FIRST_AFTER_FORK.0.store(HeapId::next().0, Relaxed);
 }
 
 /// The runtime cannot undo a discard, so a forked child may make none.
 fn may_discard() -> bool {
-    FIRST_AFTER_FORK.0.load(Relaxed) == 0
+    !layout::is_forked_child()
 }
 
 /// What any thread may do.
@@ -119,7 +103,7 @@ pub fn send(Label { owner, tier }: Label, blocks: &[usize]) {
     if owner.is_usable() && !owner.inbox().post(tier, blocks) {
         owner.heap().with_arena(|arena| {
             collect(arena);
-            blocks.iter().for_each(|&block| arena.free(block));
+            blocks.iter().for_each(|&block| _ = arena.free(block));
         });
     }
 }
@@ -205,7 +189,7 @@ impl Heap {
         self.with_arena(|arena| {
             for cache in Class::all().map(|class| &self.caches[class.index()]) {
                 if cache.len.get() > 0 {
-                    cache.blocks[..cache.len.take()].iter().for_each(|it| arena.free(it.get()));
+                    cache.blocks[..cache.len.take()].iter().for_each(|it| _ = arena.free(it.get()));
                 }
             }
         });
@@ -220,7 +204,7 @@ impl Heap {
     #[inline(never)]
     fn spill(&'static self, cache: &Cache, block: usize) {
         let (old, kept) = cache.blocks[..cache.len.get()].split_at(cache.len.get().div_ceil(2));
-        self.with_arena(|arena| old.iter().for_each(|block| arena.free(block.get())));
+        self.with_arena(|arena| old.iter().for_each(|block| _ = arena.free(block.get())));
         old.iter().zip(kept).for_each(|(to, from)| to.set(from.get()));
         cache.blocks[kept.len()].set(block);
         cache.len.set(kept.len() + 1);

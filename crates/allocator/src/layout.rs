@@ -2,7 +2,7 @@
 //! heap needs no call, and a node learns its rights to all the heaps at once.
 //!
 //! ```text
-//! the mapping  | pools | heap 1 | heap 2 | ... 4 TiB | further segments ... 4 TiB |
+//! the mapping  | pools, relays | heap 1 | heap 2 | ... 4 TiB | further segments ... 4 TiB |
 //! a heap       | a segment for each tier |
 //! a segment    | label, inbox | heap | page table | descriptors | pages ... 64 MiB |
 //! ```
@@ -12,7 +12,7 @@
 
 use core::cell::Cell;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use core::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use crate::PAGE;
 use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB};
@@ -71,6 +71,17 @@ pub struct OwnPage<T>(pub T);
 static BASE: OwnPage<AtomicUsize> = OwnPage(AtomicUsize::new(0));
 /// How many heaps there are, and how many further segments.
 static CLAIMED: OwnPage<[AtomicUsize; 2]> = OwnPage([const { AtomicUsize::new(0) }; 2]);
+/// In a forked child, the first heap that is its own. Any of the parent's may have been locked or
+/// half changed, so the child leaves them alone, and the blocks that it frees there are not reused.
+static FIRST_AFTER_FORK: OwnPage<AtomicU16> = OwnPage(AtomicU16::new(0));
+
+pub fn on_fork_in_child() {
+    FIRST_AFTER_FORK.0.store(HeapId::next().0, Relaxed);
+}
+
+pub fn is_forked_child() -> bool {
+    FIRST_AFTER_FORK.0.load(Relaxed) != 0
+}
 
 fn base() -> Option<usize> {
     if BASE.0.load(Acquire) == 0 {
@@ -91,8 +102,13 @@ fn claim(counter: &AtomicUsize, most: usize) -> Option<usize> {
 
 /// The head of a node's list of idle heaps.
 pub fn pool(node: usize) -> Option<&'static AtomicU64> {
-    // SAFETY: the place of heap 0 is mapped, and holds nothing else.
+    // SAFETY: the place of heap 0 is mapped, and holds only these and the relays.
     Some(unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const AtomicU64) })
+}
+
+/// Where a relay for remote frees is, with as much room as an inbox. A heap must have been claimed.
+pub fn relay(index: usize) -> usize {
+    BASE.0.load(Relaxed) + index * EXTENT + INBOX_AT
 }
 
 /// Counted from one.
@@ -109,6 +125,14 @@ impl HeapId {
     /// The one that will be claimed next.
     pub fn next() -> HeapId {
         HeapId(CLAIMED.0[0].load(Relaxed) as u16 + 1)
+    }
+
+    pub fn is_usable(self) -> bool {
+        self.0 >= FIRST_AFTER_FORK.0.load(Relaxed)
+    }
+
+    pub fn all_usable() -> impl Iterator<Item = HeapId> {
+        (HeapId::FIRST.0..HeapId::next().0).map(HeapId).filter(|id| id.is_usable())
     }
 
     pub fn segment(self, tier: Tier) -> Segment {

@@ -2,20 +2,30 @@
 //!
 //! The thread that frees them collects their addresses in its own outbox. When that is full it copies
 //! them to each owner's inbox, which costs it one miss for each owner, and the owner one later.
+//!
+//! With hundreds of owners that would be a miss for nearly every block. Then they go in two steps:
+//! first to a *relay*, which collects all threads' blocks for a group of owners.
 
 use core::cell::{Cell, RefCell};
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
-use crate::layout::{Label, Segment, TIERS, Tier};
+use crate::layout::{self, Label, Segment, TIERS, Tier};
 use crate::lock::Lock;
 
 /// By tier, how many blocks make a batch if they have few owners. The last tier's do not wait.
 const BATCH: [usize; TIERS - 1] = [2048, 128, 8];
 /// Batches grow with the number of owners, so that each still gets many blocks, up to this factor.
 const MOST_GROWTH: usize = 16;
-/// If an inbox could stand for more memory than this, its owner may be asleep or gone.
+/// For each tier. With a thousand owners, both steps then have as many destinations.
+const RELAYS: usize = 32;
+/// By tier, how many blocks a relay holds.
+const RELAYED: [usize; TIERS - 1] = [4096, 4096, 256];
+/// If an inbox stands for more memory than this, its owner may be asleep or gone.
 const INBOX_BYTES: usize = 16 << 20;
+
+/// Is given blocks that all have one label.
+type Send = fn(Label, &[usize]);
 
 struct Batch<Blocks: ?Sized> {
     len: usize,
@@ -24,53 +34,116 @@ struct Batch<Blocks: ?Sized> {
 }
 
 #[repr(C)]
-pub struct Outbox(
-    RefCell<Batch<[usize; BATCH[2] * MOST_GROWTH]>>,
-    RefCell<Batch<[usize; BATCH[1] * MOST_GROWTH]>>,
-    RefCell<Batch<[usize; BATCH[0] * MOST_GROWTH]>>,
-);
+pub struct Outbox {
+    large: RefCell<Batch<[usize; BATCH[2] * MOST_GROWTH]>>,
+    medium: RefCell<Batch<[usize; BATCH[1] * MOST_GROWTH]>>,
+    small: RefCell<Batch<[usize; BATCH[0] * MOST_GROWTH]>>,
+    /// Room for the blocks of a full relay, so that its lock is not held while they are sent on.
+    relayed: RefCell<[usize; RELAYED[0]]>,
+}
+
+fn label(block: usize) -> Label {
+    Segment::of(block).expect("it had a label").label()
+}
+
+fn group(block: usize) -> usize {
+    usize::from(label(block).owner.0) % RELAYS
+}
+
+fn by_owner(blocks: &[usize]) -> impl Iterator<Item = &[usize]> {
+    blocks.chunk_by(|&a, &b| label(a) == label(b))
+}
 
 impl Outbox {
     fn batch(&self, tier: Tier) -> Option<&RefCell<Batch<[usize]>>> {
         match tier.index() {
-            0 => Some(&self.2),
-            1 => Some(&self.1),
-            2 => Some(&self.0),
+            0 => Some(&self.small),
+            1 => Some(&self.medium),
+            2 => Some(&self.large),
             _ => None,
         }
     }
 
-    /// `send` is given blocks that all have one label.
     #[inline]
-    pub fn add(&self, label: Label, block: usize, send: fn(Label, &[usize])) {
+    pub fn add(&self, label: Label, block: usize, send: Send) {
         let Some(batch) = self.batch(label.tier) else { return send(label, &[block]) };
         let batch = &mut *batch.borrow_mut();
         batch.blocks[batch.len] = block;
         batch.len += 1;
         let growth = (batch.owners_last_time / 4).clamp(1, MOST_GROWTH);
         if batch.len >= BATCH[label.tier.index()] * growth {
-            batch.flush(send);
+            self.flush(batch, label.tier, send);
         }
     }
 
     /// Sends any batch that could stand for more than `bytes`.
-    pub fn flush_over(&self, bytes: usize, send: fn(Label, &[usize])) {
+    pub fn flush_over(&self, bytes: usize, send: Send) {
         for (tier, batch) in Tier::all().filter_map(|tier| Some((tier, self.batch(tier)?))) {
             if batch.borrow().len * tier.largest() > bytes {
-                batch.borrow_mut().flush(send);
+                self.flush(&mut batch.borrow_mut(), tier, send);
+            }
+        }
+    }
+
+    #[cold]
+    fn flush(&self, batch: &mut Batch<[usize]>, tier: Tier, send: Send) {
+        let blocks = &mut batch.blocks[..core::mem::take(&mut batch.len)];
+        blocks.sort_unstable_by_key(|&block| (group(block), label(block).owner));
+        batch.owners_last_time = by_owner(blocks).count();
+        // What waits in the relays is then no more than what waits in the owners' own outboxes.
+        let is_scattered = batch.owners_last_time > 2 * RELAYS && !layout::is_forked_child();
+        let relayed = &mut self.relayed.borrow_mut()[..RELAYED[tier.index()]];
+        for blocks in blocks.chunk_by(|&a, &b| group(a) == group(b)) {
+            if is_scattered && blocks.len() <= relayed.len() / 4 {
+                let full = Relay::of(tier, group(blocks[0])).add(blocks, relayed);
+                full.sort_unstable_by_key(|&block| label(block).owner);
+                by_owner(full).for_each(|blocks| send(label(blocks[0]), blocks));
+            } else {
+                by_owner(blocks).for_each(|blocks| send(label(blocks[0]), blocks));
             }
         }
     }
 }
 
-impl Batch<[usize]> {
-    #[cold]
-    fn flush(&mut self, send: fn(Label, &[usize])) {
-        let label = |block: usize| Segment::of(block).expect("it had a label").label();
-        let blocks = &mut self.blocks[..core::mem::take(&mut self.len)];
-        blocks.sort_unstable_by_key(|&block| label(block).owner);
-        let groups = blocks.chunk_by(|&a, &b| label(a) == label(b));
-        self.owners_last_time = groups.map(|group| send(label(group[0]), group)).count();
+#[repr(C)]
+struct List<const ROOM: usize> {
+    len: Cell<usize>,
+    blocks: [Cell<usize>; ROOM],
+}
+
+impl<const ROOM: usize> List<ROOM> {
+    fn extend(&self, blocks: &[usize]) {
+        let slots = &self.blocks[self.len.get()..][..blocks.len()];
+        slots.iter().zip(blocks).for_each(|(slot, &block)| slot.set(block));
+        self.len.update(|len| len + blocks.len());
+    }
+
+    fn drain(&self) -> impl Iterator<Item = usize> {
+        self.blocks[..self.len.take()].iter().map(Cell::get)
+    }
+}
+
+struct Relay(Lock<List<{ RELAYED[0] }>>);
+
+const _: () = assert!(size_of::<Relay>() <= layout::INBOX_ROOM);
+
+impl Relay {
+    fn of(tier: Tier, group: usize) -> &'static Relay {
+        // SAFETY: that place is mapped for good, is used for nothing else, and is valid as zeroes.
+        unsafe { &*(layout::relay(tier.index() * RELAYS + group) as *const Relay) }
+    }
+
+    /// If it would then hold more than `room` does, what it had is first moved there, and returned.
+    fn add<'a>(&'static self, blocks: &[usize], room: &'a mut [usize]) -> &'a mut [usize] {
+        let moved = self.0.with(|list| {
+            let moved = match list.len.get() + blocks.len() > room.len() {
+                true => list.drain().zip(&mut *room).map(|(block, to)| *to = block).count(),
+                false => 0,
+            };
+            list.extend(blocks);
+            moved
+        });
+        &mut room[..moved]
     }
 }
 
@@ -78,38 +151,32 @@ impl Batch<[usize]> {
 pub struct Inbox {
     /// The most memory that its blocks could be. Changed only under the lock.
     bytes: AtomicUsize,
-    posted: Lock<Posted>,
-}
-
-#[repr(C)]
-struct Posted {
-    len: Cell<usize>,
-    blocks: [Cell<usize>; INBOX_BYTES >> 10],
+    /// By what factor that was too high when it was last emptied. Likewise.
+    overestimate: AtomicUsize,
+    posted: Lock<List<{ INBOX_BYTES >> 10 }>>,
 }
 
 impl Inbox {
     /// Whether there was room.
     pub fn post(&'static self, tier: Tier, blocks: &[usize]) -> bool {
-        let more = blocks.len() * tier.largest();
-        more <= INBOX_BYTES
-            && self.posted.with(|posted| {
-                let bytes = self.bytes.load(Relaxed) + more;
-                if bytes <= INBOX_BYTES {
-                    let slots = &posted.blocks[posted.len.get()..][..blocks.len()];
-                    slots.iter().zip(blocks).for_each(|(slot, &block)| slot.set(block));
-                    posted.len.update(|len| len + blocks.len());
-                    self.bytes.store(bytes, Relaxed);
-                }
-                bytes <= INBOX_BYTES
-            })
+        self.posted.with(|posted| {
+            let bytes = self.bytes.load(Relaxed) + blocks.len() * tier.largest();
+            let has_room = bytes <= INBOX_BYTES * self.overestimate.load(Relaxed).max(1)
+                && posted.len.get() + blocks.len() <= posted.blocks.len();
+            if has_room {
+                posted.extend(blocks);
+                self.bytes.store(bytes, Relaxed);
+            }
+            has_room
+        })
     }
 
-    /// An empty inbox is only read, so its page stays where it is.
-    pub fn drain(&'static self, mut free: impl FnMut(usize)) {
+    /// `free` returns the block's size. An empty inbox is only read, so its page stays where it is.
+    pub fn drain(&'static self, free: impl FnMut(usize) -> usize) {
         if self.bytes.load(Relaxed) > 0 {
             self.posted.with(|posted| {
-                posted.blocks[..posted.len.take()].iter().for_each(|block| free(block.get()));
-                self.bytes.store(0, Relaxed);
+                let freed: usize = posted.drain().map(free).sum();
+                self.overestimate.store(self.bytes.swap(0, Relaxed) / freed.max(1), Relaxed);
             });
         }
     }

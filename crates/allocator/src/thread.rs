@@ -7,8 +7,8 @@ use core::mem::transmute;
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::{AcqRel, Acquire};
 
-use crate::heap::{self, Heap};
-use crate::layout::{HeapId, OwnPage};
+use crate::heap::Heap;
+use crate::layout::{self, HeapId, OwnPage};
 use crate::system;
 
 /// glibc frees a little in a thread after its destructors have run. A heap that was taken only for
@@ -159,7 +159,7 @@ unsafe extern "C" {
 #[cfg_attr(not(guest), expect(dead_code))]
 static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn in_child() {
-        heap::on_fork_in_child();
+        layout::on_fork_in_child();
         let local = local();
         local.ready.set(None);
         local.heap.set(None);
