@@ -36,17 +36,21 @@ const WHEN_FULL: f32 = 0.8;
 pub struct Pressure(f32);
 
 impl Pressure {
-    /// Whatever is fetched pushes out something else.
-    pub const FULL_MEMORY: Pressure = Pressure::of_link(MOST_ON_THEIR_WAY);
+    const OVERLOADED: Pressure = Pressure::of_link(MOST_ON_THEIR_WAY);
 
     pub const fn of_link(pages_on_their_way: u64) -> Pressure {
         Pressure(pages_on_their_way as f32 / FULL_LINK as f32)
     }
 
+    /// If memory is full, a wasted page pushes out another, which costs as much as on a full link.
+    pub fn with_memory(self, is_full: bool) -> Pressure {
+        Pressure(self.0.max(is_full.into()))
+    }
+
     /// The accuracy that a guess needs.
     fn required(self, access: Access) -> f32 {
         let least = if access == Access::Write { TO_WRITE } else { TO_READ };
-        if self.0 >= Pressure::FULL_MEMORY.0 {
+        if self.0 >= Pressure::OVERLOADED.0 {
             f32::INFINITY
         } else {
             self.0.clamp(least, WHEN_FULL)
@@ -74,6 +78,13 @@ pub enum Visit {
     /// Another node took some of its pages a moment ago.
     Disturbed,
     Inconclusive,
+}
+
+impl Visit {
+    /// For when only the extent's own history may get it fetched whole, and not the instruction's.
+    pub fn only_if_dense(self) -> Visit {
+        if self == Visit::Dense { self } else { Visit::Inconclusive }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

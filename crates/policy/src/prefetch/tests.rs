@@ -75,7 +75,7 @@ fn at_random(extents: u64) -> impl Iterator<Item = u64> {
 fn a_long_scan_takes_few_misses_and_wastes_less_under_pressure() {
     let Node { misses, fetched, .. } = Node::after(IDLE, 6400..9000);
     assert!(misses <= 14 && fetched <= 2600 + 1024, "{misses} misses, {fetched} pages");
-    let Node { misses, fetched, .. } = Node::after(Pressure::FULL_MEMORY, 6400..9000);
+    let Node { misses, fetched, .. } = Node::after(IDLE.with_memory(true), 6400..9000);
     assert!(misses <= 60 && fetched <= 2600 * 9 / 8, "{misses} misses, {fetched} pages");
 }
 

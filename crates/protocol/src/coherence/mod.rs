@@ -266,6 +266,11 @@ impl<C> Shard<C> {
         self.stable_states.get(&extent).map(|stable| stable.has).unwrap_or_default()
     }
 
+    /// How many extents it has some of.
+    pub fn held_extents(&self) -> usize {
+        self.stable_states.len()
+    }
+
     /// The pages that are on their way here.
     pub fn asked(&self, extent: Extent) -> PageSet {
         self.active.get(&extent).map_or(PageSet::EMPTY, |state| state.asked())

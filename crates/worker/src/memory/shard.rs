@@ -9,12 +9,12 @@ use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Holdings, Need, Shard};
-use tessellate_types::{Addr, Extent, PageSet};
+use tessellate_types::{Addr, EXTENT_PAGES, Extent, PageSet};
 
 use super::driver::Driver;
 use super::shadows::Shadows;
 use super::{Actions, Memory};
-use crate::messages::Content;
+use crate::messages::{Content, SHARDS};
 
 /// What is known of an extent that has had no fault for this long can be forgotten.
 const COLD: Duration = Duration::from_secs(20);
@@ -87,6 +87,13 @@ impl Locked {
 
     pub fn holdings(&self, extent: Extent) -> Holdings {
         self.state.protocol.holdings(extent)
+    }
+
+    /// Whether the node could hold all of every extent that it has a part of. If not, its threads
+    /// are picking at more than can be copied. Shards are alike, so this one stands for all.
+    pub fn has_room_for_whole_extents(&self) -> bool {
+        let others = self.state.protocol.held_extents().saturating_sub(1);
+        (others * SHARDS) as u64 * u64::from(EXTENT_PAGES) < self.memory.frames.marks.tight()
     }
 
     pub fn asked(&self, extent: Extent) -> PageSet {

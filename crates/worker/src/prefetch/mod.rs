@@ -97,18 +97,15 @@ impl Prefetcher {
         let access =
             if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
         let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
-        let has = shard.holdings(extent);
+        let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents());
         drop(shard);
 
-        let pressure = if is_squeezed {
-            Pressure::FULL_MEMORY
-        } else {
-            Pressure::of_link(self.memory.frames.awaited())
-        };
+        let pressure = Pressure::of_link(self.memory.frames.awaited()).with_memory(is_squeezed);
         let is_here = has.meeting(access.into()).contains(page.slot());
         let visit = match heat.visit(page.slot(), access, now) {
+            _ if is_squeezed => Visit::Inconclusive,
             // Filling a page costs too little to risk a whole extent of frames on less evidence.
-            visit if is_here && visit != Visit::Dense => Visit::Inconclusive,
+            visit if is_here || !tables_fit => visit.only_if_dense(),
             visit => visit,
         };
         let touch = Touch { instruction, page, access };
@@ -126,7 +123,7 @@ impl Prefetcher {
             plan.need.want |= pages & (extent.pages_in(region.span) - hot);
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
-        let registers = (!is_squeezed && !is_on_its_way).then_some(*registers);
+        let registers = (!is_on_its_way).then_some(*registers);
         FaultPlan { registers, is_hot: hot.contains(page.slot()), ..plan }
     }
 

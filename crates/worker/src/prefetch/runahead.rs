@@ -1,7 +1,7 @@
 //! Running ahead of a thread while it waits for a page, and fetching what that finds.
 
 use antidote::Mutex;
-use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch};
+use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch, Visit};
 use tessellate_runahead::{Interpreter, Miss, Peek, Present};
 use tessellate_types::{Addr, Extent, PageSet, Registers};
 
@@ -66,14 +66,6 @@ impl Runahead<'_> {
         self.interpreters.lock().push(interpreter);
     }
 
-    fn pressure(&self) -> Pressure {
-        let frames = &self.memory.frames;
-        match frames.reserved() < frames.marks.low() {
-            true => Pressure::of_link(frames.awaited()),
-            false => Pressure::FULL_MEMORY,
-        }
-    }
-
     /// Returns whether it asked for anything.
     fn fetch(&self, Miss { instruction, access, extent, pages, is_stream }: Miss) -> bool {
         let (mut shard, now) = (self.memory.shard(extent), self.link.now());
@@ -83,10 +75,18 @@ impl Runahead<'_> {
         let mut pages = pages - here - hot;
         let Some(page) = pages.slots().next().map(|slot| extent.page(slot)) else { return false };
         let visit = shard.heat_mut(extent).foresee(page.slot(), access, now);
+        let frames = &self.memory.frames;
+        let is_full = frames.reserved() >= frames.marks.tight();
+        let visit = match visit {
+            _ if is_full => Visit::Inconclusive,
+            _ if shard.has_room_for_whole_extents() => visit,
+            _ => visit.only_if_dense(),
+        };
         drop(shard);
 
+        let pressure = Pressure::of_link(frames.awaited()).with_memory(is_full);
         let found = Touch { instruction, page, access };
-        match self.predictor.lock().judge(found, is_stream, visit, self.pressure(), now) {
+        match self.predictor.lock().judge(found, is_stream, visit, pressure, now) {
             None => return false,
             Some(Amount::AsFound) => {}
             Some(Amount::Extent) => pages |= PageSet::ALL - hot,
