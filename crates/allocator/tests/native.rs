@@ -55,6 +55,13 @@ fn passing_blocks_and_passing_threads_do_not_make_the_heap_grow() {
     }
 }
 
+/// Ten rounds of 0.6 GB.
+#[test]
+fn blocks_come_back_from_hundreds_of_threads() {
+    let peak = peak_mib("all_to_all", true);
+    assert!(peak < 1500.0, "{peak} MiB");
+}
+
 #[test]
 fn large_heaps_are_within_15_percent_of_glibcs() {
     for pattern in ["large_heap", "sleeping_owner", "growing_vectors"] {

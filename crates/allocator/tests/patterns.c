@@ -116,6 +116,19 @@ static void *build_and_swap(void *index) {
 
 static void many_threads(void) { pthread_barrier_init(&barrier, NULL, 4096), together(4096, build_and_swap); }
 
+// Each of 128 threads frees blocks of all the others, which only the relays can return to them.
+static void *fill_and_swap(void *index) {
+    FOR(round, 10) {
+        FOR(i, 128) mark(blocks[(long)index * 128 + i] = malloc(33000), 33000);
+        pthread_barrier_wait(&barrier);
+        FOR(i, 128) check_marks(blocks[i * 128 + (long)index], 33000, (char)(33000 | 1)), free(blocks[i * 128 + (long)index]);
+        pthread_barrier_wait(&barrier);
+    }
+    return NULL;
+}
+
+static void all_to_all(void) { pthread_barrier_init(&barrier, NULL, 128), together(128, fill_and_swap); }
+
 static void *churn(void *index) {
     unsigned seed = (long)index;
     FOR(i, 1000000) {
@@ -199,6 +212,7 @@ int main(int argc, char **argv) {
     PATTERN(producer_and_consumer);
     PATTERN(short_lived_threads);
     PATTERN(many_threads);
+    PATTERN(all_to_all);
     PATTERN(large_heap);
     PATTERN(sleeping_owner);
     PATTERN(growing_vectors);
