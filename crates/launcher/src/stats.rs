@@ -120,6 +120,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "part_misses": total(|node| node.part_misses),
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
+        "input_bytes_read_directly": total(|node| node.input_bytes_read_directly),
         "calls_on_loan": total(|node| node.calls_on_loan),
         "input_bytes_saved": total(|node| node.input_bytes_saved),
         "calls_on_lines": total(|node| node.calls_on_lines),

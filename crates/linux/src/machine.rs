@@ -1,5 +1,6 @@
 //! What the Linux personality needs from whatever runs it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use tessellate_types::{
     Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
 };
 
-use crate::calls::{Call, Caller, Reply};
+use crate::calls::{Call, Caller, Located, Reply};
 use crate::{Errno, Thread};
 
 /// The cluster, as the one machine that the guest is told about. Fixed for a job.
@@ -72,6 +73,11 @@ pub trait Machine {
 
     /// Stops the whole job as Tessellate's own failure.
     fn halt(&mut self, reason: &str) -> !;
+
+    /// Part of what the origin has located, if this node sees the same file.
+    fn read_located(&mut self, _: &Located, _range: Range<u64>) -> Option<Vec<u8>> {
+        None
+    }
 
     // Guest memory. Pages are fetched as needed. An access that the guest could not make gives
     // `EFAULT`, and may have been done in part.

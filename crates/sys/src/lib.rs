@@ -21,6 +21,7 @@ pub mod child;
 pub mod cpu;
 pub mod descriptor;
 mod fault;
+mod file_version;
 pub mod idle;
 pub mod interrupt;
 pub mod limits;
@@ -42,6 +43,7 @@ mod window;
 
 pub use alarm::Alarm;
 pub use fault::{Cause, PageFault, PartialCopy};
+pub use file_version::file_version;
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};

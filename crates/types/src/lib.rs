@@ -3,6 +3,7 @@
 mod address;
 mod cpu;
 mod fan_out;
+mod file_version;
 mod ids;
 mod mapping;
 mod pages;
@@ -16,6 +17,7 @@ mod usage;
 pub use address::{Addr, PAGE_SIZE, Span};
 pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
 pub use fan_out::FanOut;
+pub use file_version::{FileVersion, Volume};
 pub use ids::{Checkpoint, Epoch, FileId, JobId, NodeId, Tid};
 pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};

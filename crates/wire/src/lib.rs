@@ -137,6 +137,8 @@ pub struct NodeStats {
     /// Calls that waited for the origin, and those that a file on loan served instead.
     pub origin_calls: u64,
     pub calls_on_loan: u64,
+    /// Input that this node took from the file itself, and not from the launcher.
+    pub input_bytes_read_directly: u64,
     /// What compression took off the input that came to this node.
     pub input_bytes_saved: u64,
     /// Those of the first that went through shared memory.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use tessellate_types::{Addr, FileId, JobTime, Region, Span, Usage};
+use tessellate_types::{Addr, FileId, FileVersion, JobTime, Region, Span, Usage};
 
 use super::{Accepted, Incoming, SocketCall};
 use crate::Errno;
@@ -21,6 +21,16 @@ pub struct Fd(pub i32);
 
 impl Fd {
     pub const CWD: Fd = Fd(libc::AT_FDCWD);
+}
+
+/// Where the bytes of a read are, for a node that may see the file itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub path: ByteBuf,
+    pub version: FileVersion,
+    pub range: Range<u64>,
+    /// The first few of them, as a last check.
+    pub sample: ByteBuf,
 }
 
 /// The file that a call is about.
@@ -82,10 +92,12 @@ pub enum FileCall {
     Socket(Fd, SocketCall),
 
     // Data. A transfer of more than a chunk is one step for the descriptor's offset.
-    /// Gets `Data`.
+    /// Gets `Data`, or `Located`.
     Read { fd: Fd, at: Position, len: u64 },
     /// The next chunk of this thread's last `Read`. Gets `Data`.
     ReadMore,
+    /// What is `left` of a `Read` that was `Located`, if the node could not get it. Gets `Data`.
+    ReadLocated { fd: Fd, at: Position, inode: u64, left: Range<u64> },
     /// Gives back the end of this thread's last `Read`, which did not fit in the guest's memory.
     Unread { fd: Fd, at: Position, bytes: ByteBuf },
     /// `bytes` are the first of `total`. Gets `Written`.
@@ -186,6 +198,7 @@ pub enum FileReply {
     Bytes(ByteBuf),
     /// With `more`, the caller must go on with `ReadMore` or `Unread`.
     Data { bytes: ByteBuf, more: bool },
+    Located(Box<Located>),
     /// `count` is since the `Write`. With `more`, the caller must go on with `WriteMore`.
     Written { count: u64, more: bool },
     Accepted(Accepted),

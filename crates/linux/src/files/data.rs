@@ -5,7 +5,7 @@ use tessellate_types::Addr;
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
 use crate::Errno;
-use crate::calls::{CHUNK, Fd, FileCall, FileReply, Position};
+use crate::calls::{CHUNK, Fd, FileCall, FileReply, Located, Position};
 use crate::context::{Context, Stop, SysResult};
 
 pub fn read(cx: &mut Context, fd: Fd, to: Addr, len: u64) -> SysResult {
@@ -90,6 +90,14 @@ pub fn partial_or(done: u64, stop: Stop) -> SysResult {
 fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResult {
     let mut reply = cx.ask_blocking(FileCall::Read { fd, at, len: buffers.len() });
     let mut done = 0;
+    if let Ok(FileReply::Located(located)) = &reply {
+        done = receive_located(cx, located, buffers);
+        let left = located.range.start + done..located.range.end;
+        if left.is_empty() {
+            return Ok(done);
+        }
+        reply = cx.ask(FileCall::ReadLocated { fd, at, inode: located.version.inode, left });
+    }
     loop {
         let (bytes, more) = match reply {
             Ok(reply) => answer!(reply, FileReply::Data { bytes, more } => (bytes, more)),
@@ -106,6 +114,20 @@ fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResu
         }
         reply = cx.ask(FileCall::ReadMore);
     }
+}
+
+/// Returns how many bytes it stored. Whatever goes wrong is left for the origin to meet again.
+fn receive_located(cx: &mut Context, located: &Located, buffers: &Buffers) -> u64 {
+    let (range, mut done) = (&located.range, 0);
+    for start in range.clone().step_by(CHUNK as usize) {
+        let piece = start..range.end.min(start + CHUNK);
+        let Some(bytes) = cx.machine.read_located(located, piece) else { break };
+        if buffers.scatter(cx.machine, done, &bytes) < bytes.len() {
+            break;
+        }
+        done += bytes.len() as u64;
+    }
+    done
 }
 
 fn send(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResult {

@@ -1,5 +1,6 @@
 //! An open file, which duplicates of a descriptor and copies of a table share.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicBool;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, Stat, Statx, makedev};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_types::NodeId;
 
 use super::epoll::Disarmed;
 use super::listing::Rest;
@@ -39,6 +41,8 @@ pub struct Description {
     /// Keeps the file known to the tracker, if it is locked or may have no name.
     pub held: OnceLock<Held>,
     pub habit: Mutex<Habit>,
+    /// The nodes that have failed to read it for themselves.
+    pub hidden_from: Mutex<BTreeSet<NodeId>>,
     /// For a directory: whether it is clear of the trees in which names are made up.
     pub is_ordinary: OnceLock<bool>,
     pub named_pipe: OnceLock<OpenPipe>,
@@ -149,6 +153,7 @@ impl Description {
             held: OnceLock::new(),
             former: OnceLock::new(),
             habit: Mutex::default(),
+            hidden_from: Mutex::default(),
             is_ordinary: OnceLock::new(),
             named_pipe: OnceLock::new(),
         })

@@ -11,6 +11,7 @@ mod epoll;
 mod guard;
 mod listing;
 mod loans;
+mod locate;
 mod look;
 mod made_up;
 mod mapped;
@@ -140,8 +141,10 @@ impl Files {
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
         let never = Cancel::default();
+        let (Asker::Near(node) | Asker::Far(node)) = asker;
         let request = Request {
             files: self,
+            node,
             job,
             caller,
             cancel: cancel.unwrap_or(&never),

@@ -30,8 +30,12 @@ impl Claim {
             // `/dev/zero` is always at zero.
             _ => seek(&file, SeekFrom::Current(len as i64))?.saturating_sub(len),
         };
-        let left = start..start.saturating_add(len);
-        Ok(Claim { file, left, moved_offset: at == Position::Current })
+        Ok(Claim::resumed(file, at, start..start.saturating_add(len)))
+    }
+
+    /// For bytes that were set aside earlier.
+    pub fn resumed(file: Arc<Description>, at: Position, left: Range<u64>) -> Claim {
+        Claim { file, left, moved_offset: at == Position::Current }
     }
 }
 
@@ -59,6 +63,9 @@ impl Request<'_> {
         self.files.will_read(&file);
         self.refresh_made_up(&file, at)?;
         self.settle(file.kind, false, || span(&file, at, len))?;
+        if let Some(located) = self.locate(&file, at, len) {
+            return Ok(located);
+        }
         let long = if len > CHUNK { len.min(available(&file, at)?) } else { 0 };
         if long > CHUNK {
             return self.read_claimed(Claim::new(file, at, long)?);
@@ -82,7 +89,7 @@ impl Request<'_> {
         self.read_claimed(claim)
     }
 
-    fn read_claimed(&self, mut claim: Claim) -> Outcome {
+    pub fn read_claimed(&self, mut claim: Claim) -> Outcome {
         let len = CHUNK.min(claim.left.end - claim.left.start) as usize;
         let bytes = read_once(&claim.file, Position::At(claim.left.start), len)?;
         claim.left.start += bytes.len() as u64;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tessellate_linux::calls::{Caller, Fd, FileCall, FileReply, Overlap, Survey};
 use tessellate_linux::{Errno, Interrupted};
-use tessellate_types::JobTime;
+use tessellate_types::{JobTime, NodeId};
 
 use super::description::Kind;
 use super::{Description, Embargo, Files, Table};
@@ -64,6 +64,7 @@ pub struct Request<'a> {
     pub files: &'a Files,
     pub job: &'a Job,
     pub caller: Caller,
+    pub node: NodeId,
     pub cancel: &'a Cancel,
     pub may_wait: bool,
     pub embargoes: Mutex<Vec<Embargo>>,
@@ -110,6 +111,9 @@ impl Request<'_> {
 
             Read { fd, at, len } => self.read(fd, at, len),
             ReadMore => self.read_more(),
+            ReadLocated { fd, at, inode, ref left } => {
+                self.read_located(fd, at, inode, left.clone())
+            }
             Unread { fd, at, ref bytes } => self.unread(fd, at, bytes),
             Write { fd, at, ref bytes, total } => self.write(fd, at, bytes, total),
             WriteMore(ref bytes) => self.write_more(bytes),

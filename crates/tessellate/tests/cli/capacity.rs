@@ -40,7 +40,7 @@ fn a_large_checkpoint_is_compressed_and_outlives_a_node() {
 #[test]
 fn input_that_waits_for_the_link_is_compressed() {
     // Each reply holds the link for 0.1 s, so the next ones queue even if a busy host delays them.
-    let stats = hoard("--link-rate 10M", |_| ());
+    let stats = hoard("--link-rate 10M --no-file-loans", |_| ());
     assert!(stats["input_bytes_saved"].as_u64() > Some(0), "{stats}");
 }
 

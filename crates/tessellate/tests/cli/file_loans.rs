@@ -119,6 +119,22 @@ fn held_output_and_the_null_device_are_written_behind() {
     }
 }
 
+/// The kernel names a deleted file "in (deleted)", so the node finds a decoy there.
+#[test]
+fn a_node_reads_input_itself_only_if_the_name_leads_to_the_same_file() {
+    let decoy = "{ head -c 4096 in; head -c 9995904 /dev/zero; } > 'in (deleted)'; rm in";
+    for (change, read_directly) in [(":", 10_000_000), (decoy, 0)] {
+        let outcome = shell(&format!(
+            "head -c 10000000 /dev/urandom > in; cp in copy
+             {{ {change}; $RUN --migrate-every 2ms -- dd bs=3M status=none; }} < in | cmp - copy"
+        ));
+        assert!(outcome.succeeded(), "{outcome}");
+        let stats = fs::read(outcome.directory().join("stats")).unwrap();
+        let stats: Value = serde_json::from_slice(&stats).unwrap();
+        assert_eq!(stats["input_bytes_read_directly"], read_directly, "{stats}");
+    }
+}
+
 #[test]
 fn inherited_descriptors_keep_their_shared_offset() {
     let job = format!("$RUN --checkpoint-every never -- {} 3<&0", guest("twins").display());

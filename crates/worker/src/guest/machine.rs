@@ -1,9 +1,10 @@
 //! The job, as the Linux personality sees it from this thread.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_figures::Doing;
-use tessellate_linux::calls::{Call, Caller, Reply};
+use tessellate_linux::calls::{Call, Caller, Located, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
 use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
@@ -37,6 +38,10 @@ impl Machine for Guest {
 
     fn halt(&mut self, reason: &str) -> ! {
         self.link.fail(reason.into())
+    }
+
+    fn read_located(&mut self, located: &Located, range: Range<u64>) -> Option<Vec<u8>> {
+        self.origin.read_located(located, range)
     }
 
     fn read(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Errno> {

@@ -3,14 +3,16 @@
 
 mod lines;
 mod loans;
+mod located;
 
+use std::ops::Range;
 use std::rc::Rc;
 
 pub use lines::Lines;
 pub use loans::Loans;
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
+use tessellate_linux::calls::{Call, Caller, Located, ProcessCall, Reply};
 use tessellate_protocol::loan::Attempt;
 use tessellate_types::{Addr, NodeId, Tid};
 use tessellate_wire::{CallId, ToLauncher};
@@ -105,6 +107,14 @@ impl OriginClient {
             self.mailbox.wait()
         });
         unpack!(mail, Mail::Origin(reply) => reply)
+    }
+
+    pub fn read_located(&self, located: &Located, range: Range<u64>) -> Option<Vec<u8>> {
+        let _shown = self.mailbox.status.show(Doing::Call, Addr::NULL);
+        let read = || located::read_located(located, range);
+        let bytes = self.mailbox.admission().without_core(Wake::Reply, read)?;
+        self.origin.stats.input_bytes_read_directly.add(bytes.len() as u32);
+        Some(bytes)
     }
 
     /// A thread that this one has made is about to be sent to `to`.

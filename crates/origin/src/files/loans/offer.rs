@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
-use tessellate_linux::calls::{Fd, FileCall, FileReply, Position};
+use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
 use tessellate_protocol::loan::{Descriptor, Pledge, Terms};
 use tessellate_types::NodeId;
 
@@ -41,9 +41,14 @@ impl Stamp {
 
 /// A descriptor, and what a call found and left, if a loan could have served it.
 fn use_of(call: &FileCall, reply: &FileReply) -> Option<(Fd, Option<(Use, Use)>)> {
+    let is_whole = |len: u64| match reply {
+        FileReply::Data { bytes, .. } => bytes.len() as u64 == len,
+        FileReply::Located(it) => it.range.end - it.range.start == len && len <= CHUNK,
+        _ => false,
+    };
     Some(match (call, reply) {
-        (&FileCall::Read { fd, at, len }, FileReply::Data { bytes, .. }) => match at {
-            _ if len == 0 || bytes.len() as u64 != len => (fd, None),
+        (&FileCall::Read { fd, at, len }, _) => match at {
+            _ if len == 0 || !is_whole(len) => (fd, None),
             Position::At(start) => (fd, Some((Use::ReadTo(start), Use::ReadTo(start + len)))),
             _ => (fd, Some((Use::Read, Use::Read))),
         },

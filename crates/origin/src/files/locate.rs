@@ -1,0 +1,85 @@
+//! Answering a large read with where its bytes are, so that they need not cross this machine's link.
+//!
+//! The offset, the file's size and the order of calls are still settled here. The node reads the
+//! bytes only if the name leads it to the same version of the same file, and otherwise comes back.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{Fd, FileReply, Located, Position};
+use tessellate_sys::file_version;
+use tessellate_types::{FileVersion, Volume};
+
+use super::Description;
+use super::description::Kind;
+use super::read::{Claim, read_once, span};
+use super::request::{Outcome, Request};
+
+/// A smaller read costs less than opening the file again.
+const LEAST_BYTES: u64 = 128 << 10;
+const SAMPLE_BYTES: usize = 512;
+/// A file server's times may count whole seconds, and its clock may differ from ours.
+const SETTLING_TIME: Duration = Duration::from_secs(60);
+
+/// Another machine's cache of a file is renewed when its times change, and two writes in quick
+/// succession may leave them alike.
+fn is_settled(version: &FileVersion, now: SystemTime) -> bool {
+    let age = |now: Duration| now.as_nanos() as i128 - version.changed;
+    let is_old = |now| age(now) > SETTLING_TIME.as_nanos() as i128;
+    matches!(version.volume, Volume::Local { .. })
+        || now.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(is_old)
+}
+
+impl Request<'_> {
+    /// Moves the offset past the bytes, unless it returns `None`.
+    pub fn locate(&self, file: &Arc<Description>, at: Position, len: u64) -> Option<FileReply> {
+        let may_try = len >= LEAST_BYTES
+            && matches!((file.kind, at), (Kind::Regular(_), Position::Current | Position::At(_)))
+            && self.files.loans.post.get().is_some()
+            && file.made_up.is_none()
+            && self.files.mapped.shared(file.kind).is_none()
+            && !file.hidden_from.lock().contains(&self.node);
+        let version = may_try.then(|| file_version(file))??;
+        let len = len.min(version.len.saturating_sub(span(file, at, 0).ok()?.start));
+        if len < LEAST_BYTES || !is_settled(&version, SystemTime::now()) {
+            return None;
+        }
+        let path = file.path().ok()?.into();
+        let mut claim = Claim::new(file.clone(), at, len).ok()?;
+        // This also shows that the descriptor may be read.
+        let sample = read_once(file, Position::At(claim.left.start), SAMPLE_BYTES).ok()?.into();
+        // Another thread may have moved the offset since the length was worked out.
+        (claim.left.end <= version.len).then(|| {
+            let range = std::mem::take(&mut claim.left);
+            FileReply::Located(Box::new(Located { path, version, range, sample }))
+        })
+    }
+
+    pub fn read_located(&self, fd: Fd, at: Position, inode: u64, left: Range<u64>) -> Outcome {
+        let file = self.file(fd)?;
+        // Another thread has closed it meanwhile, which might as well have come first.
+        if file.inode.number != inode {
+            return Err(Errno::EBADF.into());
+        }
+        file.hidden_from.lock().insert(self.node);
+        self.read_claimed(Claim::resumed(file, at, left))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_on_a_server_must_have_been_left_alone_for_a_while() {
+        let volume = Volume::Network { kind: 0x6969 };
+        let version = FileVersion { volume, inode: 1, len: 1, changed: 1000 * 1_000_000_000 };
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        assert_eq!(
+            [900, 1030, 1100].map(|now| is_settled(&version, at(now))),
+            [false, false, true]
+        );
+    }
+}
