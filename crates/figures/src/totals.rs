@@ -48,6 +48,11 @@ pub struct Totals {
     pub occupied_micros: u64,
     pub remote_faults: u64,
     pub pages_sent: u64,
+    /// CPU time in which the program got on; and the rest, which went to spinning, faults and messages.
+    #[serde(default)]
+    pub useful_micros: u64,
+    #[serde(default)]
+    pub wasted_micros: u64,
 }
 
 impl Totals {
@@ -76,6 +81,8 @@ impl AddAssign for Totals {
         self.occupied_micros += other.occupied_micros;
         self.remote_faults += other.remote_faults;
         self.pages_sent += other.pages_sent;
+        self.useful_micros += other.useful_micros;
+        self.wasted_micros += other.wasted_micros;
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Stats {
     pub calls_on_lines: Counter,
     pub migrations: Counter,
     pub postponed: Counter,
+    /// These two are as in [`tessellate_figures::Totals`].
+    pub useful_micros: Counter,
+    pub wasted_micros: Counter,
     fault_us: Mutex<Option<Histogram<u64>>>,
 }
 

@@ -61,7 +61,7 @@ struct Guest {
     mappings: MappingClient,
     origin: OriginClient,
     spin: SpinDetector,
-    profile: Option<Profile>,
+    profile: Profile,
     cpu_time_elsewhere: Duration,
     /// The CPU time of all other threads is known to be no less.
     cpu_time_of_others: Duration,
@@ -91,7 +91,7 @@ impl Guest {
             mappings: MappingClient::new(faults.mappings, mailbox.clone()),
             origin: OriginClient::new(faults.origin, mailbox.clone()),
             spin: SpinDetector::default(),
-            profile: Profile::start(services.placer, handle.clone(), mailbox.clone()),
+            profile: Profile::start(services.placer, faults.stats, handle.clone(), mailbox.clone()),
             mailbox,
             handle,
             cpu_time_elsewhere: Duration::ZERO,
@@ -142,7 +142,7 @@ impl Guest {
                 false => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {
-                self.profile.iter_mut().for_each(Profile::book_cpu_time);
+                self.profile.book_cpu_time();
                 threads.leave(self.tid);
                 return;
             }
@@ -185,7 +185,7 @@ impl Guest {
     fn on_kick(&mut self, registers: [&Registers; 2]) {
         let window = self.services.faults.memory.window;
         let verdict = self.spin.on_kick(window, registers, self.link.cores.is_crowded());
-        self.profile.iter_mut().for_each(|it| it.on_kick(registers[1], verdict.is_useful));
+        self.profile.on_kick(registers[1], verdict.is_useful);
         if verdict.must_yield {
             self.mailbox.admission().yield_now();
         }

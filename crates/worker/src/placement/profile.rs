@@ -1,4 +1,4 @@
-//! Telling placement how much of a thread's CPU time is progress, and where it is spent.
+//! Telling placement and reports how much of a thread's CPU time is progress, and where it is spent.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -7,15 +7,16 @@ use std::time::Duration;
 use tessellate_policy::placement::Spot;
 use tessellate_types::Registers;
 
-use super::{Meter, Placer};
+use super::Placer;
 use crate::mailbox::Mailbox;
+use crate::stats::Stats;
 use crate::threads::ThreadHandle;
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(1);
 
 pub struct Profile {
     placer: &'static Placer,
-    meter: &'static Meter,
+    stats: &'static Stats,
     thread: Arc<ThreadHandle>,
     mailbox: Rc<Mailbox>,
     /// The thread's CPU time, as far as the meter has been told of it.
@@ -26,22 +27,22 @@ pub struct Profile {
 }
 
 impl Profile {
-    /// For the calling thread, if anyone wants to know.
+    /// For the calling thread.
     pub fn start(
         placer: &'static Placer,
+        stats: &'static Stats,
         thread: Arc<ThreadHandle>,
         mailbox: Rc<Mailbox>,
-    ) -> Option<Profile> {
-        let meter = placer.meter.as_ref()?;
-        Some(Profile {
+    ) -> Profile {
+        Profile {
             placer,
-            meter,
+            stats,
             thread,
             mailbox,
             booked: Duration::ZERO,
             was_useful: false,
             next_sample: Duration::ZERO,
-        })
+        }
     }
 
     /// What the thread is found doing stands for all its time since it was last interrupted.
@@ -51,7 +52,7 @@ impl Profile {
         // Phases are recognised only while the job is gathered.
         if !self.placer.is_spread() && self.booked >= self.next_sample {
             self.next_sample = self.booked + BETWEEN_SAMPLES;
-            self.meter.on_sample(Spot::of(found.rip));
+            self.placer.meter.iter().for_each(|meter| meter.on_sample(Spot::of(found.rip)));
         }
     }
 
@@ -59,7 +60,12 @@ impl Profile {
         let before = std::mem::replace(&mut self.booked, self.thread.cpu_time());
         let used = self.booked - before;
         let borrowed = self.mailbox.admission().take_borrowed_time().min(used);
-        self.meter.on_cpu(used - borrowed, self.was_useful);
-        self.meter.on_cpu(borrowed, false);
+        let useful = if self.was_useful { used - borrowed } else { Duration::ZERO };
+        self.stats.useful_micros.add(useful.as_micros() as u32);
+        self.stats.wasted_micros.add((used - useful).as_micros() as u32);
+        if let Some(meter) = &self.placer.meter {
+            meter.on_cpu(useful, true);
+            meter.on_cpu(used - useful, false);
+        }
     }
 }

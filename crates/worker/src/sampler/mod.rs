@@ -48,6 +48,8 @@ pub struct Sampler {
 struct Told {
     remote_faults: u64,
     pages_sent: u64,
+    useful_micros: u64,
+    wasted_micros: u64,
     bytes: Vec<u64>,
     traffic_at: JobTime,
 }
@@ -79,6 +81,8 @@ impl Sampler {
         let gain = |told: &mut u64, now: u64| now.saturating_sub(mem::replace(told, now));
         totals.remote_faults = gain(&mut told.remote_faults, stats.remote_faults());
         totals.pages_sent = gain(&mut told.pages_sent, stats.page_transfers.get());
+        totals.useful_micros = gain(&mut told.useful_micros, stats.useful_micros.get());
+        totals.wasted_micros = gain(&mut told.wasted_micros, stats.wasted_micros.get());
         let mut traffic = Vec::new();
         if now.since(told.traffic_at) >= traffic_period {
             told.traffic_at = now;
