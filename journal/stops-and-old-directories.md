@@ -92,7 +92,25 @@ back found that `resume` went on from it without a word. We reasoned about these
 | Keep a mark beside the job's files | It would share their fate, which is what we want. But programs list and remove their own directories, and extended attributes are missing on most NFS mounts |
 | **Keep the revision in the user's state directory** | The same counter and the same rule as for a store, so it cannot halt a sound job |
 
-The file is kept after the job ends, because a directory that comes back then would run the last part of the program again.
+The revision is kept after the job ends, because a directory that comes back then would run the last part of the program again. At first
+that meant a file for every job, for good. Now the file is folded into one line of a shared list when its job ends, is removed or loses its
+directory, and two lists of 256 KiB take turns. Since the same file says where the job's directory is, `tessellate jobs` is built on it.
 
-Some cases remain. A directory that lacks only its last 2 s is not noticed. Nor is one that comes back together with the state
-directory, while the job's files stay new: nothing that we wrote is then newer than it. The simulator does not model old directories.
+## Three cases that no witness saw
+
+A directory that lacked only its last 2 s went unnoticed. So did one that came back together with the state directory, and one that another
+user resumed. We reasoned about these options, and built the last.
+
+| Option | |
+|---|---|
+| Tell the witness before each entry in the undo log | It closes only the first case |
+| Halt at a file whose time falls between two launchers | A batch script that writes a header before each attempt would halt a sound job, with nobody watching. That is likelier than the case that it guards against |
+| Mark each written file with an extended attribute | Exact, but the marks stay on the user's results, an archiver would copy them into its output, and many NFS mounts have none |
+| **Notice that the directory is a copy** | A file in it holds its own inode number and time of birth. It needs no witness and no clock, and an original is never refused |
+
+We had been asking whether the directory was old, which nothing inside it can tell. Whether it is a *copy* can be told from inside, and
+every backup is one. The price is that a copy which is up to date needs `--trust-copy`, but somebody has just made it by hand, and can say so.
+The seal is made anew every 2 s, because `rsync` would leave an unchanged one in place while it made everything else old.
+
+A file system that is rolled back to a snapshot keeps its inodes, so for that the witnesses and their three gaps remain. It does harm only if the
+job's files are on another file system. The simulator does not model old directories.

@@ -26,6 +26,7 @@ mod remove;
 mod resume;
 mod run;
 mod signals;
+mod state_files;
 mod stats;
 mod watch;
 

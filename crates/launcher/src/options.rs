@@ -82,6 +82,7 @@ pub struct Site {
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
     pub keep_new_files: bool,
+    pub trust_copy: bool,
     /// These stop a job that can be resumed, instead of going to the program.
     pub stop_signals: Vec<i32>,
     pub output_is_log: bool,
@@ -103,6 +104,7 @@ impl Site {
             reset_connections: false,
             output_received: None,
             keep_new_files: false,
+            trust_copy: false,
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,

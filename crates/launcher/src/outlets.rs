@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tessellate_origin::{Host, Settings};
 
 use crate::board::Board;
-use crate::commit::Opened;
+use crate::commit::{self, Opened};
 use crate::control::{JobDir, State};
 use crate::driver::Driver;
 use crate::pool::Pool;
@@ -51,6 +51,7 @@ impl Outlets {
         let credentials = pool.credentials.clone();
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool).and_then(|opened| {
+            commit::report_outside(keeper);
             let host = host(site, keeper)?;
             let standing = keeper.record().standing;
             if let Some(host) = host.as_ref().filter(|_| site.is_rerun && standing.saved.is_none())
@@ -64,6 +65,9 @@ impl Outlets {
         });
 
         let state = State::after(outcome.as_ref().err());
+        if state == State::Finished {
+            commit::report_outside(keeper);
+        }
         let stats = self.stats.filter(|_| state != State::Halted);
         // The program's work is done or saved, so the status stands.
         if let Some(Err(error)) = stats.map(|it| it.write(self.started.elapsed(), &board)) {

@@ -9,6 +9,7 @@ use tessellate_store::Store;
 use crate::control::JobDir;
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord, Register};
+use crate::state_files::StateFiles;
 use crate::{STOPPED, Site, commit, warn_user};
 
 const RUNNING: &str = "the job is running: stop it first";
@@ -21,7 +22,9 @@ pub fn remove(site: &Site) -> Result<()> {
         Ok(None) => {}
         Ok(Some(found)) => {
             let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
-            forget_elsewhere(&end(&register, vacant)?, site);
+            let record = end(&register, vacant)?;
+            forget_elsewhere(&record, site);
+            let _ = StateFiles::of_user().and_then(|files| files.retire(record.job));
         }
         // It may be damaged, or another build's.
         Err(error) => {

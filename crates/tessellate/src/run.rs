@@ -78,6 +78,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         reset_connections: arguments.reset_connections,
         output_received: arguments.output_received,
         keep_new_files: arguments.keep_new_files,
+        trust_copy: arguments.trust_copy,
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
         output_is_log: arguments.stopping.output_is_log(),

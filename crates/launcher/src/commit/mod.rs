@@ -7,7 +7,6 @@ mod opening;
 mod roll_call;
 mod salvage;
 mod scribe;
-mod state_file;
 mod witness;
 
 pub use bulk::Stored;
@@ -17,3 +16,4 @@ pub use opening::{Opened, begin, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Lost, Scribe, is_refusal};
+pub use witness::report_outside;

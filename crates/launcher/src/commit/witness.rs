@@ -2,17 +2,20 @@
 //!
 //! Such a directory names an old checkpoint, or none. Even if it names the last, its undo log lacks
 //! the files that the job touched later. Nothing in it can show that, so the stores are told how
-//! far it has come. Stores that are inside it would be as old, so then a [`state_file`] is told too.
+//! far it has come. Stores that are inside it would be as old, so then the user's
+//! [`StateFiles`] are told too. And since every witness can lag or be lost, a directory whose [`seal`]
+//! shows it to be a copy is used only on the user's word.
 
 use std::sync::{Arc, Once};
 use std::thread;
 
 use anyhow::{Error, Result, anyhow};
+use parking_lot::Mutex;
 use tessellate_store::{Client, Routine};
 use tessellate_types::Epoch;
 
-use super::state_file;
-use crate::record::{BEAT, JobRecord, Keeper};
+use crate::record::{BEAT, Keeper, seal};
+use crate::state_files::{Entry, StateFiles};
 use crate::{pool, warn_user};
 
 /// The job's directory is older than what the stores remember of it.
@@ -29,35 +32,57 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
              one back, or use `tessellate resume --from-copies` with a new directory"
         )));
     }
-    let noted = state_file::read(record.job).unwrap_or(0);
-    if let Some(path) = state_file::path(record.job).filter(|_| record.revision < noted) {
+    let noted = StateFiles::of_user().map_or(0, |files| files.revision(record.job));
+    if record.revision < noted && !keeper.trusts_copy {
         return Err(Outdated(anyhow!(
             "the job's directory is older than the job's last run, as if from a backup: put the \
-             newer one back; or, once the job's files are as old as it is, remove {}",
-            path.display()
+             newer one back; or, once the job's files are as old as it is, add --trust-copy to \
+             `tessellate resume`"
         )));
     }
-    let witnessed = witnessed.max(noted);
-    keeper.stamp.iter().try_for_each(|stamp| stamp.check(&record, witnessed)).map_err(Outdated)
+    let witnessed = if keeper.trusts_copy { witnessed } else { witnessed.max(noted) };
+    keeper.stamp.iter().try_for_each(|stamp| stamp.check(&record, witnessed)).map_err(Outdated)?;
+    if keeper.job_dir.as_deref().is_some_and(seal::is_broken) && !keeper.trusts_copy {
+        return Err(Outdated(anyhow!(
+            "the job's directory is a copy, and may be out of date: if it was made after the job \
+             last ran, add --trust-copy to `tessellate resume`"
+        )));
+    }
+    Ok(())
 }
 
 /// Reports the record's present revision. One store that hears it is enough, so it cannot fail.
 pub fn report(client: &Client, keeper: &Keeper, stores: &[impl AsRef<str>]) {
     if let Some(revision) = keeper.settled_revision() {
-        report_outside(&keeper.record(), revision);
+        report_outside(keeper);
         client.everywhere::<()>(stores, Routine::Witness(revision));
     }
 }
 
-fn report_outside(record: &JobRecord, revision: u64) {
+/// For a trusted launcher. It renews the seal and the job's state file, or retires that at the end.
+pub fn report_outside(keeper: &Keeper) {
     static WARNING: Once = Once::new();
-    if record.stores.iter().any(|name| pool::is_local(name))
-        && let Err(error) = state_file::write(record.job, revision)
-    {
+    // Or a late report could bring the file back.
+    static IN_TURN: Mutex<()> = Mutex::new(());
+    let (_turn, record) = (IN_TURN.lock(), keeper.record());
+    let Some(job_dir) = keeper.job_dir.clone() else { return };
+    let holds_stores = record.recipe.checkpoint_every.is_some()
+        && record.stores.iter().any(|name| pool::is_local(name));
+    let revision = if holds_stores { record.revision } else { 0 };
+    let written = match record.exit_status {
+        Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job)),
+        None => {
+            // If this fails, the last seal still tells a copy from the original.
+            let _ = seal::renew(&job_dir);
+            let entry = Entry { job: record.job, revision, job_dir };
+            StateFiles::of_user().and_then(|files| files.write(&entry))
+        }
+    };
+    if let Some(error) = written.err().filter(|_| holds_stores) {
         WARNING.call_once(|| {
             warn_user(&format!(
-                "cannot write in ~/.local/state ({error}), so an old copy of the job's directory \
-                 would go unnoticed: set XDG_STATE_HOME"
+                "cannot write in ~/.local/state ({error}), so an old snapshot of the job's \
+                 directory would go unnoticed: set XDG_STATE_HOME"
             ))
         });
     }

@@ -3,6 +3,7 @@
 //! The lease runs from whenever we asked and found the record still ours. A successor first takes
 //! the record and then waits for one whole term.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -39,6 +40,9 @@ pub struct Keeper {
     renewed: Condvar,
     is_trusted: AtomicBool,
     pub stamp: Option<Stamp>,
+    pub job_dir: Option<PathBuf>,
+    /// The user says that the directory is up to date, although it is a copy.
+    pub trusts_copy: bool,
 }
 
 impl Keeper {
@@ -53,6 +57,8 @@ impl Keeper {
         record.holder = Some(holder.clone());
         let keeper = Arc::new(Keeper {
             stamp: Stamp::of(site, record.job),
+            job_dir: site.job_dir.clone(),
+            trusts_copy: site.trust_copy,
             register,
             holder,
             version: Mutex::new(expected),

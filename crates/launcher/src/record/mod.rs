@@ -2,6 +2,7 @@
 
 mod holder;
 mod keeper;
+pub mod seal;
 mod stamp;
 mod takeover;
 
@@ -82,6 +83,11 @@ pub fn is_in(job_dir: &Path) -> bool {
 
 pub fn clear(job_dir: &Path) -> io::Result<()> {
     let _ = fs::remove_file(job_dir.join(POINTER));
+    for entry in fs::read_dir(job_dir)?.flatten() {
+        if entry.file_name().to_str().is_some_and(seal::is_ours) {
+            fs::remove_file(entry.path())?;
+        }
+    }
     if is_in(job_dir) { fs::remove_dir_all(job_dir.join(SUBDIRECTORY)) } else { Ok(()) }
 }
 

@@ -190,6 +190,9 @@ pub struct ResumeArguments {
     /// The undo log is lost: go on, although files have appeared since the last checkpoint
     #[arg(long)]
     pub keep_new_files: bool,
+    /// DIR is a copy, and the job's files have not changed since it was made
+    #[arg(long)]
+    pub trust_copy: bool,
     /// Write statistics as JSON at exit
     #[arg(long, value_name = "FILE")]
     pub stats: Option<PathBuf>,

@@ -223,54 +223,69 @@ fn a_paused_launcher_is_replaced_and_halts_when_it_wakes() {
 
 #[test]
 fn a_directory_from_an_old_disk_is_not_gone_on_from() {
-    for (before, after) in [(0, 0), (0, 2), (1, 0), (1, 1)] {
+    for checkpoints in [(0, 0), (0, 2), (1, 0), (1, 1)] {
         let machines = Machines::start(2);
-        let mut bank = Bank::open(&format!("{} {BY_HAND}", machines.hosts(0..2)));
-        let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
-        (0..before).for_each(|_| bank.order("checkpoint"));
-        // A file may go before it is copied.
-        Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
-        (0..after).for_each(|_| bank.order("checkpoint"));
-        if after == 0 {
-            sleep(Duration::from_secs(5));
-        }
-        bank.kill_launcher();
-        fs::rename(&bank.job_dir, &newer)
-            .and_then(|()| fs::rename(&backup, &bank.job_dir))
-            .unwrap();
-        // Being tried again and again must not make it any newer.
-        for _ in 0..3 {
-            bank.launcher = bank.start_resuming("");
-            bank.assert_halts("older than the nodes' stores");
-        }
-        fs::remove_dir_all(&bank.job_dir).and_then(|()| fs::rename(&newer, &bank.job_dir)).unwrap();
-        bank.resume(&format!("--output-received {}", bank.received()));
-        bank.close();
+        refuses_old_directory(&machines.hosts(0..2), checkpoints, "older than the nodes' stores");
     }
 }
 
 #[test]
 fn nor_is_one_that_holds_the_stores_too() {
-    for (before, after) in [(0, 0), (1, 1)] {
-        let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
-        let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
-        (0..before).for_each(|_| bank.order("checkpoint"));
-        Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
-        (0..after).for_each(|_| bank.order("checkpoint"));
-        if after == 0 {
-            sleep(Duration::from_secs(5));
-        }
-        bank.kill_launcher();
-        fs::rename(&bank.job_dir, &newer).unwrap();
-        fs::rename(&backup, &bank.job_dir).unwrap();
-        for _ in 0..2 {
-            bank.launcher = bank.start_resuming("");
-            bank.assert_halts("older than the job's last run");
-        }
-        fs::remove_dir_all(&bank.job_dir).and_then(|()| fs::rename(&newer, &bank.job_dir)).unwrap();
-        bank.resume(&format!("--output-received {}", bank.received()));
-        bank.close();
+    for checkpoints in [(0, 0), (1, 1)] {
+        refuses_old_directory("--nodes 2", checkpoints, "older than the job's last run");
     }
+}
+
+/// The directory is copied between two series of checkpoints.
+fn refuses_old_directory(nodes: &str, (before, after): (u32, u32), complaint: &str) {
+    let mut bank = Bank::open(&format!("{nodes} {BY_HAND}"));
+    (0..before).for_each(|_| bank.order("checkpoint"));
+    back_up(&bank);
+    (0..after).for_each(|_| bank.order("checkpoint"));
+    if after == 0 {
+        sleep(Duration::from_secs(5));
+    }
+    bank.kill_launcher();
+    swap_with_backup(&bank);
+    // Being tried again and again must not make it any newer.
+    for _ in 0..3 {
+        bank.launcher = bank.start_resuming("");
+        bank.assert_halts(complaint);
+    }
+    swap_with_backup(&bank);
+    bank.resume(&format!("--output-received {}", bank.received()));
+    bank.close();
+}
+
+fn back_up(bank: &Bank) {
+    // A file may go before it is copied.
+    let backup = format!("{}.backup", bank.job_dir);
+    Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+}
+
+fn swap_with_backup(bank: &Bank) {
+    let backup = format!("{}.backup", bank.job_dir);
+    renameat_with(CWD, &bank.job_dir, CWD, backup, RenameFlags::EXCHANGE).unwrap();
+}
+
+/// No witness can object here, as when the copy is only just out of date, or the home is another.
+#[test]
+fn a_copy_of_the_directory_is_gone_on_from_only_on_the_users_word() {
+    let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
+    bank.order("checkpoint");
+    bank.kill_launcher();
+    back_up(&bank);
+    swap_with_backup(&bank);
+    for _ in 0..2 {
+        bank.launcher = bank.start_resuming("");
+        bank.assert_halts("is a copy");
+    }
+    // From then on it is the original.
+    for options in ["--trust-copy", ""] {
+        bank.kill_launcher();
+        bank.resume(&format!("{options} --output-received {}", bank.received()));
+    }
+    bank.close();
 }
 
 #[test]
@@ -281,17 +296,16 @@ fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
     let (machines, etcd) = (Machines::start(2), EtcdCluster::start(1));
     let record = format!("--record {}", etcd.url("job"));
     let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));
-    let [backup, newer] = ["backup", "newer"].map(|it| format!("{}.{it}", bank.job_dir));
-    Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+    back_up(&bank);
     sleep(Duration::from_secs(5));
     bank.kill_launcher();
-    fs::rename(&bank.job_dir, &newer).and_then(|()| fs::rename(&backup, &bank.job_dir)).unwrap();
+    swap_with_backup(&bank);
     for _old_and_then_missing in 0..2 {
         bank.launcher = bank.start_resuming(&record);
         bank.assert_halts("undo log here is missing or out of date");
         fs::remove_dir_all(&bank.job_dir).unwrap();
     }
-    fs::rename(&newer, &bank.job_dir).unwrap();
+    fs::rename(format!("{}.backup", bank.job_dir), &bank.job_dir).unwrap();
     bank.resume("");
     bank.close();
 }

@@ -1,0 +1,46 @@
+//! Tells a job's directory from a copy of it, with no witness and no clock.
+//!
+//! The seal is a file that holds its own inode number and time of birth, which no copy keeps. It is
+//! made anew every few seconds, so that a restore which skips unchanged files replaces it too.
+
+use std::fs::{self, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+const NAME: &str = "seal";
+const DRAFT: &str = "seal.draft-";
+
+pub fn renew(job_dir: &Path) -> io::Result<()> {
+    let mut draft = tempfile::Builder::new().prefix(DRAFT).tempfile_in(job_dir)?;
+    let (inode, born) = identity(&draft.as_file().metadata()?);
+    write!(draft, "{inode} {born}")?;
+    draft.as_file().sync_all()?;
+    draft.persist(job_dir.join(NAME))?;
+    Ok(())
+}
+
+pub fn is_broken(job_dir: &Path) -> bool {
+    let look = || {
+        // Through one descriptor, since a launcher that was only paused may be renewing it.
+        let file = fs::File::open(job_dir.join(NAME)).ok()?;
+        let (inode, born) = identity(&file.metadata().ok()?);
+        let text = io::read_to_string(file).ok()?;
+        let (sealed_inode, sealed_born) = text.split_once(' ')?;
+        let sealed_born: u128 = sealed_born.parse().ok()?;
+        // One machine's kernel may give times of birth where another's does not.
+        Some(sealed_inode.parse() != Ok(inode) || born.min(sealed_born) > 0 && born != sealed_born)
+    };
+    look().unwrap_or(false)
+}
+
+pub fn is_ours(name: &str) -> bool {
+    name == NAME || name.starts_with(DRAFT)
+}
+
+/// The time is zero where it is not known.
+fn identity(file: &Metadata) -> (u64, u128) {
+    let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    (file.ino(), born.map_or(0, |it| it.as_nanos()))
+}

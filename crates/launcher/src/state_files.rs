@@ -1,0 +1,122 @@
+//! What the user's state directory knows of their jobs.
+//!
+//! Each unfinished job has a file in `jobs`, with its record's revision and its directory. The first
+//! is a witness for a job whose stores are inside that directory, and the second lets other commands
+//! find it. A directory can come back after its job has ended, so the revision then goes on as one
+//! line of `ended`, which is kept to a bounded size.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{env, str};
+
+use tessellate_types::JobId;
+
+/// The newer first.
+const ENDED: [&str; 2] = ["ended", "ended.old"];
+/// Of each. That is over 10,000 jobs.
+const MOST_ENDED_BYTES: u64 = 256 << 10;
+
+pub struct StateFiles(PathBuf);
+
+pub struct Entry {
+    pub job: JobId,
+    pub revision: u64,
+    pub job_dir: PathBuf,
+}
+
+impl StateFiles {
+    /// It fails for a user without a home.
+    pub fn of_user() -> io::Result<StateFiles> {
+        let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let state = given.or_else(|| Some(env::home_dir()?.join(".local/state")));
+        Ok(StateFiles(state.ok_or(io::ErrorKind::NotFound)?.join("tessellate")))
+    }
+
+    pub fn unfinished(&self) -> Vec<Entry> {
+        let files = fs::read_dir(self.0.join("jobs")).into_iter().flatten().flatten();
+        let job = |it: fs::DirEntry| u64::from_str_radix(it.file_name().to_str()?, 16).ok();
+        files.filter_map(|file| self.read(JobId(job(file)?))).collect()
+    }
+
+    /// The highest that has been noted, or zero.
+    pub fn revision(&self, job: JobId) -> u64 {
+        let ended = ENDED.map(|name| fs::read_to_string(self.0.join(name)).unwrap_or_default());
+        let id = format!("{:016x} ", job.0);
+        let lines = ended.iter().flat_map(|text| text.lines());
+        let past = lines.filter_map(|line| line.strip_prefix(&id)?.parse().ok());
+        past.chain(self.read(job).map(|it| it.revision)).max().unwrap_or(0)
+    }
+
+    /// A late writer may lower the revision. That blunts the check until the next write, but fails no
+    /// sound job.
+    pub fn write(&self, Entry { job, revision, job_dir }: &Entry) -> io::Result<()> {
+        let directory = self.0.join("jobs");
+        fs::create_dir_all(&directory)?;
+        let mut draft = tempfile::NamedTempFile::new_in(&directory)?;
+        draft.write_all(
+            &[format!("{revision} ").as_bytes(), job_dir.as_os_str().as_bytes()].concat(),
+        )?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.path(*job))?;
+        File::open(directory)?.sync_all()
+    }
+
+    /// Loses nothing that [`revision`](Self::revision) needs, so it is safe even for a job that runs.
+    pub fn retire(&self, job: JobId) -> io::Result<()> {
+        let Some(Entry { revision, .. }) = self.read(job) else { return Ok(()) };
+        if revision > 0 {
+            let [newer, older] = ENDED.map(|name| self.0.join(name));
+            if newer.metadata().is_ok_and(|it| it.len() > MOST_ENDED_BYTES) {
+                fs::rename(&newer, older)?;
+            }
+            let mut ended = File::options().create(true).append(true).open(newer)?;
+            ended.write_all(format!("{:016x} {revision}\n", job.0).as_bytes())?;
+            ended.sync_all()?;
+        }
+        fs::remove_file(self.path(job))
+    }
+
+    fn path(&self, job: JobId) -> PathBuf {
+        self.0.join(format!("jobs/{:016x}", job.0))
+    }
+
+    fn read(&self, job: JobId) -> Option<Entry> {
+        let bytes = fs::read(self.path(job)).ok()?;
+        let (revision, rest) = bytes.split_at(bytes.iter().position(|&it| it == b' ')?);
+        let job_dir = Path::new(OsStr::from_bytes(&rest[1..])).into();
+        Some(Entry { job, revision: str::from_utf8(revision).ok()?.parse().ok()?, job_dir })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ended_job_leaves_its_revision_and_no_file_of_its_own() {
+        let scratch = tempfile::tempdir().unwrap();
+        let files = StateFiles(scratch.path().into());
+        let end = |number| {
+            let job = JobId(number);
+            files.write(&Entry { job, revision: 7, job_dir: "/a b".into() }).unwrap();
+            assert_eq!(files.unfinished()[0].job_dir, Path::new("/a b"));
+            files.retire(job).unwrap();
+            assert!(files.unfinished().is_empty());
+        };
+        let fill = || {
+            let mut ended =
+                File::options().append(true).open(scratch.path().join("ended")).unwrap();
+            ended.write_all(&[b'\n'; MOST_ENDED_BYTES as usize]).unwrap();
+        };
+        end(1);
+        fill();
+        end(2);
+        assert_eq!([1, 2, 3].map(|it| files.revision(JobId(it))), [7, 7, 0]);
+        fill();
+        end(3);
+        assert_eq!([1, 2, 3].map(|it| files.revision(JobId(it))), [0, 7, 7]);
+    }
+}
