@@ -63,12 +63,7 @@ impl fmt::Display for Chart {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut lines = vec![HEADINGS.map(String::from)];
         lines.extend(self.rows.iter().enumerate().map(|(number, row)| row.cells(number)));
-        let width = |column: usize| lines.iter().map(|line| line[column].len()).max().unwrap_or(0);
-        for line in &lines {
-            let pad = |(column, cell)| format!("{cell:0$}  ", width(column));
-            writeln!(f, "{}", String::from_iter(line.iter().enumerate().map(pad)).trim_end())?;
-        }
-        Ok(())
+        writeln!(f, "{}", tessellate_types::columns(&lines))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
@@ -113,6 +113,10 @@ impl Board {
             error: None,
             stall: scene.stall.clone(),
             nodes,
+            command: record.recipe.args.iter().map(|it| it.to_string_lossy().into()).collect(),
+            launcher_host: crate::host_name(),
+            slurm_job: std::env::var("SLURM_JOB_ID").ok(),
+            time_s: UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
 use tessellate_origin::{Host, Origin};
-use tessellate_report::EventKind;
+use tessellate_report::{EventKind, counted};
 
 use crate::board::{Board, Order, Wish};
 use crate::clock::JobClock;
@@ -116,8 +116,8 @@ impl Driver {
             let from =
                 record.standing.saved.map_or("the start".into(), |it| it.checkpoint.to_string());
             tell_user(format_args!(
-                "{cause}; going on from {from} on {} node(s)",
-                job.mesh.nodes()
+                "{cause}; going on from {from} on {}",
+                counted(job.mesh.nodes().into(), "node")
             ));
         }
         self.board.begin_running(job);

@@ -31,8 +31,8 @@ mod stats;
 mod watch;
 
 pub use control::{
-    NodeStatus, State, Status, checkpoint, drain, is_job, join, live, migrate, report, status,
-    was_left_unfinished,
+    NodeStatus, State, Status, checkpoint, drain, is_job, join, known_jobs, live, migrate, report,
+    status,
 };
 pub use options::{Nodes, Recipe, Site};
 pub use pace::Pace;
@@ -47,6 +47,10 @@ pub const VERSION: &str = env!("TESSELLATE_VERSION");
 
 /// The exit status for Tessellate's own failures.
 pub const OWN_FAILURE: u8 = 125;
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
+}
 
 fn warn_user(text: &str) {
     tell_user(format_args!("warning: {text}"));

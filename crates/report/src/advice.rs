@@ -1,6 +1,6 @@
-//! What to do about a run, the most important first.
+//! Whether more machines would help, and what to do about a run, the most important first.
 
-use tessellate_figures::Doing;
+use tessellate_figures::{Doing, Totals};
 
 use crate::estimate::{Machines, estimate};
 use crate::run::{BUSY, EventKind, Run};
@@ -8,38 +8,69 @@ use crate::words::{bytes, percent, ratio, time};
 
 /// A wait that takes less of the busy threads' time is not worth a word.
 const NOTABLE: f64 = 0.1;
+/// A smaller speed-up is not worth the machines.
+const GAIN: f64 = 1.5;
 
-pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
-    if let Some(why) = run.children.outweigh(run.cpu_s) {
-        return vec![format!("This run says nothing about more machines, since {why}")];
-    }
-    if run.timeline.is_empty() {
-        return vec!["Nothing was sampled: the run was too short.".into()];
-    }
-    let rules = [trust, parallelism, fights, fetches, locks, calls, checkpoints];
-    verdict(run, machines).into_iter().chain(rules.iter().filter_map(|rule| rule(run))).collect()
+pub struct Verdict {
+    pub answer: &'static str,
+    pub reason: String,
+    /// `None` if the run cannot tell.
+    pub is_gain: Option<bool>,
 }
 
-fn verdict(run: &Run, machines: Machines) -> Option<String> {
+pub fn verdict(run: &Run, machines: Machines) -> Verdict {
     let Some(most) = estimate(run, machines) else {
-        return Some("One node shows nothing about sharing. Try again with --nodes 4.".into());
+        let reason = match run.children.outweigh(run.cpu_s) {
+            Some(why) => format!("That is because {why}"),
+            None if run.timeline.is_empty() => "It was too short to be sampled.".into(),
+            None => "One node shows nothing about sharing. Try again with --nodes 4.".into(),
+        };
+        return Verdict {
+            answer: "This run says nothing about more machines.",
+            reason,
+            is_gain: None,
+        };
     };
-    if most.speed_up() < 1.5 {
-        return Some(format!(
-            "Expect little or no gain from more machines (the limit: {}). Unless the job needs \
-             their memory, use one large machine.",
+    if most.speed_up() < GAIN {
+        let reason = format!(
+            "The main limit is {}. Unless the job needs their memory, use one large machine.",
             most.limit()
-        ));
+        );
+        let answer = "Expect little or no gain from more machines.";
+        return Verdict { answer, reason, is_gain: Some(false) };
     }
-    let options = machines.and_fewer().filter_map(|it| Some((it.count, estimate(run, it)?)));
+    let mut options = machines.and_fewer().filter_map(|it| Some((it.count, estimate(run, it)?)));
     let (count, enough) =
-        options.into_iter().find(|it| it.1.speed_up() >= 0.8 * most.speed_up())?;
-    Some(format!(
-        "More machines should help: about {:.1} times as fast on {count} of them (the limit: {}). \
-         Confirm it with a short run on real machines.",
+        options.find(|it| it.1.speed_up() >= 0.9 * most.speed_up()).expect("the last is the most");
+    let reason = format!(
+        "On {count} of them it should run about {:.1} times as fast as on one. Beyond that, the main \
+         limit is {}. Confirm it with a short run on real machines.",
         enough.speed_up(),
-        enough.limit()
-    ))
+        most.limit()
+    );
+    Verdict { answer: "More machines should help.", reason, is_gain: Some(true) }
+}
+
+pub fn advice(run: &Run, machines: Machines) -> Vec<String> {
+    if run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some() {
+        return Vec::new();
+    }
+    let rules = [trust, parallelism, fights, fetches, locks, calls, checkpoints];
+    rules.iter().filter_map(|rule| rule(run)).chain(threads(run, machines)).collect()
+}
+
+fn threads(run: &Run, machines: Machines) -> Option<String> {
+    let mean = |slice: &Totals| {
+        ratio(slice.seconds(&BUSY) * run.nodes.len() as f64, slice.watched_micros as f64 / 1e6)
+    };
+    let most = run.timeline.iter().map(mean).fold(0.0, f64::max);
+    let filled = (most / f64::from(machines.cores)).round();
+    (filled < machines.count.into() && estimate(run, machines)?.speed_up() >= GAIN).then(|| {
+        format!(
+            "At most {most:.0} threads had work, which is enough for {filled} machines. To learn \
+             about more, make the trial with as many threads as they would have cores."
+        )
+    })
 }
 
 fn trust(run: &Run) -> Option<String> {
@@ -82,40 +113,33 @@ fn notable(run: &Run, doing: Doing) -> Option<String> {
 
 fn fights(run: &Run) -> Option<String> {
     let share = notable(run, Doing::FoughtPage)?;
-    let worst = run.pages.iter().max_by(|a, b| a.fought_s.total_cmp(&b.fought_s))?;
     Some(format!(
-        "Nodes fought over pages for {share} of the working time, above all over {}, at {}. A \
-         faster network will not cure that. The program's authors could, by keeping what each \
-         thread writes in a 4 KiB page of its own.",
-        worst.data,
-        worst.site()
+        "For {share} of the working time, threads waited for memory that several nodes keep \
+         writing. A faster network will not cure that. The program's authors could, and the report's \
+         details tell them where."
     ))
 }
 
 fn fetches(run: &Run) -> Option<String> {
     let share = notable(run, Doing::Page)?;
     Some(format!(
-        "Threads waited for pages for {share} of the working time, mostly in {}; {} crossed the \
-         network. Two to four threads for each core hide such waits, and a shorter round trip \
-         shortens them.",
-        run.mappings.first()?.data.mapping,
+        "For {share} of the working time, threads waited for memory to come from another node; {} \
+         crossed the network. Two to four threads for each core hide such waits, and a shorter \
+         round trip shortens them.",
         bytes(run.traffic.total() as f64)
     ))
 }
 
 fn locks(run: &Run) -> Option<String> {
-    let (share, worst) = (notable(run, Doing::Lock)?, run.locks.first()?);
+    let share = notable(run, Doing::Lock)?;
     Some(format!(
-        "Threads waited for locks for {share} of the working time, above all for {}, at {}. If \
-         the program has a batch or chunk size, a larger one usually takes that lock less often.",
-        worst.data,
-        worst.site()
+        "For {share} of the working time, threads waited for locks. If the program has a batch or \
+         chunk size, a larger one usually takes its locks less often."
     ))
 }
 
 fn calls(run: &Run) -> Option<String> {
-    let is_calling =
-        |slice: &&tessellate_figures::Totals| slice.seconds(&[Doing::Call]) > slice.seconds(&BUSY);
+    let is_calling = |slice: &&Totals| slice.seconds(&[Doing::Call]) > slice.seconds(&BUSY);
     let seconds = run.timeline.iter().filter(is_calling).count() as f64 * run.slice_s;
     (seconds > 0.25 * run.wall_s).then(|| {
         format!(

@@ -1,9 +1,9 @@
 //! How long a run would take on other machines.
 //!
-//! The model uses what a trial counts: CPU time, threads with work to do, faults and bytes. Each
-//! slice of the timeline is estimated by itself, both gathered and spread, and the faster counts.
-//! But more machines only help threads that were queueing for cores, so a slice in which few were
-//! is never estimated to be faster than it was.
+//! Each slice of the trial's timeline is estimated by itself. Its *work* is the CPU time in which the
+//! program got on, and that alone gives the native time. The time on other machines starts from what
+//! the slice really took: more cores shorten only the queueing for cores, and a longer round trip
+//! lengthens every miss. Where spreading would then lose, the slice counts as gathered.
 
 use serde::Serialize;
 use tessellate_figures::{Doing, Totals};
@@ -13,8 +13,6 @@ use crate::words::ratio;
 
 /// A fault goes to the page's home, on to its holder and back.
 const ROUND_TRIPS_PER_FAULT: f64 = 1.5;
-/// CPU time, for all the nodes that one fault involves.
-const FAULT_CPU_S: f64 = 100e-6;
 const PAGE_BYTES: f64 = 4096.0;
 /// A slice in which fewer nodes than this were at work says nothing of spreading.
 const SPREAD_NODES: f64 = 1.5;
@@ -33,22 +31,30 @@ pub struct Estimate {
     /// On one of the machines, without Tessellate.
     pub native_s: f64,
     pub spread_s: f64,
-    /// The parts of that in which each of these was the limit.
+    /// The rest are its parts. These two are spread work, by what there was too little of.
     pub by_cores_s: f64,
     pub by_threads_s: f64,
+    /// These two are what sharing adds to that.
     pub by_round_trips_s: f64,
     pub by_bandwidth_s: f64,
-    /// Many threads had work, and were best left on one machine.
+    /// Many threads had work and were best left on one machine, or an attempt to spread them lost.
     pub gathered_s: f64,
     /// No more threads had work than one machine has cores.
     pub serial_s: f64,
 }
 
 impl Machines {
-    /// The trial's own nodes, on an ordinary 10-gigabit network.
+    /// The trial's own nodes, on an ordinary 10-gigabit network unless theirs was slower.
     pub fn like(run: &Run) -> Machines {
         let cores = run.nodes.first().map_or(1, |node| node.cores.max(1));
-        Machines { count: 32, cores, round_trip_s: 200e-6, bytes_per_s: 1e9 }
+        let round_trip_s = run.round_trip_s.unwrap_or(0.0).max(200e-6);
+        Machines { count: 32, cores, round_trip_s, bytes_per_s: 1e9 }
+    }
+
+    /// Those that the trial had.
+    pub fn of(run: &Run) -> Machines {
+        let (count, round_trip_s) = (run.nodes.len() as u32, run.round_trip_s.unwrap_or(0.0));
+        Machines { count, round_trip_s, bytes_per_s: f64::INFINITY, ..Machines::like(run) }
     }
 
     /// These, and the powers of two on the way there.
@@ -68,43 +74,50 @@ impl Estimate {
         self.by_round_trips_s + self.by_bandwidth_s + self.gathered_s
     }
 
+    pub fn parallel_s(&self) -> f64 {
+        self.by_cores_s + self.by_threads_s
+    }
+
     pub fn limit(&self) -> &'static str {
-        let limits = [
-            (self.by_cores_s, "cores"),
-            (self.by_threads_s, "too few threads can work at once"),
-            (self.by_round_trips_s, "sharing: round trips"),
-            (self.by_bandwidth_s, "sharing: bandwidth"),
-            (self.gathered_s, "sharing keeps it on one machine"),
-            (self.serial_s, "serial work"),
+        let largest = |parts: &[(f64, &'static str)]| {
+            parts.iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are some").1
+        };
+        let parallel =
+            [(self.by_cores_s, "the number of cores"), (self.by_threads_s, "too few threads")];
+        let sharing = [
+            (self.by_round_trips_s, "waits for shared memory"),
+            (self.by_bandwidth_s, "the network's bandwidth"),
+            (self.gathered_s, "sharing that keeps it on one machine"),
         ];
-        limits.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are six").1
+        largest(&[
+            (self.parallel_s(), largest(&parallel)),
+            (self.sharing_s(), largest(&sharing)),
+            (self.serial_s, "serial work"),
+        ])
     }
 }
 
 /// `None` if the trial had one node, or its work was in a child, so that nothing was learnt about sharing.
 pub fn estimate(run: &Run, machines: Machines) -> Option<Estimate> {
-    let (trial_nodes, share_of_host) = (run.nodes.len() as f64, run.share_of_host());
     if run.nodes.len() < 2 || run.timeline.is_empty() || run.children.outweigh(run.cpu_s).is_some()
     {
         return None;
     }
-    // The chance that a page was last used on another node.
-    let elsewhere = |nodes: f64| 1.0 - 1.0 / nodes;
-    let growth = elsewhere(machines.count.into()) / elsewhere(trial_nodes);
+    let (trial, share_of_host) = (Machines::of(run), run.share_of_host());
     let mut estimate = Estimate::default();
     for totals in run.timeline.iter().filter(|it| it.watched_micros > 0) {
-        let span_s = totals.watched_micros as f64 / 1e6 / trial_nodes;
-        Slice { run, totals, span_s, share_of_host, growth }.add_to(&mut estimate, machines);
+        let span_s = totals.watched_micros as f64 / 1e6 / f64::from(trial.count);
+        Slice { run, trial, totals, span_s, share_of_host }.add_to(&mut estimate, machines);
     }
     Some(estimate)
 }
 
 struct Slice<'a> {
     run: &'a Run,
+    trial: Machines,
     totals: &'a Totals,
     span_s: f64,
     share_of_host: f64,
-    growth: f64,
 }
 
 impl Slice<'_> {
@@ -112,72 +125,97 @@ impl Slice<'_> {
         self.totals.seconds(doings) / self.span_s
     }
 
-    /// The program's own CPU time, without what its faults took.
-    fn work_s(&self) -> f64 {
-        let cpu_s = self.totals.seconds(&[Doing::Computing]) * self.share_of_host;
-        cpu_s - (self.totals.remote_faults as f64 * FAULT_CPU_S).min(cpu_s / 2.0)
+    /// What it would have taken on a host that had nothing else to do.
+    fn took_s(&self) -> f64 {
+        let busy = self.threads(&BUSY).min(1.0);
+        self.span_s * (1.0 - busy * (1.0 - self.share_of_host))
     }
 
-    fn native_s(&self, cores: u32) -> f64 {
+    fn cpu_s(&self) -> f64 {
+        (self.totals.useful_micros + self.totals.wasted_micros) as f64 / 1e6
+    }
+
+    /// Threads that miss nothing spend their time as they would natively, even if they spin.
+    fn work_s(&self) -> f64 {
+        let is_native = self.totals.seconds(&[Doing::Page, Doing::FoughtPage]) == 0.0;
+        if is_native { self.cpu_s() } else { self.totals.useful_micros as f64 / 1e6 }
+    }
+
+    /// With nothing lost to sharing.
+    fn ideal_s(&self, cores: u32) -> f64 {
         let busy = self.threads(&BUSY);
         // With no thread busy the program is reading, writing or asleep, which no machine speeds up.
         self.work_s() / busy.clamp(1.0, cores.max(1).into()) + self.span_s * (1.0 - busy).max(0.0)
     }
 
-    /// With what the trial lost to automatic placement, which a real run would lose too.
-    fn gathered_s(&self, cores: u32) -> f64 {
-        let ideal_s = self.native_s(self.run.nodes[0].cores);
-        let lost_s = (self.span_s * self.share_of_host - ideal_s).max(0.0);
-        self.native_s(cores) + if self.run.is_always_spread { 0.0 } else { lost_s }
+    /// How many more misses there would be, by the chance that a page was last used elsewhere.
+    fn growth(&self, machines: Machines) -> f64 {
+        let elsewhere = |nodes: u32| 1.0 - 1.0 / f64::from(nodes);
+        elsewhere(machines.count) / elsewhere(self.trial.count)
     }
 
-    /// How long the threads would take with a core each, if the trial shows that.
-    fn measured_s(&self) -> f64 {
-        let queued = self.threads(&[Doing::Core]);
-        if queued >= self.threads(&[Doing::Computing]) {
-            return 0.0;
-        }
-        self.span_s * self.share_of_host * (1.0 - queued / self.threads(&BUSY))
+    /// What the misses would wait for the network, beyond what they did. Summed over threads.
+    fn added_waits_s(&self, machines: Machines) -> f64 {
+        let longer_s = self.run.round_trip_s.map_or(0.0, |had| machines.round_trip_s - had);
+        let faults = self.totals.remote_faults as f64 * self.growth(machines);
+        faults * ROUND_TRIPS_PER_FAULT * longer_s.max(0.0)
+    }
+
+    /// The least that the cores and the threads allow.
+    fn bound_s(&self, machines: Machines) -> f64 {
+        let cpu_s = self.work_s() + (self.cpu_s() - self.work_s()) * self.growth(machines);
+        let (busy, queued) = (self.threads(&BUSY).max(1.0), self.threads(&[Doing::Core]));
+        let added_s = self.added_waits_s(machines);
+        let threads_s = if queued < self.threads(&[Doing::Computing]) {
+            self.took_s() * (1.0 - queued / busy) + added_s / busy
+        } else {
+            // The trial's waits were mostly for a core to answer on, and say nothing. But threads
+            // that queue for a lock or a contended page would not get through it any faster.
+            (cpu_s + added_s) / self.threads(&[Doing::Computing, Doing::Core, Doing::Page]).max(1.0)
+        };
+        threads_s.max(cpu_s / f64::from(machines.count * machines.cores))
+    }
+
+    fn spread_s(&self, machines: Machines) -> f64 {
+        let cores = |it: Machines| f64::from(it.count * it.cores);
+        let unexplained_s = (self.took_s() - self.bound_s(self.trial)).max(0.0);
+        self.bound_s(machines) + unexplained_s * (cores(self.trial) / cores(machines)).min(1.0)
+    }
+
+    fn sending_s(&self, machines: Machines) -> f64 {
+        let bytes = self.totals.pages_sent as f64 * PAGE_BYTES * self.growth(machines);
+        let senders = self.threads(&BUSY).clamp(1.0, machines.count.into());
+        bytes / (senders * machines.bytes_per_s)
+    }
+
+    /// To misses, against one node. A real run would lose that too, in finding out that it should gather.
+    fn lost_s(&self) -> f64 {
+        let has_missed = self.totals.remote_faults > 0 && !self.run.is_always_spread;
+        if has_missed { (self.took_s() - self.ideal_s(self.trial.cores)).max(0.0) } else { 0.0 }
     }
 
     fn add_to(&self, estimate: &mut Estimate, machines: Machines) {
-        let Slice { totals, span_s, growth, .. } = *self;
-        let (count, cores) = (f64::from(machines.count), f64::from(machines.cores));
-        let work_s = self.work_s();
+        let (busy, all_cores) = (self.threads(&BUSY), machines.count * machines.cores);
+        let (native_s, lost_s) = (self.ideal_s(machines.cores), self.lost_s());
+        let (waiting_s, sending_s) = (self.spread_s(machines), self.sending_s(machines));
+        let spread_s = waiting_s.max(sending_s);
+        let is_serial = busy < f64::from(machines.cores) + 0.5;
+        let was_spread = self.totals.occupied_micros as f64 / 1e6 >= SPREAD_NODES * self.span_s;
 
-        // Those that queue for a lock or a fought page would not get through it any faster.
-        let free = self.threads(&[Doing::Computing, Doing::Core, Doing::Page]).max(1.0);
-        let faults = totals.remote_faults as f64 * growth;
-        let waits_s = faults * (ROUND_TRIPS_PER_FAULT * machines.round_trip_s + FAULT_CPU_S);
-        let threads_s = ((work_s + waits_s) / free).max(self.measured_s());
-        let bytes = totals.pages_sent as f64 * PAGE_BYTES * growth;
-        let Estimate {
-            by_cores_s,
-            by_threads_s,
-            by_round_trips_s,
-            by_bandwidth_s,
-            gathered_s,
-            serial_s,
-            ..
-        } = estimate;
-        let mostly_waits = threads_s * self.threads(&BUSY) > 2.0 * work_s;
-        let limits = [
-            ((work_s + faults * FAULT_CPU_S) / (count * cores), by_cores_s),
-            (threads_s, if mostly_waits { by_round_trips_s } else { by_threads_s }),
-            (bytes / (count.min(free) * machines.bytes_per_s), by_bandwidth_s),
-        ];
-        let spread =
-            limits.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are three");
-
-        let is_serial = self.threads(&BUSY) <= cores;
-        let gathered =
-            (self.gathered_s(machines.cores), if is_serial { serial_s } else { gathered_s });
-        let was_spread = totals.occupied_micros as f64 / 1e6 >= SPREAD_NODES * span_s;
-        let (time_s, limit) =
-            if was_spread && !is_serial && spread.0 < gathered.0 { spread } else { gathered };
-        *limit += time_s;
-        estimate.spread_s += time_s;
-        estimate.native_s += self.native_s(machines.cores);
+        let Estimate { by_cores_s, by_threads_s, by_round_trips_s, by_bandwidth_s, .. } = estimate;
+        if was_spread && !is_serial && spread_s < native_s + lost_s {
+            let ideal_s = self.ideal_s(all_cores).min(spread_s);
+            *(if busy + 0.5 >= all_cores.into() { by_cores_s } else { by_threads_s }) += ideal_s;
+            *(if sending_s > waiting_s { by_bandwidth_s } else { by_round_trips_s }) +=
+                spread_s - ideal_s;
+            estimate.spread_s += spread_s;
+        } else {
+            *(if is_serial { &mut estimate.serial_s } else { &mut estimate.gathered_s }) +=
+                native_s;
+            estimate.gathered_s += lost_s;
+            estimate.spread_s += native_s + lost_s;
+        }
+        estimate.native_s += native_s;
     }
 }
 
@@ -193,17 +231,20 @@ mod tests {
     fn second(threads: &[(Doing, u64)], remote_faults: u64, pages_sent: u64) -> Totals {
         let mut totals = Totals::default();
         threads.iter().for_each(|&(doing, count)| totals[doing] = count * 1_000_000);
-        totals.watched_micros = 4_000_000;
+        (totals.watched_micros, totals.useful_micros) = (4_000_000, totals[Doing::Computing]);
         totals.occupied_micros = threads.iter().map(|it| it.1).sum::<u64>().min(4) * 1_000_000;
         (totals.remote_faults, totals.pages_sent) = (remote_faults, pages_sent);
         totals
     }
 
+    fn trial(timeline: &[Totals]) -> Run {
+        let (nodes, timeline) = (vec![Node { cores: 2, ..Node::default() }; 4], timeline.to_vec());
+        Run { nodes, timeline, cpu_s: f64::MAX, round_trip_s: Some(0.0), ..Run::default() }
+    }
+
     #[track_caller]
     fn check(timeline: &[Totals], speed_up: f64, limit: &str) {
-        let (nodes, timeline) = (vec![Node::default(); 4], timeline.to_vec());
-        let run = Run { nodes, timeline, cpu_s: f64::MAX, ..Run::default() };
-        let estimate = estimate(&run, MACHINES).unwrap();
+        let estimate = estimate(&trial(timeline), MACHINES).unwrap();
         assert!((estimate.speed_up() - speed_up).abs() < 0.05, "{}", estimate.speed_up());
         assert!(estimate.limit().contains(limit), "{estimate:?}");
     }
@@ -213,18 +254,36 @@ mod tests {
         let wide = [(Doing::Computing, 8), (Doing::Core, 56)];
         check(&[second(&wide, 0, 0)], 8.0, "cores");
         check(&[second(&wide[..1], 0, 0)], 4.0, "threads");
-        check(&[second(&wide, 20_000, 0)], 4.43, "round trips");
+        check(&[second(&wide, 40_000, 0)], 3.28, "waits");
         check(&[second(&wide, 0, 300_000)], 2.23, "bandwidth");
         check(&[second(&wide, 0, 0), second(&[(Doing::Computing, 1)], 0, 0)], 3.33, "serial");
     }
 
     #[test]
     fn waits_that_were_measured_are_not_estimated_away() {
-        check(&[second(&[(Doing::Computing, 4), (Doing::Page, 12)], 0, 0)], 2.0, "sharing");
+        check(&[second(&[(Doing::Computing, 4), (Doing::Page, 12)], 0, 0)], 2.0, "waits");
     }
 
     #[test]
     fn threads_that_take_turns_at_a_page_gain_nothing() {
         check(&[second(&[(Doing::Computing, 2), (Doing::FoughtPage, 62)], 500, 0)], 1.0, "one");
+    }
+
+    #[test]
+    fn the_trials_own_machines_take_as_long_as_it_did_and_wasted_time_is_no_work() {
+        let mut totals = second(&[(Doing::Computing, 6), (Doing::Core, 9), (Doing::Page, 1)], 9, 0);
+        (totals.useful_micros, totals.wasted_micros) = (3_000_000, 3_000_000);
+        let run = trial(&[totals]);
+        let Estimate { native_s, spread_s, .. } = estimate(&run, Machines::of(&run)).unwrap();
+        assert_eq!((native_s, spread_s), (1.5, 1.0));
+    }
+
+    #[test]
+    fn a_lone_threads_misses_count_as_sharing_and_not_as_serial_work() {
+        let mut totals = second(&[(Doing::Computing, 1)], 1000, 0);
+        (totals[Doing::Computing], totals[Doing::Page]) = (250_000, 750_000);
+        totals.useful_micros = 250_000;
+        let estimate = estimate(&trial(&[totals]), MACHINES).unwrap();
+        assert_eq!((estimate.serial_s, estimate.sharing_s()), (0.25, 0.75));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! - A [`Run`] is the whole story so far. It becomes a [`summary()`] or a [`page`], each with
 //!   advice and an [`estimate()`] for other machines.
-//! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`top`], or
+//! - [`Live`] is the present moment. It becomes a [`progress_line`], the screen of [`Top`], or
 //!   [`metrics()`].
 
 mod advice;
@@ -13,14 +13,16 @@ mod metrics;
 mod run;
 mod summary;
 mod symbols;
+mod top;
 pub mod trace;
 mod words;
 
 pub use estimate::{Estimate, Machines, estimate};
 pub use html::{page, read};
-pub use live::{Live, progress_line, top};
+pub use live::{Live, progress_line, resources_line};
 pub use metrics::metrics;
 pub use run::{BUSY, Children, Event, EventKind, HotRow, Location, Node, Run, Traffic};
-pub use summary::summary;
+pub use summary::{details, summary, usage_line};
 pub use symbols::Symbols;
-pub use words::{bytes, counted, time};
+pub use top::Top;
+pub use words::{bytes, counted, fit, host_list, time};

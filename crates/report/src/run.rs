@@ -17,6 +17,10 @@ pub struct Run {
     pub cpu_s: f64,
     pub children: Children,
     pub is_always_spread: bool,
+    /// For how long the threads were on more than one node.
+    pub spread_s: f64,
+    /// Between the nodes, if that is known.
+    pub round_trip_s: Option<f64>,
     /// Of the last epoch.
     pub nodes: Vec<Node>,
     /// How long each part of the timeline is.
@@ -34,8 +38,11 @@ pub struct Run {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Node {
+    pub host: String,
     pub address: String,
     pub cores: u32,
+    /// The most of the program's memory that it may hold.
+    pub memory_bytes: u64,
     pub threads: usize,
     pub cpu_s: f64,
     pub guest_bytes: u64,
@@ -113,6 +120,11 @@ impl Run {
 
     pub fn cores(&self) -> u32 {
         self.nodes.iter().map(|node| node.cores).sum()
+    }
+
+    /// The sum of the nodes' peaks, in which a copied page counts each time.
+    pub fn peak_guest_bytes(&self) -> u64 {
+        self.nodes.iter().map(|node| node.peak_guest_bytes).sum()
     }
 
     pub fn count(&self, kind: EventKind) -> usize {

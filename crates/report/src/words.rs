@@ -7,7 +7,7 @@ pub fn label(doing: Doing) -> &'static str {
         Doing::Computing => "computing",
         Doing::Core => "waiting for a core",
         Doing::Page => "waiting for pages",
-        Doing::FoughtPage => "fighting over pages",
+        Doing::FoughtPage => "waiting for contended pages",
         Doing::Lock => "waiting for locks",
         Doing::Threads => "waiting for other threads",
         Doing::Call => "in files and system calls",
@@ -51,7 +51,36 @@ pub fn percent(part: f64, whole: f64) -> String {
 }
 
 pub fn counted(count: usize, noun: &str) -> String {
+    if let Some(stem) = noun.strip_suffix('y').filter(|_| count != 1) {
+        return format!("{count} {stem}ies");
+    }
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// As Slurm writes them, like `n[01-03,07],big`.
+pub fn host_list<'a>(hosts: impl IntoIterator<Item = &'a str>) -> String {
+    let mut hosts = Vec::from_iter(hosts);
+    hosts.dedup();
+    let split = |host: &'a str| host.split_at(host.trim_end_matches(char::is_numeric).len());
+    let hosts = Vec::from_iter(hosts.into_iter().map(split));
+    let follows = |a: &(&str, &str), b: &(&str, &str)| {
+        a.1.parse::<u64>().is_ok_and(|before| b.1.parse() == Ok(before + 1))
+    };
+    let range = |run: &[(&str, &str)]| match run {
+        [first, .., last] => format!("{}-{}", first.1, last.1),
+        _ => run[0].1.into(),
+    };
+    let family = |hosts: &[(&str, &str)]| match hosts {
+        [(stem, number)] => format!("{stem}{number}"),
+        _ => format!(
+            "{}[{}]",
+            hosts[0].0,
+            Vec::from_iter(hosts.chunk_by(follows).map(range)).join(",")
+        ),
+    };
+    let are_kin =
+        |a: &(&str, &str), b: &(&str, &str)| a.0 == b.0 && !a.1.is_empty() && !b.1.is_empty();
+    Vec::from_iter(hosts.chunk_by(are_kin).map(family)).join(",")
 }
 
 /// Cuts `text` to `width` characters, and keeps a hostile symbol from steering the terminal.
@@ -62,4 +91,13 @@ pub fn fit(text: &str, width: usize) -> String {
         kept.push('~');
     }
     kept.into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn hosts_are_listed_as_slurm_would() {
+        let hosts = ["n01", "n02", "n03", "n07", "big", "big", "m1"];
+        assert_eq!(super::host_list(hosts), "n[01-03,07],big,m1");
+    }
 }

@@ -1,45 +1,221 @@
-//! The jobs in a directory such as `./.tessellate`, which has one directory for each command.
+//! `tessellate jobs`, and finding the job that another command means.
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{env, fs};
 
-use anyhow::{Result, bail};
-use tessellate_launcher::{State, is_job, status, tell_user};
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use tessellate_launcher::{OWN_FAILURE, State, Status, is_job, known_jobs, status, tell_user};
+use tessellate_report::{fit, host_list};
+use tessellate_types::Size;
 
-/// The job's own directory, given that or the one above it.
-pub fn find(directory: &Path) -> Result<PathBuf> {
-    let mut jobs = within(directory);
-    if jobs.len() > 1 {
-        bail!(
-            "there are {} jobs in {}: name one, as `tessellate status` lists them",
-            jobs.len(),
-            directory.display()
-        );
-    }
-    Ok(jobs.pop().unwrap_or(directory.into()))
+use crate::cli::values;
+use crate::show;
+use crate::venue::DEFAULT_JOB_DIRS;
+
+#[derive(Args)]
+pub struct JobsArguments {
+    /// Look only at the jobs in this directory [default: all of yours]
+    #[arg(value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// Remove those that have not run for this long, such as 30d, with their checkpoints. Their output stays
+    #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "json")]
+    remove_older_than: Option<Duration>,
+    /// For scripts: each one's `status --json`, with its `directory`
+    #[arg(long)]
+    json: bool,
 }
 
-/// None if it is itself a job's.
-pub fn within(directory: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    let mut jobs = Vec::from_iter(entries.map(|it| it.path()).filter(|it| is_job(it)));
-    jobs.retain(|_| !is_job(directory));
-    jobs.sort();
+struct Job {
+    directory: PathBuf,
+    status: Status,
+}
+
+/// Returns the exit status.
+pub fn run(arguments: &JobsArguments) -> Result<u8> {
+    let jobs = examine(match &arguments.directory {
+        Some(directory) => in_or_under(directory),
+        None => [in_or_under(".".as_ref()), known_jobs()].concat(),
+    });
+    if let Some(age) = arguments.remove_older_than {
+        return remove_older(&jobs, age);
+    }
+    if arguments.json {
+        let describe = |job: &Job| {
+            let mut all = serde_json::json!(job.status);
+            all["directory"] = job.directory.to_string_lossy().into();
+            all
+        };
+        show(serde_json::to_string_pretty(&Vec::from_iter(jobs.iter().map(describe)))?)?;
+    } else if jobs.is_empty() {
+        tell_user("there is no running or stopped job");
+    } else {
+        show(table(&jobs))?;
+    }
+    Ok(0)
+}
+
+fn remove_older(jobs: &[Job], age: Duration) -> Result<u8> {
+    let mut exit_status = 0;
+    for job in jobs.iter().filter(|it| !it.status.state.is_active() && it.status.age() >= age) {
+        let (name, size) = (shown(&job.directory), Size(bytes_in(&job.directory)));
+        match crate::run::remove(&job.directory) {
+            Ok(()) => show(format!("removed {name} ({size})"))?,
+            Err(error) => {
+                tell_user(format_args!("cannot remove {name}: {error:#}"));
+                exit_status = OWN_FAILURE;
+            }
+        }
+    }
+    Ok(exit_status)
+}
+
+fn table(jobs: &[Job]) -> String {
+    let row = |Job { directory, status }: &Job| {
+        [
+            status.state.to_string(),
+            status.slurm_job.clone().unwrap_or("-".into()),
+            if status.state.is_active() { "now".into() } else { ago(status.age()) },
+            fit(&host_list(status.nodes.iter().map(|node| &*node.host)), 20),
+            Size(bytes_in(directory)).to_string(),
+            shown(directory),
+            fit(&status.command.join(" "), 60),
+        ]
+    };
+    let headings = ["STATE", "SLURM ID", "LAST RAN", "NODES", "ON DISK", "DIRECTORY", "COMMAND"];
+    let rows = Vec::from_iter([headings.map(String::from)].into_iter().chain(jobs.iter().map(row)));
+    tessellate_types::columns(&rows)
+}
+
+fn ago(age: Duration) -> String {
+    match age.as_secs() {
+        seconds @ ..120 => format!("{seconds} s ago"),
+        seconds @ ..7200 => format!("{} min ago", seconds / 60),
+        seconds @ ..172_800 => format!("{} h ago", seconds / 3600),
+        seconds => format!("{} days ago", seconds / 86_400),
+    }
+}
+
+/// As short as it can be typed here.
+fn shown(directory: &Path) -> String {
+    let here = env::current_dir().unwrap_or_default();
+    let below = directory.strip_prefix(here).ok().filter(|it| !it.as_os_str().is_empty());
+    below.unwrap_or(directory).display().to_string()
+}
+
+/// It follows no link, since one in an undo directory leads to `/`.
+fn bytes_in(path: &Path) -> u64 {
+    match fs::symlink_metadata(path) {
+        Ok(it) if it.is_dir() => entries(path).map(|entry| bytes_in(&entry)).sum(),
+        other => other.map_or(0, |it| it.blocks() * 512),
+    }
+}
+
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn in_or_under(directory: &Path) -> Vec<PathBuf> {
+    if is_job(directory) {
+        return vec![directory.into()];
+    }
+    let below = entries(directory).chain(entries(&directory.join(DEFAULT_JOB_DIRS)));
+    below.filter(|it| is_job(it)).collect()
+}
+
+/// Each once, the one that ran last at the end.
+fn examine(directories: Vec<PathBuf>) -> Vec<Job> {
+    let directories = BTreeSet::from_iter(directories.iter().flat_map(fs::canonicalize));
+    let job = |directory: PathBuf| Some(Job { status: status(&directory).ok()?, directory });
+    let mut jobs = Vec::from_iter(directories.into_iter().filter_map(job));
+    jobs.sort_by_key(|job| job.status.time_s);
     jobs
 }
 
-/// One changed argument makes another job, which starts from zero.
-pub fn warn_of_stopped_twin(job_dir: &Path) {
+pub fn find_running(name: Option<PathBuf>) -> Result<PathBuf> {
+    find(name, State::is_active)
+}
+
+/// The directory of the job that `name` stands for: its own, one above it, or its Slurm id. Without
+/// a name it is the only job here, or else the only one anywhere. `suits` chooses among several.
+///
+/// A name that stands for no job is returned as it is, and the command says what is wrong with it.
+pub fn find(name: Option<PathBuf>, suits: fn(State) -> bool) -> Result<PathBuf> {
+    let suitable = |jobs: &[Job]| jobs.iter().any(|job| suits(job.status.state));
+    let everywhere = || examine([in_or_under(".".as_ref()), known_jobs()].concat());
+    let mut jobs = match &name {
+        Some(name) if is_job(name) => return Ok(name.clone()),
+        Some(name) => {
+            match name.to_str().filter(|it| it.parse::<u64>().is_ok() && !name.exists()) {
+                Some(id) => {
+                    let mut jobs = everywhere();
+                    jobs.retain(|job| job.status.slurm_job.as_deref() == Some(id));
+                    ensure!(
+                        !jobs.is_empty(),
+                        "no job has the Slurm id {id}: `tessellate jobs` lists yours"
+                    );
+                    jobs
+                }
+                None => examine(in_or_under(name)),
+            }
+        }
+        None => Some(examine(in_or_under(".".as_ref())))
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(everywhere),
+    };
+    if suitable(&jobs) {
+        jobs.retain(|job| suits(job.status.state));
+    }
+    match (&jobs[..], name) {
+        ([job], _) => Ok(job.directory.clone()),
+        ([], Some(name)) => Ok(name),
+        ([], None) => bail!("there is no running or stopped job: name one by its --job-dir"),
+        _ => bail!(
+            "that could be any of {} jobs: name one, as `tessellate jobs` lists them",
+            jobs.len()
+        ),
+    }
+}
+
+/// For a new directory whose name was made from its command. A command that differs by one argument
+/// is another job, and its user may think that it is going on with the last.
+pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString]) {
     let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
-    let Some(parent) = job_dir.parent().filter(|_| !job_dir.exists()) else { return };
-    let is_stopped = |path: &Path| status(path).is_ok_and(|it| it.state == State::Stopped);
-    if let Some(twin) =
-        within(parent).iter().find(|it| program(it) == program(job_dir) && is_stopped(it))
-    {
-        tell_user(format_args!(
-            "warning: starting from zero, since the stopped job in {} had other arguments or \
-             inputs: `tessellate resume` goes on with that one",
-            twin.display()
-        ));
+    let mut siblings = job_dir.parent().map(in_or_under).unwrap_or_default();
+    siblings.retain(|other| program(other) == program(job_dir));
+    let is_unfinished = |it: &Status| {
+        matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
+    };
+    let jobs = examine(siblings);
+    let Some(Job { directory, status }) = jobs.iter().rfind(|it| is_unfinished(&it.status)) else {
+        return;
+    };
+    let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));
+    tell_user(format_args!(
+        "warning: starting afresh, since {}. That leaves the job which stopped {}, and its {} in {}: \
+         `tessellate resume {name}` goes on with it, and `tessellate remove {name}` discards it",
+        difference(&status.command, &command),
+        ago(status.age()),
+        Size(bytes_in(directory)),
+        directory.display(),
+        name = shown(directory),
+    ));
+}
+
+fn difference(old: &[String], new: &[String]) -> String {
+    let same_start = old.iter().zip(new).take_while(|(a, b)| a == b).count();
+    let (old, new) = (&old[same_start..], &new[same_start..]);
+    let same_end = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
+    match [old, new].map(|words| fit(&words[..words.len() - same_end].join(" "), 60)) {
+        [old, new] if old == new => {
+            "the program's path, its directory or a `<` file has changed".into()
+        }
+        [old, new] if old.is_empty() => format!("the command has gained `{new}`"),
+        [old, new] if new.is_empty() => format!("the command has lost `{old}`"),
+        [old, new] => format!("the command has `{new}` where it had `{old}`"),
     }
 }

@@ -6,6 +6,7 @@ mod jobs;
 mod key_file;
 mod manual;
 mod run;
+mod top;
 mod trace;
 mod venue;
 mod watching;
@@ -13,19 +14,20 @@ mod wrapper;
 
 use std::io::{self, Write};
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_launcher::{OWN_FAILURE, Stopped, tell_user};
+use tessellate_launcher::{OWN_FAILURE, State, Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
 use tessellate_types::{NodeId, Tid};
 
 use crate::cli::{Command, usage};
+use crate::jobs::{find, find_running};
 
 const VERSION: &str = tessellate_launcher::VERSION;
 
@@ -51,25 +53,24 @@ fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(arguments) => return run::run(*arguments),
         Command::Resume(arguments) => return run::resume(*arguments),
-        Command::Remove { job_dir } => run::remove(&job_dir)?,
+        Command::Jobs(arguments) => return jobs::run(&arguments),
+        Command::Remove { job } => run::remove(&find(Some(job), |_| true)?)?,
         Command::Node { listen, key, store, machine } => {
             serve(&listen, &key, store.as_deref(), machine)?
         }
-        Command::Status { job_dir, json } => show_status(&job_dir, json)?,
-        Command::Top { job_dir, once } => watching::top(&jobs::find(&job_dir)?, once)?,
+        Command::Status { job, json } => show_status(job, json)?,
+        Command::Top { job, once } => top::run(&find_running(job)?, once)?,
         Command::Report(arguments) => watching::report(&arguments)?,
         Command::Trace(arguments) => trace::run(arguments)?,
-        Command::Migrate { job_dir, tid, node } => {
-            tessellate_launcher::migrate(&jobs::find(&job_dir)?, Tid(tid), NodeId(node))?;
+        Command::Migrate { job, tid, node } => {
+            tessellate_launcher::migrate(&find_running(Some(job))?, Tid(tid), NodeId(node))?;
         }
-        Command::Checkpoint { job_dir } => {
-            show(tessellate_launcher::checkpoint(&jobs::find(&job_dir)?)?)?
+        Command::Checkpoint { job } => show(tessellate_launcher::checkpoint(&find_running(job)?)?)?,
+        Command::Drain { job, node } => {
+            show(tessellate_launcher::drain(&find_running(Some(job))?, NodeId(node))?)?
         }
-        Command::Drain { job_dir, node } => {
-            show(tessellate_launcher::drain(&jobs::find(&job_dir)?, NodeId(node))?)?
-        }
-        Command::Join { job_dir, host } => {
-            show(tessellate_launcher::join(&jobs::find(&job_dir)?, host)?)?
+        Command::Join { job, host } => {
+            show(tessellate_launcher::join(&find_running(Some(job))?, host)?)?
         }
         Command::Doctor(arguments) => return doctor::run(*arguments),
         Command::Completions { shell } => manual::print_completions(shell),
@@ -102,14 +103,8 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
     match tessellate_node::serve(listener, credentials, store)? {}
 }
 
-fn show_status(job_dir: &Path, json: bool) -> Result<()> {
-    let several = jobs::within(job_dir);
-    if several.len() > 1 && !json {
-        return several.iter().try_for_each(|job| {
-            show(format!("{}: {}", job.display(), tessellate_launcher::status(job)?.state))
-        });
-    }
-    let status = tessellate_launcher::status(&jobs::find(job_dir)?)?;
+fn show_status(job: Option<PathBuf>, json: bool) -> Result<()> {
+    let status = tessellate_launcher::status(&find(job, |state| state != State::Finished)?)?;
     show(if json { serde_json::to_string_pretty(&status)? } else { status.to_string() })
 }
 

@@ -6,13 +6,15 @@ use std::path::{self, Path, PathBuf};
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_launcher::{Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user};
+use tessellate_launcher::{
+    Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, State, tell_user,
+};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
 
 use crate::cli::{ResumeArguments, RunArguments, usage};
-use crate::{credentials, key_file, venue, wrapper};
+use crate::{credentials, jobs, key_file, venue, wrapper};
 
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
@@ -50,11 +52,8 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         return tessellate_launcher::run(recipe, &site);
     }
     let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
-    if !is_one_of_many {
-        crate::jobs::warn_of_stopped_twin(&job_dir);
-    }
     if !job_dir.exists() {
-        venue::warn_of_stopped_siblings(&job_dir);
+        jobs::warn_of_stopped_siblings(&job_dir, &recipe.args);
     }
     site.job_dir = Some(job_dir.clone());
     tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
@@ -62,16 +61,18 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
 
 pub fn resume(arguments: ResumeArguments) -> Result<u8> {
     report_panics();
+    let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
+    let job_dir = match arguments.job_dir {
+        Some(job_dir) if may_be_new => job_dir,
+        name => jobs::find(name, |it| matches!(it, State::Stopped | State::Halted))?,
+    };
     ensure!(
-        arguments.job_dir.exists()
-            || arguments.from_copies
-            || arguments.standby
-            || arguments.record.is_some(),
+        job_dir.exists() || may_be_new,
         "there is no {}: name the job's --job-dir. If that is lost, try --from-copies with --hosts",
-        arguments.job_dir.display()
+        job_dir.display()
     );
     let site = Site {
-        job_dir: absolute(&Some(arguments.job_dir))?,
+        job_dir: absolute(&Some(job_dir))?,
         record: arguments.record,
         stats: arguments.stats,
         rerun_children: arguments.rerun_children,

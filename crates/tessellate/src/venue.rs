@@ -9,12 +9,12 @@ use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
 use tessellate_hosts::{slurm, ssh};
-use tessellate_launcher::{Nodes, Recipe, tell_user, was_left_unfinished};
+use tessellate_launcher::{Nodes, Recipe, tell_user};
 use tessellate_origin::ignored_signals;
 
 use crate::cli::{Launching, Stopping};
 
-const DEFAULT_JOB_DIRS: &str = ".tessellate";
+pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
 
 impl Launching {
     /// Those of the host file, or else of the Slurm allocation. `named` is from the other options.
@@ -66,22 +66,6 @@ pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
     let program = Path::new(&recipe.program).file_name().unwrap_or_default().display();
     let hash = blake3::hash(&recipe.identity()).to_hex();
     parent.unwrap_or(&default).join(format!("{program}-{}", &hash[..16]))
-}
-
-/// For one from [`job_dir_for`]. A command that differs by one argument is another job, and its user
-/// may think that it is going on with the last.
-pub fn warn_of_stopped_siblings(job_dir: &Path) {
-    let program = |path: &Path| Some(path.to_str()?.rsplit_once('-')?.0.to_owned());
-    let siblings = job_dir.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
-    for other in siblings.map(|it| it.path()).filter(|it| program(it) == program(job_dir)) {
-        if was_left_unfinished(&other) {
-            tell_user(format_args!(
-                "warning: this is a new job, since its command differs from that of the one which \
-                 is stopped in {}: `tessellate resume` goes on with that, and `remove` discards it",
-                other.display()
-            ));
-        }
-    }
 }
 
 /// For one from [`job_dir_for`], once it is of no more use. What cannot be removed is left.

@@ -1,14 +1,12 @@
-//! Following a job: the options for that, `tessellate report` and `tessellate top`.
+//! Following a job: the options for that, and `tessellate report`.
 
-use std::io::{self, IsTerminal};
+use std::fs;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use rustix::termios::tcgetwinsize;
 use tessellate_launcher::Watching;
 use tessellate_report::{Machines, Run, estimate};
 
@@ -18,10 +16,12 @@ use crate::show;
 #[derive(Args)]
 #[command(next_help_heading = "Following the job")]
 pub struct WatchingArguments {
-    /// At exit, write a report as one HTML page, and its summary on standard error
+    /// At exit, write a web page on where time went
+    ///
+    /// Its summary goes to standard error.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// Append what happens to this file, as lines of JSON
+    /// Append events to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub log: Option<PathBuf>,
     /// Record every fault, message and wake-up in this file, for `tessellate trace`
@@ -31,15 +31,17 @@ pub struct WatchingArguments {
     #[arg(long, value_name = "[ADDR:]PORT", value_parser = values::listening_address)]
     metrics: Option<String>,
     /// Show no progress line, even on a terminal
+    ///
+    /// This also leaves out the lines on what the job has, and on what it used.
     #[arg(long)]
     no_progress: bool,
 }
 
 #[derive(Args)]
 pub struct ReportArguments {
-    /// The page that `run --report` wrote, or the --job-dir of a running job
-    #[arg(value_name = "FILE|DIR")]
-    source: PathBuf,
+    /// The page that `run --report` wrote, or a running job's directory or Slurm id [default: the only job]
+    #[arg(value_name = "FILE|JOB")]
+    source: Option<PathBuf>,
     /// Estimate the speed-up on this many machines [default: 32]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroU32>,
@@ -52,6 +54,9 @@ pub struct ReportArguments {
     /// The bytes a second that each can send [default: 1G]
     #[arg(long, value_name = "RATE", value_parser = values::rate)]
     bandwidth: Option<NonZeroU64>,
+    /// Also show the timeline, and where in the program the waits were
+    #[arg(long)]
+    details: bool,
     /// Also write the page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
@@ -68,7 +73,7 @@ impl WatchingArguments {
 }
 
 pub fn report(arguments: &ReportArguments) -> Result<()> {
-    let run = load(&arguments.source)?;
+    let run = load(arguments.source.as_deref())?;
     let usual = Machines::like(&run);
     let machines = Machines {
         count: arguments.machines.map_or(usual.count, NonZeroU32::get),
@@ -81,36 +86,19 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     if !arguments.json {
-        return show(tessellate_report::summary(&run, machines));
+        show(tessellate_report::summary(&run, machines))?;
+        let details = || show(format!("\n{}", tessellate_report::details(&run)));
+        return if arguments.details { details() } else { Ok(()) };
     }
     let mut all = serde_json::to_value(&run)?;
     all["estimate"] = serde_json::to_value(estimate(&run, machines))?;
     show(all.to_string())
 }
 
-fn load(source: &Path) -> Result<Run> {
-    if source.is_dir() {
-        return tessellate_launcher::report(&crate::jobs::find(source)?);
-    }
-    let read = || tessellate_report::read(&fs::read_to_string(source)?);
-    read().with_context(|| format!("cannot read {}", source.display()))
-}
-
-/// It changes none of the terminal's settings, so Ctrl-C leaves nothing to put right.
-pub fn top(job_dir: &Path, once: bool) -> Result<()> {
-    let mut live = tessellate_launcher::live(job_dir)?;
-    if once || !io::stdout().is_terminal() {
-        return show(tessellate_report::top(&live, usize::MAX, usize::MAX));
-    }
-    loop {
-        let size = tcgetwinsize(io::stdout()).ok().filter(|it| it.ws_col > 0 && it.ws_row > 0);
-        let (width, height) = size.map_or((80, 24), |it| (it.ws_col.into(), it.ws_row.into()));
-        let screen = tessellate_report::top(&live, width - 1, height - 1).replace('\n', "\x1b[K\n");
-        show(format!("\x1b[H{screen}\x1b[J"))?;
-        thread::sleep(Duration::from_secs(1));
-        live = match tessellate_launcher::live(job_dir) {
-            Ok(live) => live,
-            Err(_) => return crate::show_status(job_dir, false),
-        };
-    }
+fn load(source: Option<&Path>) -> Result<Run> {
+    let Some(page) = source.filter(|it| it.is_file()) else {
+        return tessellate_launcher::report(&crate::jobs::find_running(source.map(Into::into))?);
+    };
+    let read = || tessellate_report::read(&fs::read_to_string(page)?);
+    read().with_context(|| format!("cannot read {}", page.display()))
 }

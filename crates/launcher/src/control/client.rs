@@ -2,7 +2,7 @@ use std::fs;
 use std::io::{BufReader, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -10,43 +10,62 @@ use serde::de::DeserializeOwned;
 use tessellate_report::{Live, Run};
 use tessellate_types::{NodeId, Tid};
 
-use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
+use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
+use crate::state_files::StateFiles;
 
 /// Longer than the launcher waits for a thread to move.
 const PATIENCE: Duration = Duration::from_secs(40);
+/// An NFS client may show a file as it was a minute ago.
+const FRESH_NOTE: Duration = Duration::from_secs(90);
 
 /// Whether a launcher has ever used this directory.
 pub fn is_job(directory: &Path) -> bool {
     directory.join(LAST_STATUS).exists()
 }
 
-/// Asks the launcher; or, if it has gone, reads what it left.
+/// The directories of this user's unfinished jobs. Those that are gone are forgotten.
+pub fn known_jobs() -> Vec<PathBuf> {
+    let Ok(files) = StateFiles::of_user() else { return Vec::new() };
+    let (known, gone): (Vec<_>, Vec<_>) = files.unfinished().into_iter().partition(|entry| {
+        last_status(&entry.job_dir).is_ok_and(|it| it.job == format!("{:016x}", entry.job.0))
+    });
+    // One that is only out of reach from here comes back when its launcher next writes.
+    gone.iter().for_each(|entry| _ = files.retire(entry.job));
+    known.into_iter().map(|entry| entry.job_dir).collect()
+}
+
+/// Asks the launcher; or, if it has gone or is on another machine, reads what it left.
 pub fn status(job_dir: &Path) -> Result<Status> {
     if let Some(status) = ask(job_dir, &Request::Status)? {
         return Ok(status);
     }
-    let record = match fs::read(job_dir.join(LAST_STATUS)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => bail!(no_job(job_dir)),
-        record => record.context("cannot read the job's status")?,
-    };
-    let mut status: Status = serde_json::from_slice(&record).context("the status is damaged")?;
-    if status.exit_status.is_none() {
+    let mut status = last_status(job_dir)?;
+    if status.exit_status.is_none() && !is_running_elsewhere(&status) {
         status.state = State::Halted;
         status.error = Some("the launcher is gone".into());
     }
     Ok(status)
 }
 
-/// Whether its launcher said, as it went, that the job has a checkpoint to go on from.
-pub fn was_left_unfinished(job_dir: &Path) -> bool {
-    let last = fs::read(job_dir.join(LAST_STATUS)).unwrap_or_default();
-    serde_json::from_slice(&last).is_ok_and(|it: Status| {
-        matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
-    })
+fn last_status(job_dir: &Path) -> Result<Status> {
+    let note = match fs::read(job_dir.join(LAST_STATUS)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => bail!(no_job(job_dir)),
+        note => note.context("cannot read the job's status")?,
+    };
+    serde_json::from_slice(&note).context("the status is damaged")
 }
 
+fn is_running_elsewhere(last: &Status) -> bool {
+    last.state.is_active() && last.launcher_host != crate::host_name() && last.age() < FRESH_NOTE
+}
+
+/// From another machine it is a few seconds old, and lacks the hot pages and locks.
 pub fn live(job_dir: &Path) -> Result<Live> {
-    ask(job_dir, &Request::Live)?.with_context(|| no_job(job_dir))
+    let noted = || {
+        last_status(job_dir).ok().filter(is_running_elsewhere)?;
+        serde_json::from_slice(&fs::read(job_dir.join(LAST_LIVE)).ok()?).ok()
+    };
+    ask(job_dir, &Request::Live)?.or_else(noted).with_context(|| no_job(job_dir))
 }
 
 /// Of a running job, so far.
@@ -103,9 +122,12 @@ fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<
 }
 
 fn no_job(job_dir: &Path) -> String {
-    let advice = match is_job(job_dir) {
-        true => " on this machine: `tessellate status` says how it was last seen",
-        false => ": name its --job-dir, or ./.tessellate",
-    };
-    format!("no job is running in {}{advice}", job_dir.display())
+    let name = job_dir.display();
+    match is_job(job_dir).then(|| last_status(job_dir)) {
+        Some(Ok(last)) if is_running_elsewhere(&last) => {
+            format!("the job in {name} runs on {}: give this command there", last.launcher_host)
+        }
+        Some(_) => format!("no job is running in {name}: `tessellate status` says how it ended"),
+        None => format!("no job is running in {name}: `tessellate jobs` lists yours"),
+    }
 }

@@ -1,7 +1,8 @@
 //! The job directory, through which other commands reach a job.
 //!
-//! It holds `control.sock` while the launcher runs, and `status.json` for afterwards. A connection
-//! to the socket carries one request and one answer, in JSON.
+//! It holds `control.sock` while the launcher runs, and a connection to that carries one request and
+//! one answer, in JSON. For afterwards, and for other machines that share the directory, the launcher
+//! keeps leaving notes in `status.json` and `live.json`.
 
 mod client;
 mod server;
@@ -15,14 +16,13 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{NodeId, Tid};
 
-pub use client::{
-    checkpoint, drain, is_job, join, live, migrate, report, status, was_left_unfinished,
-};
+pub use client::{checkpoint, drain, is_job, join, known_jobs, live, migrate, report, status};
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
 
 const SOCKET: &str = "control.sock";
 const LAST_STATUS: &str = "status.json";
+const LAST_LIVE: &str = "live.json";
 
 #[derive(Serialize, Deserialize)]
 enum Request {

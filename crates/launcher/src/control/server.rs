@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
 use rustix::fs::{Access, access};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
@@ -16,11 +17,12 @@ use tessellate_store::Client;
 use tessellate_types::{JobId, NodeId, Tid};
 use tessellate_wire::ToWorker;
 
-use super::{Directory, LAST_STATUS, Request, SOCKET, State, Status};
+use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
 use crate::board::{Board, Wish};
 use crate::{Nodes, tell_user};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
+const BETWEEN_NOTES: Duration = Duration::from_secs(2);
 const UNDO: &str = "undo-";
 
 pub struct JobDir(Directory);
@@ -31,6 +33,8 @@ pub struct Control {
     socket_inode: u64,
     board: Arc<Board>,
     credentials: Credentials,
+    /// Held while a note is written, so that none can follow the last.
+    pen: Mutex<()>,
 }
 
 impl JobDir {
@@ -66,7 +70,7 @@ impl JobDir {
             let id = name.to_str().and_then(|name| name.strip_prefix(UNDO));
             if id.is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok()) {
                 fs::remove_dir_all(path)?;
-            } else if name == SOCKET || name == LAST_STATUS {
+            } else if [SOCKET, LAST_STATUS, LAST_LIVE].iter().any(|it| name == *it) {
                 fs::remove_file(path)?;
             }
         }
@@ -78,9 +82,18 @@ impl JobDir {
         let _ = fs::remove_file(self.0.join(SOCKET));
         let listener = UnixListener::bind(self.0.join(SOCKET)).context("cannot make the socket")?;
         let socket_inode = fs::metadata(self.0.join(SOCKET))?.ino();
-        let control = Arc::new(Control { directory: self.0, socket_inode, board, credentials });
-        control.leave(&control.board.status()).context("cannot write in the job's directory")?;
-        let served = control.clone();
+        let (directory, pen) = (self.0, Mutex::default());
+        let control = Arc::new(Control { directory, socket_inode, board, credentials, pen });
+        control
+            .leave(LAST_STATUS, &control.board.status())
+            .context("cannot write in the job's directory")?;
+        let (served, noted) = (control.clone(), control.clone());
+        thread::Builder::new().name("notes".into()).spawn(move || {
+            loop {
+                thread::sleep(BETWEEN_NOTES);
+                noted.note();
+            }
+        })?;
         thread::Builder::new().name("control".into()).spawn(move || {
             for client in listener.incoming().flatten() {
                 let control = served.clone();
@@ -95,13 +108,16 @@ impl JobDir {
 impl Control {
     /// Leaves the present status behind, in case we are killed. Nothing depends on it.
     pub fn note(&self) {
+        let _pen = self.pen.lock();
         if self.is_ours() {
-            let _ = self.leave(&self.board.status());
+            let _ = self.leave(LAST_STATUS, &self.board.status());
+            let _ = self.leave(LAST_LIVE, &self.board.glance());
         }
     }
 
     /// Leaves the job's last status behind.
     pub fn close(&self, exit_status: u8, error: Option<&Error>) {
+        let _pen = self.pen.lock();
         if !self.is_ours() {
             return;
         }
@@ -112,7 +128,10 @@ impl Control {
             error: error.map(|error| format!("{error:#}")),
             ..self.board.status()
         };
-        let closed = self.leave(&last).and_then(|()| fs::remove_file(self.directory.join(SOCKET)));
+        let _ = fs::remove_file(self.directory.join(LAST_LIVE));
+        let closed = self
+            .leave(LAST_STATUS, &last)
+            .and_then(|()| fs::remove_file(self.directory.join(SOCKET)));
         if let Err(error) = closed {
             tell_user(format_args!("warning: cannot update the job directory: {error}"));
         }
@@ -123,10 +142,10 @@ impl Control {
         fs::metadata(self.directory.join(SOCKET)).is_ok_and(|it| it.ino() == self.socket_inode)
     }
 
-    fn leave(&self, status: &Status) -> io::Result<()> {
-        let draft = self.directory.join(LAST_STATUS).with_extension("new");
-        fs::write(&draft, serde_json::to_vec(status)?)?;
-        fs::rename(draft, self.directory.join(LAST_STATUS))
+    fn leave(&self, name: &str, note: &impl serde::Serialize) -> io::Result<()> {
+        let draft = self.directory.join(name).with_extension("new");
+        fs::write(&draft, serde_json::to_vec(note)?)?;
+        fs::rename(draft, self.directory.join(name))
     }
 
     fn answer(&self, client: UnixStream) -> Result<()> {

@@ -1,6 +1,8 @@
 use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use tessellate_report::counted;
 use tessellate_types::{Epoch, Size, Tid};
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
@@ -19,6 +21,16 @@ pub struct Status {
     /// What the job is waiting for, if it is stalled.
     pub stall: Option<String>,
     pub nodes: Vec<NodeStatus>,
+    /// The program and its arguments.
+    #[serde(default)]
+    pub command: Vec<String>,
+    #[serde(default)]
+    pub launcher_host: String,
+    #[serde(default)]
+    pub slurm_job: Option<String>,
+    /// When all this was so, in seconds since 1970.
+    #[serde(default)]
+    pub time_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +50,8 @@ pub enum State {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
+    #[serde(default)]
+    pub host: String,
     pub address: String,
     /// The daemon's, then the worker's, on that node's machine.
     pub pids: Vec<u32>,
@@ -46,7 +60,18 @@ pub struct NodeStatus {
     pub guest_bytes: u64,
 }
 
+impl Status {
+    pub fn age(&self) -> Duration {
+        (UNIX_EPOCH + Duration::from_secs(self.time_s)).elapsed().unwrap_or_default()
+    }
+}
+
 impl State {
+    /// Whether the job has a launcher.
+    pub fn is_active(self) -> bool {
+        matches!(self, State::Starting | State::Running | State::Recovering)
+    }
+
     pub fn after(error: Option<&anyhow::Error>) -> State {
         match error {
             None => State::Finished,
@@ -74,18 +99,19 @@ impl fmt::Display for Status {
         if let Some(stall) = &self.stall {
             write!(f, "\nstalled: {stall}")?;
         }
-        write!(f, "\n{} checkpoints, {} recoveries", self.checkpoints_committed, self.recoveries)?;
+        let checkpoints = counted(self.checkpoints_committed as usize, "checkpoint");
+        write!(f, "\n{checkpoints}, {}", counted(self.recoveries as usize, "recovery"))?;
         write!(
             f,
             "\nnode  {:<21} {:>8} {:>10} {:>11}  threads",
-            "address", "worker", "CPU", "memory"
+            "host", "worker", "CPU time", "memory"
         )?;
         for (index, node) in self.nodes.iter().enumerate() {
-            let NodeStatus { address, pids, threads, guest_cpu_s, guest_bytes } = node;
+            let NodeStatus { host, pids, threads, guest_cpu_s, guest_bytes, .. } = node;
             let (worker, memory) = (pids.last().unwrap_or(&0), Size(*guest_bytes));
             write!(
                 f,
-                "\n{index:>4}  {address:<21} {worker:>8} {guest_cpu_s:>8.1} s {memory:>11} {:>8}",
+                "\n{index:>4}  {host:<21} {worker:>8} {guest_cpu_s:>8.1} s {memory:>11} {:>8}",
                 threads.len()
             )?;
         }

@@ -127,6 +127,7 @@ fn listen(job: &Arc<Job>) -> Result<()> {
 /// Puts the new members on the board.
 fn show(driver: &Driver, members: &[Member], fleet: &Fleet) {
     let nodes = members.iter().zip(&fleet.workers).map(|(member, worker)| NodeStatus {
+        host: driver.pool.host(&member.name),
         address: member.address.clone(),
         pids: vec![worker.daemon_pid, worker.worker_pid],
         ..NodeStatus::default()

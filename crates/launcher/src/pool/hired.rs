@@ -18,8 +18,8 @@ use crate::{Site, tell_user};
 
 pub struct Hired {
     crew: Crew,
-    /// Those that answered.
-    hosts: Vec<Host>,
+    /// Those that answered, each with its own store's name.
+    hosts: Vec<(Name, Host)>,
     addresses: BTreeMap<Name, String>,
     job_dir: Option<PathBuf>,
 }
@@ -52,7 +52,7 @@ impl Hired {
         for ((host, name), answer) in venue.hosts.iter().zip(names).zip(answers) {
             match answer {
                 Ok(address) => {
-                    hired.hosts.push(host.clone());
+                    hired.hosts.push((name.clone(), host.clone()));
                     hired.addresses.insert(name.clone(), address);
                     started.push(name);
                 }
@@ -75,7 +75,8 @@ impl Hired {
         let mut names = local::stores_in(job_dir)?;
         names.retain(|name| is_wanted(name) && !self.addresses.contains_key(name));
         let shelves = names.iter().map(|name| Shelf::Shared(job_dir.join(name).into()));
-        let answers = self.crew.hire(&Vec::from_iter(self.hosts.iter().cycle().zip(shelves)))?;
+        let hosts = self.hosts.iter().map(|(_, host)| host).cycle();
+        let answers = self.crew.hire(&Vec::from_iter(hosts.zip(shelves)))?;
         // The roll call will show whether enough have answered.
         let served = names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it.ok()?)));
         self.addresses.extend(served);
@@ -84,6 +85,10 @@ impl Hired {
 
     pub fn names(&self) -> impl Iterator<Item = &Name> {
         self.addresses.keys()
+    }
+
+    pub fn host(&self, name: &Name) -> Option<&str> {
+        self.hosts.iter().find(|it| it.0 == *name).map(|it| &*it.1.name)
     }
 
     pub fn address(&self, name: &Name) -> Option<String> {
@@ -106,7 +111,7 @@ impl Hired {
             ensure!(
                 names.iter().all(is_loopback),
                 "the other nodes cannot reach {} on loopback: give it address=IP in the host file",
-                self.hosts[place].name
+                self.hosts[place].1.name
             );
         }
         Ok(())

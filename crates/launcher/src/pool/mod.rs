@@ -100,6 +100,17 @@ impl Pool {
         Member { name: name.clone(), address, store: name.clone() }
     }
 
+    /// As the user knows it.
+    pub fn host(&self, name: &Name) -> String {
+        match &self.nodes {
+            Nodes::Local { .. } => crate::host_name(),
+            Nodes::Hosts { .. } => name.rsplit_once(':').map_or(&**name, |it| it.0).into(),
+            Nodes::Hired(_) => {
+                self.hired.as_ref().and_then(|it| it.host(name)).unwrap_or(name).into()
+            }
+        }
+    }
+
     pub fn names(&self) -> BTreeSet<Name> {
         let hired = self.hired.iter().flat_map(Hired::names);
         self.candidates.iter().chain(self.locals.names()).chain(hired).cloned().collect()

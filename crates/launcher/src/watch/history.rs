@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tessellate_figures::{Figures, Hot, LongWait, SLICE, Totals, group_size, keep_worst, slice_at};
-use tessellate_report::{Event, EventKind, Node, Run, Traffic};
-use tessellate_types::{Capacity, JobTime, NodeId, Usage};
+use tessellate_report::{Event, EventKind, Node, Run, Traffic, counted};
+use tessellate_types::{JobTime, NodeId, Usage};
 use tessellate_wire::HEARTBEAT;
 
 /// A longer timeline has its slices joined in pairs.
@@ -27,7 +27,9 @@ pub struct History {
     events: VecDeque<Event>,
     /// How many events there have been, kept or not.
     pub event_count: usize,
-    pub was_spread: bool,
+    /// For how long threads were spread, not counting the stretch that goes on since `width_at_s`.
+    spread_s: f64,
+    width_at_s: f64,
     hot: Hot,
     lately: Lately,
     earlier_cpu_s: f64,
@@ -37,7 +39,8 @@ pub struct History {
     nodes: Vec<(Node, Instant)>,
     traffic: BTreeMap<(u16, u16), u64>,
     waits: VecDeque<(Instant, LongWait)>,
-    width: u16,
+    /// How many nodes the threads are on.
+    pub width: u16,
 }
 
 /// What has been hot in the present period, and in the one before.
@@ -60,7 +63,8 @@ impl History {
             joined: 1,
             events: VecDeque::new(),
             event_count: 0,
-            was_spread: false,
+            spread_s: 0.0,
+            width_at_s: 0.0,
             hot: Hot::default(),
             lately: Lately { began: started, present: Hot::default(), before: Hot::default() },
             earlier_cpu_s: 0.0,
@@ -72,21 +76,26 @@ impl History {
         }
     }
 
-    pub fn begin_epoch(&mut self, now: JobTime, addresses: &[String], capacities: &[Capacity]) {
+    pub fn begin_epoch(&mut self, now: JobTime, nodes: Vec<Node>, width: u16) {
         let since = self.started.elapsed().as_nanos() as u64;
         self.clock_at_start.get_or_insert(JobTime(now.0.saturating_sub(since)));
         self.earlier_cpu_s = self.cpu_s();
-        let node = |(address, capacity): (&String, &Capacity)| {
-            let node = Node { address: address.clone(), cores: capacity.cores, ..Node::default() };
-            (node, Instant::now())
-        };
-        let old =
-            mem::replace(&mut self.nodes, addresses.iter().zip(capacities).map(node).collect());
         // Numbers mean other nodes now.
-        if !old.iter().map(|it| &it.0.address).eq(addresses) {
+        if !self.nodes.iter().map(|it| &it.0.address).eq(nodes.iter().map(|it| &it.address)) {
             self.traffic.clear();
         }
-        (self.waits, self.width) = (VecDeque::new(), 1);
+        self.nodes = nodes.into_iter().map(|node| (node, Instant::now())).collect();
+        self.waits.clear();
+        self.set_width(width, self.wall_s());
+    }
+
+    fn set_width(&mut self, width: u16, at_s: f64) {
+        self.spread_s = self.spread_until(at_s);
+        (self.width, self.width_at_s) = (width, at_s);
+    }
+
+    fn spread_until(&self, at_s: f64) -> f64 {
+        self.spread_s + if self.width > 1 { (at_s - self.width_at_s).max(0.0) } else { 0.0 }
     }
 
     pub fn hear(&mut self, node: NodeId, usage: Usage) {
@@ -113,13 +122,14 @@ impl History {
             .into_iter()
             .for_each(|(way, it)| *self.traffic.entry(way).or_default() += it);
         for layout in figures.layouts {
-            self.was_spread |= layout.nodes > 1;
-            let (kind, verb) = match layout.nodes > mem::replace(&mut self.width, layout.nodes) {
+            let at_s = layout.at.since(start).as_secs_f64();
+            let (kind, verb) = match layout.nodes > self.width {
                 true => (EventKind::Spread, "spread"),
                 false => (EventKind::Gather, "gathered"),
             };
-            let text = format!("{verb} on {} node(s): {}", layout.nodes, layout.reason);
-            self.keep(Event { at_s: layout.at.since(start).as_secs_f64(), kind, text });
+            self.set_width(layout.nodes, at_s);
+            let nodes = counted(layout.nodes.into(), "node");
+            self.keep(Event { at_s, kind, text: format!("{verb} on {nodes}: {}", layout.reason) });
         }
         self.waits.retain(|(heard, _)| now - *heard < FRESH);
         self.waits.extend(figures.waits.into_iter().map(|wait| (now, wait)));
@@ -209,6 +219,7 @@ impl History {
         let run = Run {
             wall_s: self.wall_s(),
             cpu_s: self.cpu_s(),
+            spread_s: self.spread_until(self.wall_s()),
             slice_s: seconds(self.joined),
             timeline: self.timeline.clone(),
             events,
@@ -226,7 +237,7 @@ mod tests {
     #[test]
     fn a_long_job_keeps_all_its_time_in_a_bounded_history() {
         let mut history = History::new(Instant::now());
-        history.begin_epoch(JobTime(0), &[], &[]);
+        history.begin_epoch(JobTime(0), Vec::new(), 1);
         let mut totals = Totals::default();
         totals.remote_faults = 1;
         for slice in 0..100_000 {

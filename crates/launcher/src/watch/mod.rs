@@ -15,6 +15,7 @@ use std::io::{IsTerminal, Write};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -24,19 +25,23 @@ use parking_lot::Mutex;
 use serde_json::json;
 use tessellate_figures::{Hot, Subject};
 use tessellate_origin::terminal;
-use tessellate_report::{Children, EventKind, HotRow, Live, Machines, Node, Run, Symbols};
+use tessellate_report::{
+    Children, EventKind, HotRow, Live, Machines, Node, Run, Symbols, counted, time,
+};
 use tessellate_trace::file::Writer;
+use tessellate_types::{Capacity, JobTime};
 use tessellate_wire::Placement;
 use trace::TraceFile;
 
 use crate::board::Board;
-use crate::control::State;
+use crate::control::{NodeStatus, State, Status};
 use crate::epoch::Job;
 use crate::{Nodes, VERSION, tell_user};
 
 /// Of each table, in a report and on the screen.
 const REPORTED_ROWS: usize = 25;
 const LIVE_ROWS: usize = 3;
+const LIVE_EVENTS: usize = 20;
 
 /// How the user wants to follow the job.
 #[derive(Clone, Default)]
@@ -66,6 +71,8 @@ pub struct Watch {
     children: Arc<Mutex<Children>>,
     /// How many events are in the log.
     logged: Arc<Mutex<usize>>,
+    /// The user has yet to be told which nodes the job has.
+    owes_greeting: Arc<AtomicBool>,
 }
 
 impl Watchers {
@@ -84,6 +91,7 @@ impl Watchers {
 
     pub fn start(&mut self, board: &Arc<Board>) -> Result<()> {
         board.watch.trace.set(self.trace.take());
+        board.watch.owes_greeting.store(self.progress && board.has_audience(), Relaxed);
         let (job, program) = (board.status().job, board.program());
         let metrics = self.scrapes.as_ref().map(TcpListener::local_addr).transpose()?;
         log(
@@ -100,16 +108,15 @@ impl Watchers {
         board.watch.log_events();
         let wall_s = board.watch.history.lock().wall_s();
         log("end", json!({ "state": state, "exit_status": exit_status, "wall_s": wall_s }));
-        if self.progress
-            && state == State::Finished
-            && board.has_audience()
-            && board.was_never_spread()
-        {
-            tell_user(
-                "the threads were never spread, so only one node computed: --report says why",
-            );
-        }
-        let Some(mut file) = self.report else { return };
+        let Some(mut file) = self.report else {
+            // The figures come once a second.
+            if self.progress && board.has_audience() && state != State::Halted && wall_s > 1.0 {
+                let run = Run { nodes: board.nodes(), ..board.watch.history.lock().run().0 };
+                let usage = tessellate_report::usage_line(&run);
+                tell_user(format_args!("in {}, the job {usage}", time(run.wall_s)));
+            }
+            return;
+        };
         let status =
             if exit_status == 0 { String::new() } else { format!(" with status {exit_status}") };
         let run = Run { state: format!("{state}{status}"), ..board.report() };
@@ -133,6 +140,7 @@ impl Watch {
             symbols: Arc::default(),
             children: Arc::default(),
             logged: Arc::default(),
+            owes_greeting: Arc::default(),
         }
     }
 
@@ -177,6 +185,31 @@ impl Watch {
 }
 
 impl Board {
+    /// For when the members that are on the board are about to run.
+    pub fn begin_epoch(&self, now: JobTime, capacities: &[Capacity]) {
+        let Status { epoch, nodes, .. } = self.status();
+        let node = |(NodeStatus { host, address, .. }, capacity): (NodeStatus, &Capacity)| {
+            let Capacity { cores, memory_bytes } = *capacity;
+            Node { host, address, cores, memory_bytes, ..Node::default() }
+        };
+        let nodes = Vec::from_iter(nodes.into_iter().zip(capacities).map(node));
+        let width = if self.is_always_spread() { nodes.len() as u16 } else { 1 };
+        let text = format!("{epoch} began on {}", counted(nodes.len(), "node"));
+        self.watch.history.lock().begin_epoch(now, nodes, width);
+        self.watch.note(EventKind::Epoch, text);
+        if self.watch.owes_greeting.swap(false, Relaxed) {
+            let remark = match capacities.len() {
+                _ if !self.is_local() => "",
+                1 => ", on this machine alone: for more, use a Slurm allocation or --hostfile",
+                _ => ", all on this machine",
+            };
+            tell_user(format_args!(
+                "{}{remark}",
+                tessellate_report::resources_line(&self.glance())
+            ));
+        }
+    }
+
     /// The run so far.
     pub fn report(&self) -> Run {
         self.job().inspect(|job| self.watch.note_files(job));
@@ -187,7 +220,13 @@ impl Board {
             program: self.program(),
             version: VERSION.into(),
             state: state.to_string(),
-            is_always_spread: self.keeper.record().recipe.placement == Placement::Spread,
+            is_always_spread: self.is_always_spread(),
+            round_trip_s: match self.keeper.record().recipe.nodes {
+                Nodes::Local { slow_link, .. } => {
+                    Some(slow_link.map_or(0.0, |link| link.round_trip.as_secs_f64()))
+                }
+                _ => None,
+            },
             children: self.children(),
             nodes,
             pages: rows(Subject::Page),
@@ -213,6 +252,8 @@ impl Board {
             recoveries: status.recoveries,
             stall: status.stall,
             nodes,
+            nodes_in_use: history.width.into(),
+            events: history.events_after(history.event_count.saturating_sub(LIVE_EVENTS)),
             ..Live::default()
         }
     }
@@ -234,11 +275,8 @@ impl Board {
             || matches!(self.keeper.record().recipe.nodes, Nodes::Hired(_))
     }
 
-    /// Whether the job has had several nodes for some seconds, and has run on one throughout.
-    fn was_never_spread(&self) -> bool {
-        let is_automatic = self.keeper.record().recipe.placement != Placement::Spread;
-        let history = self.watch.history.lock();
-        is_automatic && history.nodes().len() > 1 && history.wall_s() > 10.0 && !history.was_spread
+    fn is_always_spread(&self) -> bool {
+        self.keeper.record().recipe.placement == Placement::Spread
     }
 
     fn children(&self) -> Children {

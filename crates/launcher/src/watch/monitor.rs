@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde_json::{Map, json};
 use tessellate_figures::Doing;
 use tessellate_origin::terminal;
-use tessellate_report::{EventKind, Live, counted, progress_line};
+use tessellate_report::{EventKind, Live, progress_line};
 
 use super::log;
 use super::stall::{self, Idleness};
@@ -28,15 +28,10 @@ pub fn start(board: Arc<Board>, shows_progress: bool) -> Result<()> {
         has_told_of_children: false,
     };
     let watch = move || {
-        let mut has_told_of_nodes = false;
         for tick in 1u64.. {
             thread::sleep(TICK);
             let live = monitor.look();
             monitor.look_at_children(&live);
-            if shows_progress && !has_told_of_nodes && !live.nodes.is_empty() {
-                has_told_of_nodes = true;
-                tell_of_nodes(&monitor.board, &live);
-            }
             if tick.is_multiple_of(TICKS_BETWEEN_LOGS) {
                 log_progress(&live);
             }
@@ -104,17 +99,6 @@ impl Monitor {
     }
 }
 
-fn tell_of_nodes(board: &Board, live: &Live) {
-    if board.has_audience() {
-        let cores = counted(live.nodes.iter().map(|node| node.cores as usize).sum(), "core");
-        let place = if board.is_local() { " of this machine alone" } else { "" };
-        tell_user(format_args!(
-            "running on {} with {cores}{place}",
-            counted(live.nodes.len(), "node")
-        ));
-    }
-}
-
 fn log_progress(live: &Live) {
     let name = |doing| json!(doing).as_str().unwrap_or_default().to_owned();
     let threads = Doing::ALL.map(|doing| (name(doing), json!(live.now(&[doing]).round() as u64)));
@@ -122,7 +106,7 @@ fn log_progress(live: &Live) {
         "state": live.state,
         "wall_s": live.wall_s,
         "threads": Map::from_iter(threads),
-        "guest_bytes": live.nodes.iter().map(|node| node.guest_bytes).sum::<u64>(),
+        "guest_bytes": live.guest_bytes(),
         "stall": live.stall,
     });
     log("progress", fields);

@@ -55,11 +55,11 @@ pub fn timeline(run: &Run) -> Markup {
             (stack(run, &columns, "threads", (24.0, 220.0), &threads))
             (stack(run, &columns, "cores computing", (270.0, 60.0), &threads[..1]))
             (stack(run, &columns, "nodes at work", (356.0, 50.0), &[nodes]))
-            (stack(run, &columns, "pages sent, MB/s", (432.0, 60.0), &[sent]))
+            (stack(run, &columns, "sent between nodes, MB/s", (432.0, 60.0), &[sent]))
             (marks(run))
             (axis(run))
         }
-        p.note { "Marks along the top: ▲ spread, ▼ gathered, ● checkpoint, ■ new epoch, ✖ stall. Point at one for its reason." }
+        p.note { "Marks along the top: ▲ spread, ▼ gathered, ● checkpoint, ■ start or recovery, ✖ stall. Point at one for its reason." }
     }
 }
 

@@ -5,7 +5,7 @@ use std::num::{NonZeroU16, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Arg, Args};
+use clap::{Arg, ArgAction, Args};
 use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
@@ -13,32 +13,61 @@ use tessellate_wire::{Consistency, Placement, Shortcuts};
 use super::values;
 use crate::watching::WatchingArguments;
 
-/// Only `--help` shows these, and not `-h`.
 const MEASURING: &str = "For measuring and testing";
+/// All that `--help` shows, so that it fits two screens. `--help-all` has the rest.
+const EVERYDAY: [&str; 17] = [
+    "command",
+    "nodes",
+    "cores_per_node",
+    "hostfile",
+    "store",
+    "memory_per_node",
+    "binary",
+    "placement",
+    "job_dir",
+    "checkpoint_every",
+    "rerun_children",
+    "stats",
+    "report",
+    "log",
+    "no_progress",
+    "help",
+    "help_all",
+];
 
-fn hide_if_for_measuring(argument: Arg) -> Arg {
-    let is_for_measuring = argument.get_help_heading() == Some(MEASURING);
-    argument.hide_short_help(is_for_measuring)
+fn hide_unless_everyday(argument: Arg) -> Arg {
+    let is_everyday = EVERYDAY.contains(&argument.get_id().as_str());
+    argument.hide_short_help(!is_everyday)
 }
 
 #[derive(Args)]
-#[command(mut_args = hide_if_for_measuring)]
+#[command(mut_args = hide_unless_everyday, disable_help_flag = true)]
 pub struct RunArguments {
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     pub command: Vec<OsString>,
+    /// Show the everyday options
+    #[arg(long, short, action = ArgAction::HelpShort)]
+    help: Option<bool>,
+    /// Show every option, and say more of each
+    #[arg(long, action = ArgAction::HelpLong)]
+    help_all: Option<bool>,
     /// This is one run of a `--binary`, started from inside its script
     #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
     pub inside: Vec<OsString>,
-    /// Start N nodes on this host, each as if it were a machine [default: the Slurm allocation's nodes, or 1]
+    /// Try it on N nodes of this one machine
+    ///
+    /// Each behaves as a machine of its own. Without this or --hostfile, a job uses all the nodes of its Slurm allocation, or else this machine as one node.
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     #[arg(help_heading = "Machines")]
     pub nodes: Option<NonZeroU16>,
-    /// Pin each of them to C cores of its own, shared in turn if too few [default: an even share]
+    /// Give each of those nodes C cores
+    ///
+    /// They are shared in turn if there are too few. The default is an even share.
     #[arg(long, value_name = "C", conflicts_with_all = ["hosts", "hostfile"])]
     #[arg(help_heading = "Machines")]
     pub cores_per_node: Option<NonZeroUsize>,
-    /// Use running nodes
+    /// Use machines on which `tessellate node` is running
     #[arg(long, value_name = "H[:PORT],...", value_delimiter = ',', requires = "key")]
     #[arg(value_parser = values::address)]
     #[arg(help_heading = "Machines")]
@@ -54,27 +83,36 @@ pub struct RunArguments {
     pub key: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Machines")]
     pub launching: Launching,
-    /// The most guest memory that a node may hold [default: its share of 85% of what is free]
+    /// Hold at most this much on each node
+    ///
+    /// The default is its share of 85% of the memory that is free.
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     #[arg(help_heading = "Machines")]
     pub memory_per_node: Option<u64>,
-    /// PROGRAM is a script: run it natively, and spread each run of this binary. `*` matches anything
+    /// PROGRAM is a script that starts this binary
+    ///
+    /// The script runs natively, and each run of the binary is spread. `*` matches anything.
     #[arg(long, value_name = "NAME")]
     #[arg(help_heading = "The program")]
     pub binary: Vec<String>,
-    /// Where threads run
-    #[arg(long, value_enum, default_value = "auto")]
+    /// `auto`, or `spread` to always use every node
+    #[arg(long, value_name = "HOW", value_enum, default_value = "auto")]
+    #[arg(hide_possible_values = true, hide_default_value = true)]
     #[arg(help_heading = "The program")]
     pub placement: Placement,
     /// What threads on one node see of each other's stores
     #[arg(long, value_enum, default_value = "native")]
     #[arg(help_heading = "The program")]
     pub consistency: Consistency,
-    /// Keep the job's record and control socket here [default under Slurm or ssh: in ./.tessellate]
+    /// Keep the job here, so that it can go on later
+    ///
+    /// Under Slurm or ssh, the default is a directory in ./.tessellate.
     #[arg(long, value_name = "DIR")]
     #[arg(help_heading = "Checkpoints")]
     pub job_dir: Option<PathBuf>,
-    /// Take a checkpoint this often, "auto" or "never" [default: auto on several nodes]
+    /// A time, `never` or `auto` (the default)
+    ///
+    /// A job on one node takes none unless this is given.
     #[arg(long, value_name = "TIME", value_parser = values::schedule)]
     #[arg(help_heading = "Checkpoints")]
     pub checkpoint_every: Option<values::Schedule>,
@@ -82,7 +120,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "etcd://H[:PORT],.../KEY", requires = "job_dir")]
     #[arg(help_heading = "Checkpoints")]
     pub record: Option<String>,
-    /// Allow a recovery to run again the child processes that ran since the last checkpoint
+    /// Let a recovery run child processes again
     #[arg(long)]
     #[arg(help_heading = "Checkpoints")]
     pub rerun_children: bool,
@@ -102,7 +140,7 @@ pub struct RunArguments {
     pub stats: Option<PathBuf>,
     #[command(flatten)]
     pub watching: WatchingArguments,
-    /// Add this to every round trip between them
+    /// Add this to every round trip between the nodes of --nodes
     #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with = "hosts")]
     #[arg(help_heading = MEASURING)]
     pub link_delay: Option<Duration>,
@@ -140,9 +178,8 @@ pub struct RunArguments {
 
 #[derive(Args)]
 pub struct ResumeArguments {
-    /// The job's --job-dir
-    #[arg(value_name = "DIR")]
-    pub job_dir: PathBuf,
+    #[arg(value_name = "JOB", help = super::ANY_JOB)]
+    pub job_dir: Option<PathBuf>,
     /// Go on with N nodes on this host [default: the Slurm allocation's nodes, or the job's last]
     #[arg(long, short, value_name = "N", conflicts_with_all = ["hosts", "hostfile"])]
     pub nodes: Option<NonZeroU16>,
@@ -166,13 +203,13 @@ pub struct ResumeArguments {
     /// The most guest memory that a node may hold [default: as before]
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     pub memory_per_node: Option<u64>,
-    /// Where the job's record is, if DIR does not say
+    /// Where the job's record is, if its directory does not say
     #[arg(long, value_name = "etcd://H[:PORT],.../KEY")]
     pub record: Option<String>,
     /// Wait while the job has a launcher, and take over when that fails
     #[arg(long)]
     pub standby: bool,
-    /// The record is lost: fence a majority of the old nodes, and rebuild it in DIR from their stores
+    /// The record is lost: fence a majority of the old nodes, and rebuild it from their stores
     #[arg(long, conflicts_with = "standby")]
     pub from_copies: bool,
     /// Which job, if those stores hold several
@@ -190,7 +227,7 @@ pub struct ResumeArguments {
     /// The undo log is lost: go on, although files have appeared since the last checkpoint
     #[arg(long)]
     pub keep_new_files: bool,
-    /// DIR is a copy, and the job's files have not changed since it was made
+    /// The job's directory is a copy, and the job's files have not changed since it was made
     #[arg(long)]
     pub trust_copy: bool,
     /// Write statistics as JSON at exit
@@ -202,13 +239,17 @@ pub struct ResumeArguments {
 
 #[derive(Args)]
 pub struct Launching {
-    /// Start a node through ssh on each host in this file: one `NAME [slots=CORES]` to a line
+    /// Use the machines in this file, through ssh
+    ///
+    /// Write one `NAME [slots=CORES]` to a line.
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     pub hostfile: Option<PathBuf>,
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
     pub ssh: String,
-    /// Under Slurm or ssh, keep checkpoints here on each node's own disk [default: as before, or in the job's directory]
+    /// Keep checkpoints here, on each node's own disk
+    ///
+    /// This is for Slurm and ssh. By default they stay where they were, or go in the job's directory.
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
 }

@@ -13,8 +13,12 @@ pub use job::{Launching, ResumeArguments, RunArguments, Stopping};
 
 use crate::VERSION;
 use crate::doctor::DoctorArguments;
+use crate::jobs::JobsArguments;
 use crate::trace::TraceArguments;
 use crate::watching::ReportArguments;
+
+const JOB: &str = "The job's directory, or its Slurm id";
+const ANY_JOB: &str = "The job's directory, or its Slurm id [default: the only job]";
 
 /// Runs an unmodified Linux program with its threads spread over many machines.
 #[derive(Parser)]
@@ -23,19 +27,17 @@ pub enum Command {
     /// Run a program on a cluster
     #[command(after_help = "\
 Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
-
-The exit status is the program's, or 128 plus its fatal signal. 125 is Tessellate's own failure;
-126 means that the program cannot be executed, and 127 that it was not found.
-143 follows a stop by SIGTERM or a scheduler's warning: the same command then goes on from there.
-So it does after a hang-up or Ctrl-C, which give 129 and 130.")]
+The exit status is the program's, or 125 if Tessellate itself fails. After 143
+(a time limit) or 130 (Ctrl-C), the same command goes on from its checkpoint.")]
     Run(Box<RunArguments>),
-    /// Finish a job whose launcher is gone, from its last committed checkpoint
+    /// Go on with a job that has stopped or failed, from its last checkpoint
     Resume(Box<ResumeArguments>),
+    /// List your running and stopped jobs, or remove old ones
+    Jobs(JobsArguments),
     /// Discard a stopped or halted job and its checkpoints. The files that it wrote stay
     Remove {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = JOB)]
+        job: PathBuf,
     },
     /// Serve as a node, for whoever holds the key
     Node {
@@ -53,18 +55,16 @@ So it does after a hang-up or Ctrl-C, which give 129 and 130.")]
     },
     /// Show a job's state, its nodes and how many threads each has
     Status {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = ANY_JOB)]
+        job: Option<PathBuf>,
         /// For scripts. It also lists each node's threads
         #[arg(long)]
         json: bool,
     },
     /// Watch a running job: each node's threads, and what they are waiting for
     Top {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = ANY_JOB)]
+        job: Option<PathBuf>,
         /// Print it once, as when the output is not a terminal
         #[arg(long)]
         once: bool,
@@ -75,9 +75,8 @@ So it does after a hang-up or Ctrl-C, which give 129 and 130.")]
     Trace(TraceArguments),
     /// Move a running thread to another node, and wait until it is there
     Migrate {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = JOB)]
+        job: PathBuf,
         /// The thread's id, as `tessellate status --json` shows it
         tid: i32,
         /// The node's number, from 0
@@ -85,23 +84,20 @@ So it does after a hang-up or Ctrl-C, which give 129 and 130.")]
     },
     /// Take a checkpoint, and wait until it is committed
     Checkpoint {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = ANY_JOB)]
+        job: Option<PathBuf>,
     },
     /// Take a node out of a job, and wait until nothing on it is needed
     Drain {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = JOB)]
+        job: PathBuf,
         /// The node's number, from 0. Those after it move down by one
         node: u16,
     },
     /// Add a node to a running job
     Join {
-        /// The job's --job-dir
-        #[arg(value_name = "DIR")]
-        job_dir: PathBuf,
+        #[arg(help = JOB)]
+        job: PathBuf,
         /// A running node. Leave it out if the job was started with --nodes
         #[arg(value_name = "H[:PORT]", value_parser = values::address)]
         host: Option<String>,

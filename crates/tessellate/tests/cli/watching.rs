@@ -65,7 +65,10 @@ fn a_report_names_the_hot_page_and_lock_and_a_browser_shows_it() {
         assert!(run["traffic"]["bytes"][node][(node + 1) % 3].as_u64() > Some(0), "{run}");
     }
     let summary = job.read("stderr");
-    assert!(summary.contains("little or no gain") && !summary.contains('\x1b'), "{summary}");
+    assert!(
+        summary.trim_start().starts_with("Expect little or no gain") && !summary.contains('\x1b'),
+        "{summary}"
+    );
     let kinds = Vec::from_iter(events(&log).iter().map(|it| it["event"].clone()));
     assert!(["start", "epoch", "checkpoint", "end"].iter().all(|&it| kinds.contains(&it.into())));
     for text in [&page, &log].map(|it| fs::read_to_string(it).unwrap()) {
@@ -82,8 +85,9 @@ fn check_in_browser(scratch: &TempDir, page: &str) {
         return;
     }
     let probe = r#"<script>
+        document.querySelectorAll('details').forEach((it) => it.open = true);
         const box = (it) => document.querySelector(it).getBoundingClientRect();
-        const drawn = ['#advice li', '#timeline path.lock', '#traffic .sent', '#pages b', '#locks b'];
+        const drawn = ['#verdict h1', '#estimates .bar i', '#timeline path.lock', '#traffic .sent', '#pages b', '#locks b'];
         const faults = drawn.filter((it) => !(box(it).width > 1 && box(it).height > 1));
         if (document.documentElement.scrollWidth > innerWidth) faults.push('too wide');
         const colours = [...document.querySelectorAll('#timeline path')].map((it) => getComputedStyle(it).fill);
@@ -191,8 +195,8 @@ fn a_report_says_when_threads_were_spread_and_gathered() {
     command.arg(guest("crowd")).stdin(Stdio::piped()).stdout(Stdio::null());
     let _launcher = Owned(command.spawn().unwrap());
     eventually("both to be reported", || {
-        let text = tessellate(["report", &job_dir]).stdout;
-        (text.contains("spread on 2 node(s): ") && text.contains("gathered on 1 node(s): "))
+        let text = tessellate(["report", &job_dir, "--details"]).stdout;
+        (text.contains("spread on 2 nodes: ") && text.contains("gathered on 1 node: "))
             .then_some(())
     });
 }
@@ -228,8 +232,9 @@ fn progress_is_shown_only_on_a_terminal_and_gives_way_to_the_program() {
             .map(|it| it.join().unwrap())
     });
     assert!(shared.contains("cores busy") && shared.contains("\r\x1b[Kagreed\r\n"), "{shared:?}");
-    assert!(alone.contains("running on 1 node with") && alone.contains("this machine alone"));
-    assert!(alone.contains("cores busy") && alone.ends_with("\r\x1b[K"), "{alone:?}");
+    assert!(alone.contains("running on 1 node (") && alone.contains("this machine alone"));
+    assert!(alone.contains("cores busy") && alone.contains("\r\x1b[Ktessellate: in "), "{alone:?}");
+    assert!(alone.lines().last().unwrap().contains("cores on average"), "{alone:?}");
     assert_eq!([redirected, unwanted], ["ready\r\nagreed\r\n"; 2]);
     assert_eq!([out, err].map(|it| fs::read_to_string(it).unwrap()), ["ready\nagreed\n", ""]);
 }
@@ -242,6 +247,36 @@ fn it_gives_way_to_output_that_was_held_too() {
     let job = format!("{TESSELLATE} run --nodes 2 --log {log} -- {}", crowd.display());
     let shown = on_terminal(&format!("({wait}) | {job}"));
     assert!(shown.contains("cores busy") && shown.contains("\r\x1b[Kready\r\n"), "{shown:?}");
+}
+
+#[test]
+fn the_progress_line_says_when_threads_are_kept_on_one_node() {
+    let shown = on_terminal(&format!("{TESSELLATE} run --nodes 2 -- sleep 2.5"));
+    assert!(
+        shown.contains("threads kept on one node") && shown.contains("never left"),
+        "{shown:?}"
+    );
+}
+
+#[test]
+fn a_job_on_another_machine_is_followed_through_its_notes() {
+    let job = LiveJob::on_three_nodes();
+    let (scratch, notes) = (TempDir::new().unwrap(), ["status.json", "live.json"]);
+    let read = |name| fs::read(Path::new(&job.job_dir).join(name)).ok();
+    let [mut status, live] = notes
+        .map(|name| serde_json::from_slice::<Value>(&eventually(name, || read(name))).unwrap());
+    fs::write(path(&scratch, notes[1]), live.to_string()).unwrap();
+    let ask = |command: &str, status: &Value| {
+        fs::write(path(&scratch, notes[0]), status.to_string()).unwrap();
+        tessellate([command, &path(&scratch, "")])
+    };
+    assert!(ask("status", &status).stdout.starts_with("halted"));
+    status["launcher_host"] = "far".into();
+    assert!(ask("status", &status).stdout.starts_with("running"));
+    assert!(ask("top", &status).stdout.contains("running on 3 nodes"));
+    assert_refused(&ask("checkpoint", &status), 125, &["runs on far"]);
+    status["time_s"] = 0.into();
+    assert!(ask("status", &status).stdout.starts_with("halted"));
 }
 
 #[test]

@@ -14,7 +14,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tessellate_linux::Program;
 use tessellate_origin::{Origin, Source};
-use tessellate_report::EventKind;
 use tessellate_store::{Catalog, Reader};
 use tessellate_types::{NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
@@ -62,13 +61,7 @@ pub fn start(
         damaged.extend(await_loaded(supervisor)?);
     }
 
-    let addresses = Vec::from_iter(scribe.members.iter().map(|it| it.address.clone()));
-    let watch = &driver.board.watch;
-    watch.history.lock().begin_epoch(job.mesh.now(), &addresses, &plan.capacities);
-    watch.note(
-        EventKind::Epoch,
-        format!("{} began on {} node(s)", scribe.client.epoch, addresses.len()),
-    );
+    driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
     driver.begin_running(job)?;
     match hands {
         None => job.tell(NodeId(0), ToWorker::Launch(first_program(pid, &driver.recipe))),

@@ -57,6 +57,8 @@ fn a_job_outlives_a_node_a_warning_and_its_allocation() {
     await_statuses(&desk, &["143"]);
     assert_eq!(desk.status()["checkpoints_committed"], 2);
     desk.await_no_process();
+    desk.succeed(&format!("cd /; tessellate status {job} | grep ^stopped"));
+    assert!(desk.read("slurm.log").contains("running on 3 nodes (n[1-3])"));
 
     submit(&slurm, &desk, "--nodelist=n[4-5]");
     desk.await_progress(2);

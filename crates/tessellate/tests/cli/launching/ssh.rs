@@ -219,9 +219,17 @@ fn stopped_jobs_are_found_listed_and_mentioned() {
     desk.succeed("tessellate status .tessellate | grep ^stopped");
 
     let _launcher = desk.start(&run(&sshd, "sleep 999 2> said"));
-    eventually("its nodes", || desk.read("said").contains("running on 2 nodes").then_some(()));
-    assert!(desk.read("said").contains("starting from zero"), "{}", desk.read("said"));
+    let greeting = "running on 2 nodes (a,b)";
+    eventually("its nodes", || desk.read("said").contains(greeting).then_some(()));
+    let said = desk.read("said");
+    assert!(said.contains("afresh, since the command has `999` where it had `1000`"), "{said}");
+    // From anywhere, and without a name where only one job suits.
     desk.succeed(
-        "test $(tessellate status .tessellate | grep -cE 'sleep-.*: (stopped|running)') = 2",
+        "cd /; test $(tessellate jobs | grep -cE '^(stopped|running) .* a,b .* sleep') = 2",
     );
+    desk.succeed("cd /; tessellate top | grep 'sleep  running on 2 nodes'");
+    desk.assert_refuses("tessellate status", &["any of 2 jobs"]);
+    desk.succeed("tessellate jobs --remove-older-than 1h; tessellate jobs | grep ^stopped");
+    desk.succeed("tessellate jobs --remove-older-than 0s | grep -c removed | grep -x 1");
+    desk.succeed("tessellate status | grep ^running; test $(ls .local/state/*/jobs | wc -l) = 1");
 }

@@ -113,7 +113,7 @@ fn a_changed_command_says_which_job_it_does_not_go_on_with() {
     stop(&desk, &format!("{run} {ACCOUNTS}"), 2);
     let stopped = desk.job_dir().unwrap().display().to_string();
     desk.assert_ends(desk.start(&format!("{run} -- accounts")), 1);
-    assert!(desk.read("stderr").contains(&format!("stopped in {stopped}")));
+    assert!(desk.read("stderr").contains(&format!(" in {stopped}: `tessellate resume")));
 }
 
 #[test]
