@@ -58,9 +58,6 @@ fn warn_user(text: &str) {
 
 /// Writes one line on standard error, which may be closed or shared with the guest.
 pub fn tell_user(text: impl std::fmt::Display) {
-    use std::io::Write;
-    let start = tessellate_origin::terminal::take_line_break();
-    let (line, stderr) = (format!("{start}tessellate: {text}\n").into_bytes(), std::io::stderr);
-    let _ = tessellate_origin::terminal::make_way(stderr(), &line, || stderr().write_all(&line));
+    tessellate_origin::terminal::tell(&format!("tessellate: {text}"));
     watch::log("message", serde_json::json!({ "text": text.to_string() }));
 }

@@ -1,16 +1,18 @@
-//! Shares the launcher's terminal between the guest and a progress line.
+//! Shares the launcher's standard error between the guest, our messages and a progress line.
 //!
 //! The line is taken away before anything else is written, and drawn only where a line begins. The
 //! cursor is left at its start, so a stranger that writes to the terminal writes over it.
 
-use std::io::stderr;
+use std::io::{Write, stderr};
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::LazyLock;
 
 use parking_lot::Mutex;
+use rustix::fs::fstat;
 use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 
+use crate::files::Inode;
 use crate::process::process_group;
 
 const ERASE_REST: &str = "\x1b[K";
@@ -25,16 +27,19 @@ struct Screen {
 static SCREEN: Mutex<Screen> =
     Mutex::new(Screen { is_shown: false, is_mid_line: false, writers: 0, is_retired: false });
 
-/// Whether the guest has left a line of its standard error unfinished, on a terminal or not.
-static IS_LINE_OPEN: AtomicBool = AtomicBool::new(false);
+/// What standard error leads to, and whether that is a terminal.
+static OURS: LazyLock<(Option<Inode>, bool)> =
+    LazyLock::new(|| (inode_of(stderr()), isatty(stderr())));
 
-pub(crate) fn on_stderr(bytes: &[u8]) {
-    bytes.last().inspect(|&&last| IS_LINE_OPEN.store(last != b'\n', Relaxed));
+pub(crate) fn inode_of(file: impl AsFd) -> Option<Inode> {
+    fstat(file).ok().as_ref().map(Inode::of)
 }
 
-/// What a message of ours must begin with, so that people and scripts find it on a line of its own.
-pub fn take_line_break() -> &'static str {
-    if IS_LINE_OPEN.swap(false, Relaxed) { "\n" } else { "" }
+/// Writes a message of ours, on a line of its own, where people and scripts will find it.
+pub fn tell(message: &str) {
+    let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
+    let line = format!("{start}{message}\n").into_bytes();
+    let _ = make_way(stderr(), OURS.0, &line, || stderr().write_all(&line));
 }
 
 /// Does nothing unless standard error is a terminal that has us in its foreground. `line` is told
@@ -65,9 +70,16 @@ pub fn retire() {
     screen.clear();
 }
 
-/// `write` is to put `bytes` in `file`, which may be the terminal.
-pub fn make_way<T>(file: impl AsFd, bytes: &[u8], write: impl FnOnce() -> T) -> T {
-    if bytes.is_empty() || !isatty(file) {
+/// `write` is to put `bytes` in `file`, which may lead where standard error does.
+pub(crate) fn make_way<T>(
+    file: impl AsFd,
+    inode: Option<Inode>,
+    bytes: &[u8],
+    write: impl FnOnce() -> T,
+) -> T {
+    // One terminal has several inodes, such as `/dev/tty`.
+    let is_ours = || inode == OURS.0 || (OURS.1 && isatty(file));
+    if bytes.is_empty() || !is_ours() {
         return write();
     }
     let mut screen = SCREEN.lock();

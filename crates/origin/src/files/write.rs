@@ -33,21 +33,13 @@ impl Request<'_> {
         let is_long =
             len < total && matches!(file.kind, Kind::Regular(_)) && self.settled.is_none();
         if !is_long {
-            let write = || self.transfer(&file, || self.files.write(&file, at, bytes));
-            let count = match file.file_type {
-                FileType::CharacterDevice if file.kind == Kind::Stream => {
-                    terminal::make_way(&file, bytes, write)?
-                }
+            let write = || match file.file_type {
                 FileType::Socket if at == Position::Current => {
-                    self.send(&file, bytes, len == total, None, &[], 0)?
+                    self.send(&file, bytes, len == total, None, &[], 0)
                 }
-                _ => write()?,
+                _ => self.transfer(&file, || self.files.write(&file, at, bytes)),
             };
-            // A shell writes to it through a duplicate.
-            let stderr = self.with_table(|table| table.get(Fd(libc::STDERR_FILENO)));
-            if stderr.is_ok_and(|it| std::ptr::eq(&*it, &*file)) {
-                terminal::on_stderr(bytes.get(..count as usize).unwrap_or(bytes));
-            }
+            let count = terminal::make_way(&file, Some(file.inode), bytes, write)?;
             return Ok(FileReply::Written { count, more: false });
         }
         let write = if appends(&file)? {

@@ -20,7 +20,7 @@ use super::progress::Progress;
 use super::{becomes_ready, discard, stream_name};
 use crate::image::{Sink, Source};
 use crate::start_thread;
-use crate::terminal::make_way;
+use crate::terminal::{inode_of, make_way};
 use crate::undo::Fence;
 
 const BLOCK: u64 = 1 << 20;
@@ -223,7 +223,11 @@ impl HeldOutput {
         let mut progress = self.progress.lock();
         progress.note(from, from, limit)?;
         progress.note(from, from + bytes.len() as u64, limit)?;
-        let write = || make_way(&self.real, &bytes, || rustix::io::write(&self.real, &bytes));
+        let write = || {
+            make_way(&self.real, inode_of(&self.real), &bytes, || {
+                rustix::io::write(&self.real, &bytes)
+            })
+        };
         let step = match fence.check().map(|()| write()) {
             Err(_) => Step::Fenced,
             Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Step::NoReader,

@@ -213,6 +213,14 @@ fn the_stop_is_reported_on_a_line_of_its_own() {
 }
 
 #[test]
+fn a_line_left_open_in_another_file_breaks_none_of_ours() {
+    let desk = Desk::new();
+    let script = "exec 2> own; printf half >&2; exec accounts log";
+    stop(&desk, &format!("{RUN} -n 2 -- bash -c '{script}' > out"), 2);
+    assert!(!desk.read("stderr").lines().any(str::is_empty), "{}", desk.read("stderr"));
+}
+
+#[test]
 fn no_checkpoint_holds_a_child_that_the_signal_killed() {
     let desk = Desk::new();
     let program = "bash -c 'accounts log; while :; do :; done'";
