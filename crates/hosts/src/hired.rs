@@ -13,8 +13,8 @@ use signal_hook::iterator::Signals;
 use tessellate_store::{Machine, Store};
 use tessellate_sys::{outsiders, thread as cores};
 
-use crate::Host;
 use crate::orders::{Orders, Report, Shelf};
+use crate::{Host, Interface};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -106,7 +106,9 @@ fn open_store(Orders { credentials, host, shelf, .. }: &Orders) -> Result<Option
 
 fn listen(host: &Host) -> Result<(TcpListener, String)> {
     let by_ssh = || Some(env::var("SSH_CONNECTION").ok()?.split(' ').nth(2)?.to_owned());
-    let address = host.address.clone().or_else(by_ssh).unwrap_or(host.name.clone());
+    let chosen = host.interface.as_ref().map(Interface::address).transpose()?;
+    let address = chosen.map(|it| it.to_string()).or(host.address.clone());
+    let address = address.or_else(by_ssh).unwrap_or(host.name.clone());
     // A machine may take its own name for loopback, so a name cannot say where to listen.
     let number = address.parse::<IpAddr>().ok();
     let listener = TcpListener::bind((number.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), 0))

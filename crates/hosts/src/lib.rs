@@ -12,6 +12,7 @@
 mod crew;
 mod hired;
 mod hostlist;
+mod interface;
 mod orders;
 pub mod slurm;
 pub mod ssh;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crew::{Crew, Failure};
 pub use hired::serve_hired;
+pub use interface::Interface;
 pub use orders::Shelf;
 
 /// Machines on which the launcher may start daemons.
@@ -34,6 +36,16 @@ pub struct Venue {
     pub memory_bytes: Option<u64>,
     /// A directory on each one's own disk for checkpoints, instead of the job's directory.
     pub store: Option<OsString>,
+}
+
+impl Venue {
+    /// An address that the user wrote in the host file stands. One that Slurm gave does not.
+    pub fn choose_network(&mut self, interface: &Interface) {
+        let is_slurm = matches!(self.access, Access::Srun);
+        for host in self.hosts.iter_mut().filter(|host| is_slurm || host.address.is_none()) {
+            host.interface = Some(interface.clone());
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +61,8 @@ pub struct Host {
     pub name: String,
     /// Where the others reach it. By default, where ssh did.
     pub address: Option<String>,
+    /// Takes the place of `address`.
+    pub interface: Option<Interface>,
     pub cores: Option<usize>,
     /// What it counts as, for the two copies of a checkpoint. By default, its kernel.
     pub machine: Option<String>,

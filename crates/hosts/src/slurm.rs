@@ -68,8 +68,8 @@ fn describe(variable: impl Fn(&str) -> Option<String>) -> Result<Venue> {
     let host = |(name, cores): (String, usize)| Host {
         machine: Some(name.clone()),
         name,
-        address: None,
         cores: Some(cores),
+        ..Host::default()
     };
     let hosts = names.into_iter().zip(cores).map(host).collect();
     Ok(Venue { access: Access::Srun, hosts, memory_bytes, store: None })

@@ -26,6 +26,11 @@ impl Launching {
         };
         let Some(mut venue) = venue else {
             ensure!(self.store.is_none(), "--store is only for --hostfile and Slurm: leave it out");
+            if self.interface.is_some() && matches!(named, Some(Nodes::Hosts { .. })) {
+                tell_user(
+                    "warning: --interface is not used: the addresses in --hosts choose the network",
+                );
+            }
             if matches!(named, Some(Nodes::Local { .. })) && slurm::has_several_nodes() {
                 tell_user(
                     "warning: --nodes uses only this machine: leave it out to use the allocation",
@@ -33,6 +38,7 @@ impl Launching {
             }
             return Ok(named);
         };
+        self.interface.iter().for_each(|interface| venue.choose_network(interface));
         venue.store = self.store.as_ref().map(path::absolute).transpose()?.map(Into::into);
         Ok(Some(Nodes::Hired(venue)))
     }

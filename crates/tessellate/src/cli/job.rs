@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Arg, ArgAction, Args};
+use tessellate_hosts::Interface;
 use tessellate_net::Limits;
 use tessellate_types::{FanOut, JobId};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
@@ -247,6 +248,11 @@ pub struct Launching {
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
     pub ssh: String,
+    /// Use this network, such as ib0 or 10.1.0.0/16
+    ///
+    /// This is for Slurm and ssh. By default the nodes reach each other as those reach them.
+    #[arg(long, value_name = "NAME|SUBNET", env = "TESSELLATE_INTERFACE")]
+    pub interface: Option<Interface>,
     /// Keep checkpoints here, on each node's own disk
     ///
     /// This is for Slurm and ssh. By default they stay where they were, or go in the job's directory.

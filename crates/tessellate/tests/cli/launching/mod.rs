@@ -1,6 +1,7 @@
 //! Nodes that the launcher starts elsewhere, jobs that stop and go on, and scripts around binaries.
 
 mod files;
+mod networks;
 mod slurm;
 mod ssh;
 mod stopping;
