@@ -12,15 +12,17 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde_json::{Value, json};
 use ureq::Agent;
 
-use crate::{Entry, Error, Record, Version, seal};
+use crate::{Certificates, Entry, Error, Record, Version, seal};
 
 const DEFAULT_PORT: u16 = 2379;
 /// An election takes a second or two, and a request made just before it is never answered.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Made from `etcd://HOST[:PORT],.../KEY`. The key must never be deleted while a launcher lives.
+/// Made from `etcd://HOST[:PORT],.../KEY`, or `etcds://` for TLS. The key must never be deleted
+/// while a launcher lives.
 pub struct Etcd {
+    /// Each with its scheme.
     endpoints: Vec<String>,
     /// In base 64.
     key: String,
@@ -43,26 +45,38 @@ impl FromStr for Etcd {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Etcd, Error> {
-        let (hosts, key) = (url.strip_prefix("etcd://").and_then(|rest| rest.split_once('/')))
-            .filter(|(hosts, key)| !key.is_empty() && !hosts.split(',').any(str::is_empty))
-            .ok_or_else(|| Error::Etcd(format!("{url} is not etcd://HOST[:PORT],.../KEY")))?;
-        let with_port = |host: &str| match host.contains(':') && !host.ends_with(']') {
-            true => host.into(),
-            false => format!("{host}:{DEFAULT_PORT}"),
-        };
+        Etcd::open(url, &Certificates::from_environment())
+    }
+}
+
+impl Etcd {
+    pub fn open(url: &str, certificates: &Certificates) -> Result<Etcd, Error> {
+        let malformed = || Error::Etcd(format!("{url} is not etcd[s]://HOST[:PORT],.../KEY"));
         // The cluster's own network is not behind whatever proxy the environment names.
         let settings = Agent::config_builder().proxy(None).http_status_as_error(false);
+        let (scheme, settings, rest) = match url.split_once("://") {
+            Some(("etcd", rest)) => ("http", settings, rest),
+            Some(("etcds", rest)) => {
+                ("https", settings.tls_config(certificates.load()?).https_only(true), rest)
+            }
+            _ => return Err(malformed()),
+        };
+        let (hosts, key) = (rest.split_once('/'))
+            .filter(|(hosts, key)| !key.is_empty() && !hosts.split(',').any(str::is_empty))
+            .ok_or_else(malformed)?;
+        let endpoint = |host: &str| match host.contains(':') && !host.ends_with(']') {
+            true => format!("{scheme}://{host}"),
+            false => format!("{scheme}://{host}:{DEFAULT_PORT}"),
+        };
         Ok(Etcd {
-            endpoints: hosts.split(',').map(with_port).collect(),
+            endpoints: hosts.split(',').map(endpoint).collect(),
             key: BASE64.encode(key),
             patience: Duration::from_secs(10),
             favourite: AtomicUsize::new(0),
             agent: settings.timeout_global(Some(ATTEMPT_PATIENCE)).build().into(),
         })
     }
-}
 
-impl Etcd {
     /// Returns the answer, and whether an attempt before it went unanswered.
     fn call(&self, method: &str, request: &Value) -> Result<(Value, bool), Error> {
         let (started, mut attempts) = (Instant::now(), 0);
@@ -83,7 +97,7 @@ impl Etcd {
     }
 
     fn post(&self, endpoint: &str, method: &str, request: &Value) -> Result<Value, String> {
-        let url = format!("http://{endpoint}/v3/kv/{method}");
+        let url = format!("{endpoint}/v3/kv/{method}");
         let response = self.agent.post(url).send(request.to_string());
         let body = response.and_then(|mut response| response.body_mut().read_to_vec());
         let answer: Value =

@@ -3,12 +3,14 @@
 //! Reads and swaps are linearizable, and whatever either returns is durable. What the bytes mean,
 //! and who may change them when, is the launcher's business.
 
+mod certificates;
 mod directory;
 mod etcd;
 mod seal;
 
 use std::io;
 
+pub use certificates::Certificates;
 pub use directory::Directory;
 pub use etcd::Etcd;
 

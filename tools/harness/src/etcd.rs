@@ -1,6 +1,7 @@
 //! A private etcd cluster on loopback.
 
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::process::{self, Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
@@ -13,7 +14,7 @@ pub struct EtcdCluster {
     pub members: Vec<Child>,
     /// Where each listens for clients, as `HOST:PORT`.
     pub endpoints: Vec<String>,
-    _data: TempDir,
+    pub files: TempDir,
 }
 
 impl EtcdCluster {
@@ -23,24 +24,39 @@ impl EtcdCluster {
 
     /// Returns once all members listen. They may still be choosing a leader.
     pub fn start(size: usize) -> EtcdCluster {
+        EtcdCluster::launch(size, false)
+    }
+
+    /// One member, which speaks only TLS and wants a certificate of its clients. Its [`files`](Self::files)
+    /// have the authority `ca.pem`, `client.pem` with `client.key`, and another authority, `other.pem`.
+    pub fn start_secure() -> EtcdCluster {
+        EtcdCluster::launch(1, true)
+    }
+
+    fn launch(size: usize, is_secure: bool) -> EtcdCluster {
         let mut endpoints = free_addresses(2 * size);
         let peers = endpoints.split_off(size);
         let roll = peers.iter().enumerate().map(|(name, peer)| format!("{name}=http://{peer}"));
         let (roll, data) = (roll.collect::<Vec<_>>().join(","), TempDir::new().unwrap());
+        let (scheme, tls) = match is_secure {
+            true => ("https", make_certificates(data.path(), &endpoints[0])),
+            false => ("http", ""),
+        };
         let start = |name: usize| {
             let (client, peer) = (&endpoints[name], &peers[name]);
             let settings = format!(
                 "--name={name} --data-dir={name} --initial-cluster={roll} \
-                 --listen-client-urls=http://{client} --advertise-client-urls=http://{client} \
+                 --listen-client-urls={scheme}://{client} \
+                 --advertise-client-urls={scheme}://{client} {tls} \
                  --listen-peer-urls=http://{peer} --initial-advertise-peer-urls=http://{peer}"
             );
             let mut etcd = Command::new("etcd");
-            etcd.args(settings.split(' ')).current_dir(&data);
+            etcd.args(settings.split_whitespace()).current_dir(&data);
             let member = etcd.stdout(Stdio::null()).stderr(Stdio::null()).spawn();
             member.expect("etcd is missing: run `scripts/install-packages etcd-server`")
         };
         let cluster =
-            EtcdCluster { members: (0..size).map(start).collect(), endpoints, _data: data };
+            EtcdCluster { members: (0..size).map(start).collect(), endpoints, files: data };
         let started = Instant::now();
         while cluster.endpoints.iter().any(|endpoint| TcpStream::connect(endpoint).is_err()) {
             assert!(started.elapsed() < Duration::from_secs(60), "etcd did not start");
@@ -60,6 +76,24 @@ impl Drop for EtcdCluster {
             let _ = member.kill().and_then(|()| member.wait());
         }
     }
+}
+
+/// Returns the server's options for them.
+fn make_certificates(directory: &Path, endpoint: &str) -> &'static str {
+    let host = endpoint.split(':').next().unwrap();
+    let signed = format!(
+        "-CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{host}"
+    );
+    for (name, extra) in [("ca", ""), ("other", ""), ("server", &signed), ("client", &signed)] {
+        let words = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /O={name} \
+             -keyout {name}.key -out {name}.pem {extra}"
+        );
+        let mut openssl = Command::new("openssl");
+        let made = openssl.args(words.split_whitespace()).current_dir(directory).output().unwrap();
+        assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+    }
+    "--cert-file=server.pem --key-file=server.key --client-cert-auth --trusted-ca-file=ca.pem"
 }
 
 /// On a loopback address of our own, so that no other test takes a port before its server does.

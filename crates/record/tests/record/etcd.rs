@@ -3,8 +3,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use tessellate_harness::EtcdCluster;
-use tessellate_record::{Error, Etcd, Record, Version};
+use tessellate_harness::{EtcdCluster, lacks};
+use tessellate_record::{Certificates, Error, Etcd, Record, Version};
 
 use crate::{check_basics, check_race};
 
@@ -20,6 +20,41 @@ fn only_the_expected_version_is_replaced() {
         return;
     }
     check_basics(&open(&EtcdCluster::start(1).endpoints, "job"));
+}
+
+#[test]
+fn over_tls_each_side_must_prove_who_it_is() {
+    if lacks(&["etcd", "openssl"]) {
+        return;
+    }
+    let cluster = EtcdCluster::start_secure();
+    let file = |name| Some(cluster.files.path().join(name));
+    let right = Certificates {
+        authority: file("ca.pem"),
+        own: file("client.pem"),
+        key: file("client.key"),
+    };
+    let (plain, secure) = (cluster.url("job"), cluster.url("job").replace("etcd:", "etcds:"));
+    let mut record = Etcd::open(&secure, &right).unwrap();
+    record.patience = Duration::from_secs(60);
+    check_basics(&record);
+
+    let wrongs = [
+        (&secure, Certificates { authority: file("other.pem"), ..right.clone() }, "UnknownIssuer"),
+        (&secure, Certificates { own: None, key: None, ..right.clone() }, "https://"),
+        (&secure, Certificates { key: None, ..right.clone() }, "ETCDCTL_KEY"),
+        (&secure, Certificates { key: file("other.key"), ..right.clone() }, "ETCDCTL_KEY"),
+        (&secure, Certificates { authority: file("ca.key"), ..right.clone() }, "ETCDCTL_CACERT"),
+        (&plain, right.clone(), "http://"),
+    ];
+    for (url, certificates, words) in wrongs {
+        let outcome = Etcd::open(url, &certificates).and_then(|mut record| {
+            record.patience = Duration::ZERO;
+            record.read().map(drop)
+        });
+        let message = outcome.unwrap_err().to_string();
+        assert!(message.contains(words), "{message}");
+    }
 }
 
 #[test]

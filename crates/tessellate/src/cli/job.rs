@@ -118,7 +118,9 @@ pub struct RunArguments {
     #[arg(help_heading = "Checkpoints")]
     pub checkpoint_every: Option<values::Schedule>,
     /// Keep the job's record in etcd, so that a standby can take over
-    #[arg(long, value_name = "etcd://H[:PORT],.../KEY", requires = "job_dir")]
+    ///
+    /// etcds uses TLS, with $ETCDCTL_CACERT, $ETCDCTL_CERT and $ETCDCTL_KEY.
+    #[arg(long, value_name = "etcd[s]://H[:PORT],.../KEY", requires = "job_dir")]
     #[arg(help_heading = "Checkpoints")]
     pub record: Option<String>,
     /// Let a recovery run child processes again
@@ -205,7 +207,7 @@ pub struct ResumeArguments {
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     pub memory_per_node: Option<u64>,
     /// Where the job's record is, if its directory does not say
-    #[arg(long, value_name = "etcd://H[:PORT],.../KEY")]
+    #[arg(long, value_name = "etcd[s]://H[:PORT],.../KEY")]
     pub record: Option<String>,
     /// Wait while the job has a launcher, and take over when that fails
     #[arg(long)]
