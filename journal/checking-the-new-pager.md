@@ -145,7 +145,7 @@ Otherwise the split page is joined and the CPU makes the store. So a string move
 Beside that last run, all 26 runs of hifiasm and minimap2 that started gave their native answers, 8 of them after recoveries. One more was rightly refused, since it named the destroyed machine.
 
 The trial that failed had the combination that the campaign leaves out: SQLite, random splits and constant migration. It broke `RunsAgainSoon` with 34.9 s of silence after a kill.
-Threads were running again after 0.8 s, and the answer was right, but Python took 77 s to start and so had written no line yet. That slowness of the two test modes together is not mended.
+Threads were running again after 0.8 s, and the answer was right, but Python took 77 s to start and so had written no line yet. That slowness of the two test modes together was [mended later](working-set.md).
 
 | Changed test | Verdict |
 |---|---|

@@ -178,7 +178,7 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Query(asker, question, nodes) if nodes == [link.id] => answer(node, asker, question),
         Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),
 
-        Peer::Thread(image) => node.hosts.receive(*image),
+        Peer::Thread(image, working_set) => node.hosts.receive(*image, working_set),
         Peer::Placement(message) => node.placer.on_message(message),
         Peer::BeginFork(asker, tid) => node.forks.on_begin(asker, tid),
         Peer::EndFork => node.forks.on_end(),

@@ -160,6 +160,10 @@ impl Contention {
         self.within(extent, pages).map(|it| it.hold(now, &load)).max().unwrap_or_default()
     }
 
+    pub fn forget(&mut self, extent: Extent) {
+        self.records.retain(|record| record.page.extent() != extent);
+    }
+
     /// The pages of the extent that keep coming back.
     pub fn hot_pages(&self, extent: Extent) -> PageSet {
         let hot = self.records.iter().filter(|it| it.page.extent() == extent && it.is_hot());

@@ -2,6 +2,8 @@
 
 use tessellate_harness::{Build, Run, Stats, repository};
 
+use crate::support::guest;
+
 fn misses(pattern: &str, count: u64) -> Stats {
     let program = Build::new(repository().join("workloads/paths/misses.c")).compile().unwrap();
     let options = "--nodes 2 --placement spread --link-delay 1ms".split(' ');
@@ -22,4 +24,13 @@ fn a_thread_that_follows_pointers_misses_many_pages_at_once() {
 fn a_table_that_is_read_at_random_comes_by_extents() {
     let stats = misses("table", 20_000);
     assert!(stats.remote_faults < 2000, "{stats:?}");
+}
+
+#[test]
+fn a_lone_thread_is_followed_by_its_working_set() {
+    let options = "--nodes 3 --placement spread --migrate-every 100ms".split(' ');
+    let outcome = Run::tessellate(options, guest("scattered-stores")).finish().unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+    let stats = outcome.stats().unwrap();
+    assert!(stats.migrations > 5 && stats.remote_faults < 60 * stats.migrations, "{stats:?}");
 }

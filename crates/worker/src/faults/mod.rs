@@ -64,7 +64,7 @@ pub struct Faults {
     parts: &'static Parts,
     mailbox: Rc<Mailbox>,
     pinner: Pinner,
-    prefetcher: Prefetcher,
+    pub prefetcher: Prefetcher,
     stall: Stall,
     undo: UndoLog,
 }

@@ -6,18 +6,22 @@ use std::sync::mpsc::{self, Sender};
 use parking_lot::Mutex;
 use tessellate_linux::Program;
 use tessellate_sys::{self as sys, CpuTicker, Deadline, Vcpu};
+use tessellate_types::Page;
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, Services, spin};
 use crate::link::Link;
-use crate::prefetch::fetch_stack_and_tls;
+use crate::prefetch::fetch_on_arrival;
 
 const MOST_SPARES: usize = 256;
+
+/// A thread and its working set.
+pub(super) type Arrival = (ThreadImage, Vec<Page>);
 
 pub struct HostThreads {
     services: &'static Services,
     /// A channel to each that has no guest. The last is the most likely to be in a cache.
-    spares: Mutex<Vec<Sender<ThreadImage>>>,
+    spares: Mutex<Vec<Sender<Arrival>>>,
 }
 
 /// What a host thread keeps from one guest to the next.
@@ -62,32 +66,32 @@ impl HostThreads {
     }
 
     /// Runs a thread that a node has sent: a new one, or one that is migrating.
-    pub fn receive(&'static self, image: ThreadImage) {
+    pub fn receive(&'static self, image: ThreadImage, working_set: Vec<Page>) {
         let Services { link, threads, faults, .. } = self.services;
         threads.expect(true);
         faults.stats.migrations.add(u32::from(image.moves > 0));
         // They come while its host thread wakes. A stop waits for the thread, and then for its
         // transfers, so they cannot cross a cut.
-        fetch_stack_and_tls(link, faults.memory, &image.thread.registers);
-        self.start(image);
+        fetch_on_arrival(link, faults.memory, &image.thread.registers, &working_set);
+        self.start((image, working_set));
     }
 
     /// Runs a thread from a checkpoint.
     pub fn restore(&'static self, image: ThreadImage) {
         self.services.threads.expect(false);
-        self.start(image);
+        self.start((image, Vec::new()));
     }
 
     /// The thread table must be expecting the thread.
-    fn start(&'static self, image: ThreadImage) {
+    fn start(&'static self, arrival: Arrival) {
         let spare = self.spares.lock().pop();
         match spare {
-            Some(spare) => spare.send(image).expect("a spare host waits for ever"),
-            None => self.services.link.spawn("guest", move || self.host(image)),
+            Some(spare) => spare.send(arrival).expect("a spare host waits for ever"),
+            None => self.services.link.spawn("guest", move || self.host(arrival)),
         }
     }
 
-    fn host(&self, first: ThreadImage) {
+    fn host(&self, first: Arrival) {
         let (sender, arrivals) = mpsc::channel();
         let mut host = Guest::carry_on(self.services, HostThread::new(self.services.link), first);
         loop {
@@ -97,9 +101,9 @@ impl HostThreads {
             }
             spares.push(sender.clone());
             drop(spares);
-            let image = arrivals.recv().expect("we have a sender");
+            let arrival = arrivals.recv().expect("we have a sender");
             host.vcpu.start_afresh();
-            host = Guest::carry_on(self.services, host, image);
+            host = Guest::carry_on(self.services, host, arrival);
         }
     }
 }

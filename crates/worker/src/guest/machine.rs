@@ -179,7 +179,7 @@ impl Machine for Guest {
         let to = self.services.placer.place(ordinal);
         self.origin.on_spawn(image.thread.tid, to);
         self.services.threads.note_sent(to);
-        self.link.tell(to, Peer::Thread(Box::new(image)));
+        self.link.tell(to, Peer::Thread(Box::new(image), Vec::new()));
     }
 
     fn take_poke(&mut self) -> bool {

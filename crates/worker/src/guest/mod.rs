@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use hosts::HostThread;
 pub use hosts::HostThreads;
+use hosts::{Arrival, HostThread};
 use spin::SpinDetector;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
@@ -108,10 +108,12 @@ impl Guest {
     }
 
     /// Returns when the thread has left this node.
-    fn carry_on(services: &'static Services, host: HostThread, image: ThreadImage) -> HostThread {
+    fn carry_on(services: &'static Services, host: HostThread, arrival: Arrival) -> HostThread {
+        let (image, working_set) = arrival;
         let ThreadImage { thread, vector_state, cpu_time, moves, placed_by_hand } = image;
         let mut guest = Guest::new(services, host, thread.caller(), placed_by_hand, moves);
         guest.cpu_time_elsewhere = cpu_time;
+        guest.faults.prefetcher.working_set = working_set.into();
         if guest.host.vcpu.set_vector_state(&vector_state).is_err() {
             services.link.fail(format!("{} uses registers that this node's CPU lacks", thread.tid));
         }
@@ -201,9 +203,14 @@ impl Guest {
         trace::emit(|| Event::Departure { thread: self.tid, to });
         self.moves += 1;
         let image = Box::new(self.capture(thread));
+        // Other threads may be using the same pages.
+        let working_set = match self.services.threads.is_alone() {
+            true => self.faults.prefetcher.take_working_set(),
+            false => Vec::new(),
+        };
         self.services.threads.note_sent(to);
         self.services.threads.leave(self.tid);
-        self.link.tell(to, Peer::Thread(image));
+        self.link.tell(to, Peer::Thread(image, working_set));
     }
 
     /// Stalls while the node has no lease, and arranges to be kicked when this one ends at the latest.

@@ -109,6 +109,12 @@ impl Locked {
         self.state.notes.heat.entry(extent).or_default()
     }
 
+    /// Policy starts afresh with the extent.
+    pub fn forget(&mut self, extent: Extent) {
+        self.state.notes.heat.remove(&extent);
+        self.state.notes.contention.forget(extent);
+    }
+
     pub fn contention(&mut self) -> &mut Contention {
         &mut self.state.notes.contention
     }

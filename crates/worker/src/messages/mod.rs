@@ -11,7 +11,7 @@ use tessellate_net::Lane;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
-use tessellate_types::{Extent, NodeId, PageSet, Span, Tid, Usage};
+use tessellate_types::{Extent, NodeId, Page, PageSet, Span, Tid, Usage};
 use tessellate_wire::{Down, ThreadImage, Up};
 
 /// A message with more pages than this would hold up the faults behind it.
@@ -37,7 +37,8 @@ pub enum Peer {
     /// For these nodes: this one, or some beyond it.
     Query(Asker, Question, Vec<NodeId>),
 
-    Thread(Box<ThreadImage>),
+    /// With its working set, if that is to follow it.
+    Thread(Box<ThreadImage>, Vec<Page>),
     Placement(PlacementMessage),
     /// To the node that takes turns for forks: stop every thread but this one.
     BeginFork(Asker, Tid),

@@ -1,7 +1,9 @@
 //! Sending for what a thread will need first on a node that it has just reached.
 
+use std::collections::BTreeMap;
+
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Addr, Extent, Registers, Span, WINDOW};
+use tessellate_types::{Addr, Extent, Page, PageSet, Registers, Span, WINDOW};
 
 use crate::link::Link;
 use crate::memory::Memory;
@@ -9,9 +11,14 @@ use crate::memory::Memory;
 /// How far to either side of the stack pointer, and of the thread pointer, is likely to be used.
 const REACH: u64 = 1024;
 
-/// Asks for the top of the stack and the thread's own variables at once. Faults would fetch
-/// them one after another, each after asking for rights.
-pub fn fetch_stack_and_tls(link: &Link, memory: &'static Memory, registers: &Registers) {
+/// Asks at once for the top of the stack, the thread's own variables and its working set. Faults
+/// would fetch them one after another, each after asking for rights.
+pub fn fetch_on_arrival(
+    link: &Link,
+    memory: &'static Memory,
+    registers: &Registers,
+    working_set: &[Page],
+) {
     if !link.plan.shortcuts.read_ahead || link.plan.nodes == 1 {
         return;
     }
@@ -24,4 +31,13 @@ pub fn fetch_stack_and_tls(link: &Link, memory: &'static Memory, registers: &Reg
         let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
         memory.prefetch(extent, Goal::Write, pages);
     }
+    if memory.frames.reserved() < memory.frames.marks.low() {
+        by_extent(working_set).for_each(|(it, pages)| _ = memory.prefetch(it, Goal::Write, pages));
+    }
+}
+
+pub(super) fn by_extent(pages: &[Page]) -> impl Iterator<Item = (Extent, PageSet)> {
+    let mut sets = BTreeMap::<Extent, PageSet>::new();
+    pages.iter().for_each(|page| *sets.entry(page.extent()).or_default() |= page.as_set());
+    sets.into_iter()
 }

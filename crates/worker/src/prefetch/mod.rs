@@ -5,10 +5,11 @@
 mod arrival;
 mod runahead;
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use antidote::Mutex;
-pub use arrival::fetch_stack_and_tls;
+pub use arrival::fetch_on_arrival;
 use runahead::{Interpreters, Runahead};
 use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch, Visit};
 use tessellate_protocol::coherence::{Goal, Need};
@@ -27,6 +28,8 @@ use crate::memory::Memory;
 const BUDGET_SHARE: u64 = 64;
 /// This many resident pages just below a first touch show that memory is being filled in order.
 const UNBROKEN_RUN: u64 = 8;
+/// 4 MiB, which is as much as one stream may have on its way.
+const WORKING_SET_PAGES: usize = 1024;
 
 /// What to ask for, and what to start fetching once that request has gone.
 pub struct FaultPlan {
@@ -57,6 +60,8 @@ pub struct Prefetcher {
     mappings: MappingClient,
     mailbox: Rc<Mailbox>,
     history: History,
+    /// The pages that it has lately waited to write, here or on earlier nodes. The oldest is first.
+    pub working_set: VecDeque<Page>,
 }
 
 impl Prefetcher {
@@ -68,8 +73,8 @@ impl Prefetcher {
         mappings: MappingClient,
         mailbox: Rc<Mailbox>,
     ) -> Prefetcher {
-        let history = History::default();
-        Prefetcher { link, memory, directory, shared, mappings, mailbox, history }
+        let (history, working_set) = Default::default();
+        Prefetcher { link, memory, directory, shared, mappings, mailbox, history, working_set }
     }
 
     /// For a fault of the guest's own instruction.
@@ -204,9 +209,13 @@ impl Prefetcher {
     }
 
     /// The fault's page is here. `was_unpopulated` says whether that was its first touch.
-    pub fn on_arrival(&self, plan: &FaultPlan, has_waited: bool, was_unpopulated: bool) {
+    pub fn on_arrival(&mut self, plan: &FaultPlan, has_waited: bool, was_unpopulated: bool) {
+        let Need { extent, goal, pages, .. } = plan.need;
         if !has_waited {
             self.fetch_stream(plan);
+        } else if goal == Goal::Write && !was_unpopulated {
+            self.working_set.drain(..self.working_set.len() / WORKING_SET_PAGES);
+            self.working_set.extend(pages.slots().map(|slot| extent.page(slot)));
         }
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_unpopulated) {
@@ -215,6 +224,14 @@ impl Prefetcher {
                 self.memory.prefetch(extent, Goal::Read, PageSet::single(0));
             }
         }
+    }
+
+    /// The thread was the last here, so all that the node knows of these pages is out of date, and
+    /// nothing should keep them from following it.
+    pub fn take_working_set(&mut self) -> Vec<Page> {
+        let pages = Vec::from(std::mem::take(&mut self.working_set));
+        arrival::by_extent(&pages).for_each(|(extent, _)| self.memory.shard(extent).forget(extent));
+        pages
     }
 
     fn fetch_stream(&self, plan: &FaultPlan) {

@@ -87,6 +87,10 @@ impl ThreadTable {
         self.note_fewer_running(&mut state);
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.state.lock().threads.len() == 1
+    }
+
     /// A copy, because threads that are told to go need the table to leave it.
     pub fn all(&self) -> Vec<(Tid, Arc<ThreadHandle>)> {
         self.state.lock().threads.iter().map(|(tid, thread)| (*tid, thread.clone())).collect()

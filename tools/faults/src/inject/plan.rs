@@ -137,9 +137,7 @@ impl Plan {
 
     /// Then pages are split, and threads run in translated code, when a cut or a fault comes.
     pub fn splits_at_random(&self) -> bool {
-        // Moved all the time through split pages, Python takes two minutes to start.
-        let is_too_slow = self.workload == Workload::Sqlite && self.migrates;
-        self.workload.is_ledger() && self.seed.is_multiple_of(3) && !is_too_slow
+        self.workload.is_ledger() && self.seed.is_multiple_of(3)
     }
 
     /// A machine that is also back with an old or empty disk, just when its store is asked what it
