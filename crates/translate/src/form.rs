@@ -193,8 +193,8 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     }
 }
 
-/// A copy is not atomic, and touches the bytes that a mask would spare. An operand that is
-/// both read and written is left to the CPU too.
+/// A copy touches the bytes that a mask would spare. It is also loaded and stored in two steps, so
+/// an operand that is both read and written is left to the CPU.
 fn can_bounce(instruction: &Instruction, access: OpAccess) -> bool {
     use Mnemonic::*;
     matches!(access, OpAccess::Read | OpAccess::CondRead | OpAccess::Write)
@@ -212,9 +212,9 @@ fn string_move(instruction: &Instruction, registers: &Registers) -> Option<Strin
         && registers.rflags & DOWNWARDS == 0;
     let element_len = instruction.memory_size().size() as u64;
     let is_copy = instruction.op1_kind() == OpKind::MemorySegRSI;
-    // An element that overlaps its source could not be copied again after a fault.
-    let can_repeat = !is_copy || registers.rdi.abs_diff(registers.rsi) >= element_len;
-    (is_plain && can_repeat).then(|| StringMove {
+    // It is emulated in pieces that do not overlap their source, and none is less than an element.
+    let is_apart = !is_copy || registers.rdi.abs_diff(registers.rsi) >= element_len;
+    (is_plain && is_apart).then(|| StringMove {
         element_len,
         is_copy,
         is_repeated: instruction.has_rep_prefix(),
@@ -227,7 +227,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_operand_in_two_pages_is_copied_only_if_its_store_can_be_repeated() {
+    fn an_operand_in_two_pages_is_copied_unless_it_is_both_read_and_written() {
         let registers = Registers { rbx: 0x10ff9, ..Registers::default() };
         // Each has `rax` and `[rbx]` as its operands.
         let [load, store, xor, exchange] =
