@@ -159,10 +159,13 @@ fn translated_instructions_do_what_the_cpu_does() {
         let outcome = std::panic::catch_unwind(attempt).unwrap_or_else(|_| {
             panic!("TRANSLATION_SEEDS={seed}..{}: {:?}", seed + 1, case.instruction.code())
         });
-        *tally.entry(outcome).or_default() += 1;
+        // One that stores to a whole page is meant to be left to the CPU.
+        let is_string = case.instruction.is_string_instruction();
+        *tally.entry((outcome, is_string)).or_default() += 1;
         forms.extend((outcome == "missed").then_some(case.instruction.code()));
     }
     println!("{tally:?}, and {} kinds of instruction missed", forms.len());
-    let count = |outcome| tally.get(outcome).copied().unwrap_or(0);
-    assert!(count("joined") * 4 <= count("missed"), "too many need the whole page");
+    let count = |outcome, is_string| tally.get(&(outcome, is_string)).copied().unwrap_or(0);
+    assert!(count("joined", false) * 7 <= count("missed", false), "too many need the whole page");
+    assert!(count("joined", true) * 4 <= count("missed", true) * 5, "too few moves are emulated");
 }
