@@ -85,7 +85,6 @@ impl Context<'_> {
 
     /// When a relative time-out ends. It is counted from the call's first attempt.
     pub fn deadline_after(&mut self, timeout: Duration) -> JobTime {
-        self.progress.only_looks = timeout.is_zero();
         *self.progress.deadline.get_or_insert_with(|| self.machine.now() + timeout)
     }
 

@@ -8,7 +8,7 @@ use tessellate_types::{
     Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
 };
 
-use crate::calls::{Call, Caller, Located, Reply};
+use crate::calls::{Call, Caller, Layout, Located, Reply};
 use crate::{Errno, Thread};
 
 /// The cluster, as the one machine that the guest is told about. Fixed for a job.
@@ -55,6 +55,8 @@ pub enum Place {
 }
 
 /// The job, as seen from one stopped guest thread.
+///
+/// For a thread of a separate child, memory and futexes are the child's.
 ///
 /// Only the methods that say so can be interrupted; the rest finish without the guest's help.
 pub trait Machine {
@@ -165,8 +167,15 @@ pub trait Machine {
     /// so that they can be undone. That lets it stand in for a forked child.
     /// Can be interrupted.
     fn begin_fork(&mut self) -> Result<(), Interrupted>;
-    /// Undoes the stores, but not changes to mappings, and lets the other threads go on.
-    fn end_fork(&mut self);
+    /// Undoes the stores, gives these regions their protections back, and lets the other threads go on.
+    fn end_fork(&mut self, reprotected: &[Region]);
+    /// Copies private memory for a child, except `left_out`. Whatever is shared stays so. In the
+    /// job's own process, only between `begin_fork` and `end_fork`.
+    fn snapshot(&mut self, left_out: &[Span]) -> Layout;
+    /// Frees a separate child's memory, once its threads have ended.
+    fn end_child(&mut self) {}
+    /// The same machine, but with the job's own memory, in which that of all children is kept.
+    fn job(&mut self) -> &mut dyn Machine;
 
     // The origin.
 

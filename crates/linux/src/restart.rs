@@ -33,8 +33,6 @@ pub(crate) struct Progress {
     pub deadline: Option<JobTime>,
     /// When the time-out of the socket that it waits for ends.
     pub socket_deadline: Option<JobTime>,
-    /// Its time-out is zero.
-    pub only_looks: bool,
     pub time_left_at: Option<(Addr, TimeFormat)>,
 }
 

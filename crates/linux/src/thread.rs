@@ -15,8 +15,12 @@ use crate::{Errno, Machine, loader};
 pub struct Thread {
     pub tid: Tid,
     pub registers: Registers,
-    /// The job's process, or the child that this thread is playing.
+    /// Its process, or the child that it is playing.
     pub(crate) pid: Tid,
+    /// The child that it belongs to, if not to the job's own process.
+    pub separate_child: Option<Tid>,
+    /// Its process has been stopped by a signal, so it must only wait for a poke.
+    pub is_stopped: bool,
     /// The main thread is known to the guest by its process's id, whatever its own is.
     pub(crate) is_main: bool,
     pub(crate) signals: ThreadSignals,
@@ -74,6 +78,8 @@ impl Thread {
             tid: id.thread,
             registers,
             pid: id.process,
+            separate_child: None,
+            is_stopped: false,
             is_main: id.thread == id.process,
             signals,
             clear_on_exit: None,
@@ -123,11 +129,19 @@ impl Thread {
         let mut outcome = work(&mut cx);
         while let Err(stop) = outcome.and_then(|()| signal::deliver_pending(&mut cx)) {
             assert_eq!(stop, Stop::Exit);
-            let Some(child) = cx.thread.child.take() else { return Flow::Exit };
+            let Some(child) = cx.thread.child.take() else {
+                process::leave_separate_child(&mut cx);
+                return Flow::Exit;
+            };
             child.resume_parent(&mut cx);
             outcome = Ok(());
         }
         Flow::Resume
+    }
+
+    /// Whether it runs a child of the job's process, in either way.
+    pub(crate) fn is_in_child(&self) -> bool {
+        self.child.is_some() || self.separate_child.is_some()
     }
 
     /// The id that the guest knows this thread by.

@@ -168,7 +168,7 @@ impl Origin {
         }
         let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
         let (outputs, inputs) = host.cut_streams()?;
-        let (descriptors, open) = job.files.capture(job.pid)?;
+        let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
         let process = ProcessImage { table, program, usage: job.usage(), descriptors };
         Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
@@ -177,8 +177,8 @@ impl Origin {
     /// The pids of the real children that are running, and the CPU time of those that were waited for.
     pub fn children(&self) -> (Vec<i32>, std::time::Duration) {
         let table = self.0.table.lock();
-        let running = table.children.iter().filter(|(_, child)| child.is_real_and_running());
-        (running.map(|(id, _)| id.0).collect(), table.children_cpu.user + table.children_cpu.system)
+        let cpu = table.processes[&table.job].children_cpu;
+        (table.children.values().filter_map(|it| it.running_pid()).collect(), cpu.user + cpu.system)
     }
 
     /// The next cut will rely on no block of an earlier image. No save may be under way.

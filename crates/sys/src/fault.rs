@@ -1,7 +1,8 @@
+use serde::{Deserialize, Serialize};
 use tessellate_types::{Access, Addr};
 
 /// An access that the host refused. It had no effect, so it can be tried again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageFault {
     pub addr: Addr,
     pub access: Access,
@@ -10,7 +11,7 @@ pub struct PageFault {
     pub cause: Cause,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     /// The page is not here, or is here but write-protected.
     Absent,

@@ -80,6 +80,7 @@ fn execute(command: Command) -> Result<u8> {
         Command::LocalNode => match tessellate_node::serve_local()? {},
         Command::HiredNode => match tessellate_hosts::serve_hired()? {},
         Command::AwaitTracer { script } => match tessellate_wrap::await_tracer(&script)? {},
+        Command::ForkedChild => tessellate_worker::serve_child()?,
         Command::Worker => {
             let (mesh, store) = tessellate_node::join_mesh()?;
             tessellate_worker::run(mesh, store)

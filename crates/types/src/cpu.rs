@@ -82,7 +82,7 @@ impl VectorState {
 }
 
 /// Something that a guest instruction did which Linux would answer with a signal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exception {
     pub signal: i32,
     /// `si_code`.

@@ -49,6 +49,14 @@ pub enum Sharing {
     Shared,
     /// Shared, from a descriptor that was not open for writing, so it can never be writable.
     SharedReadOnly,
+    /// Not the program's at all: a forked child's private memory is kept here.
+    Forked,
+}
+
+impl Sharing {
+    pub fn is_shared(self) -> bool {
+        matches!(self, Sharing::Shared | Sharing::SharedReadOnly)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,9 +74,7 @@ impl Mapping {
     /// The file that it shares, if any, and the position of its first byte.
     pub fn shared_file(self) -> Option<(FileId, u64)> {
         match self.backing {
-            Backing::File { file, offset } if self.sharing != Sharing::Private => {
-                Some((file, offset))
-            }
+            Backing::File { file, offset } if self.sharing.is_shared() => Some((file, offset)),
             _ => None,
         }
     }

@@ -61,6 +61,7 @@ use tessellate_wire::{Answer, NodeReport, ToLauncher};
 
 use crate::cores::Cores;
 use crate::dispatch::Inbox;
+pub use crate::guest::serve_child;
 use crate::link::{LAST_WORDS, Relay, exit, fail};
 use crate::node::{Surroundings, forever};
 

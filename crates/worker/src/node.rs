@@ -111,6 +111,7 @@ impl Node {
             queries,
             threads,
             forks,
+            children: Default::default(),
             placer,
             lease,
             recent_usage: Default::default(),

@@ -1,11 +1,13 @@
 //! What a thread can ask of the origin, and what it hears back.
 
 mod file;
+mod layout;
 mod process;
 mod signal;
 mod socket;
 
 pub use file::*;
+pub use layout::*;
 pub use process::*;
 use serde::{Deserialize, Serialize};
 pub use signal::*;

@@ -3,17 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::Tid;
+use tessellate_types::{Span, Tid};
 
-use super::{Ending, SigAction, SigInfo, SigSet};
+use super::{ChildEvent, Ending, Layout, SigAction, SigInfo, SigSet};
 use crate::Errno;
 
 /// The length of a thread's name.
 pub const MAX_NAME_BYTES: usize = 15;
-
-/// The limit that every message about a waiting child names.
-pub const NOT_BESIDE_PARENT: &str = "its parent is stopped until it calls execve or exits: a child \
-                                     that runs beside its parent is not supported";
 
 /// Each says what it answers, unless that is `()`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,9 +18,12 @@ pub enum ProcessCall {
     NewThread,
     /// The code is the process's if this was its last thread.
     ExitThread(u8),
-    /// Follows `ExitThread`, once the thread will touch memory no more.
+    /// Follows `ExitThread`, or in a separate child any end of a thread, once the thread will touch
+    /// memory no more. Answers whether it was a child's last, and so owes `ProcessGone`.
     ThreadGone,
     ExitProcess(Ending),
+    /// A separate child's memory has been freed. It had used this much CPU time.
+    ProcessGone(Duration),
     /// Answers [`Description`].
     Describe,
     /// Answers the old [`Limit`].
@@ -34,6 +33,8 @@ pub enum ProcessCall {
     },
     /// Answers the bytes of the calling thread's old name.
     SwapName(Option<Vec<u8>>),
+    /// Answers the old value.
+    SwapSetting(Setting, Option<i32>),
     /// Answers this many bytes.
     Random(u32),
     /// Blocks until no other thread is working on shared mappings of files. Turns nest.
@@ -63,22 +64,39 @@ pub enum ProcessCall {
 
     /// Answers the timer's id.
     NewTimer {
-        realtime: bool,
+        clock: TimerClock,
         notice: TimerNotice,
     },
-    /// Answers the old [`TimerReading`].
+    /// Answers the old [`TimerReading`], or `ENODATA` if it needs `clocks`.
     SwapTimer {
         timer: TimerId,
         new: Option<TimerSetting>,
+        clocks: Option<CpuClocks>,
     },
     DeleteTimer(i32),
+    /// What [`Errand::ReadClocks`] asked for.
+    TellClocks(CpuClocks),
 
     /// Makes a child for the calling thread to play. Answers its [`Tid`].
     Fork {
         clear_handlers: bool,
+        /// Whether all other threads are stopped for as long as it is played.
+        stops_job: bool,
     },
-    /// Makes the caller, a child, lead a new process group or session once it is real.
-    Detach(Detachment),
+    /// Gives the caller, a child that is being played, this memory and a thread of its own. Answers
+    /// [`NewThread`].
+    Separate(Layout),
+    /// Answers the [`Layout`] of this separate child.
+    LoadLayout(Tid),
+    SaveLayout(Tid, Layout),
+    /// Answers whether a separate child shares any of this memory with the job.
+    IsShared(Span),
+    /// The same, for memory that the job no longer wants. If so, it must stay mapped.
+    Abandon(Span),
+    /// Answers the spans that were abandoned and are shared no longer. The caller must unmap them.
+    TakeAbandoned,
+    /// Puts a child in another process group, or in a new session.
+    Detach(Tid, Detachment),
     /// Turns the caller, a child, into a real process.
     Spawn {
         command: Command,
@@ -89,8 +107,8 @@ pub enum ProcessCall {
     /// Answers an optional [`Reaped`].
     Wait {
         children: Children,
-        block: bool,
-        reap: bool,
+        /// As for `waitid`.
+        options: i32,
     },
 }
 
@@ -123,6 +141,9 @@ macro_rules! replies {
 
 replies! {
     Done(()),
+    Truth(bool),
+    Layout(Layout),
+    Spans(Vec<Span>),
     NewThread(NewThread),
     Description(Box<Description>),
     Limit(Limit),
@@ -130,7 +151,7 @@ replies! {
     Action(SigAction),
     Taken(Taken),
     Signals(SigSet),
-    Timer(i32),
+    Number(i32),
     TimerReading(TimerReading),
     Child(Tid),
     Reaped(Option<Reaped>),
@@ -167,6 +188,14 @@ pub struct Description {
 
 /// Soft and hard.
 pub type Limit = [u64; 2];
+
+/// What `prctl` keeps for a process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Setting {
+    Dumpable,
+    /// Sent to a child when its parent ends.
+    DeathSignal,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CpuTimes {
@@ -207,12 +236,43 @@ pub struct Taken {
     pub signal: Option<(SigInfo, SigAction)>,
     /// What this thread could still take, if it did not block it.
     pub left: SigSet,
+    /// In place of a signal. Only `Take` gives one.
+    pub errand: Option<Errand>,
+}
+
+/// What the origin wants of a thread that it has poked, other than to take a signal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// Run no further until a `Take` says otherwise.
+    Stop,
+    /// The forked child that it plays can keep the job waiting no longer.
+    Separate,
+    /// A timer on a CPU clock may have expired.
+    ReadClocks,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CpuClocks {
+    pub process: Duration,
+    pub thread: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimerClock {
+    Realtime,
+    Monotonic,
+    ProcessCpu,
+    ThreadCpu(Tid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TimerId {
     /// The one behind `alarm` and `ITIMER_REAL`.
     Alarm,
+    /// `ITIMER_VIRTUAL`.
+    Virtual,
+    /// `ITIMER_PROF`.
+    Profile,
     Posix(i32),
 }
 
@@ -248,7 +308,7 @@ pub struct TimerReading {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detachment {
-    Group,
+    Group(Tid),
     Session,
 }
 
@@ -272,6 +332,6 @@ pub enum Children {
 pub struct Reaped {
     pub child: Tid,
     pub uid: u32,
-    pub ending: Ending,
+    pub event: ChildEvent,
     pub cpu: CpuTimes,
 }

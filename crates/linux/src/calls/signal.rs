@@ -148,10 +148,12 @@ impl SigInfo {
         SigInfo::new(signal, libc::SI_TIMER, [pair(timer, overrun), value, 0, 0])
     }
 
-    pub fn from_child(child: Tid, uid: u32, ending: Ending) -> SigInfo {
-        let (code, status) = match ending {
-            Ending::Exited(code) => (libc::CLD_EXITED, code.into()),
-            Ending::Killed(signal) => (libc::CLD_KILLED, signal as u64),
+    pub fn from_child(child: Tid, uid: u32, event: ChildEvent) -> SigInfo {
+        let (code, status) = match event {
+            ChildEvent::Ended(Ending::Exited(code)) => (libc::CLD_EXITED, code.into()),
+            ChildEvent::Ended(Ending::Killed(signal)) => (libc::CLD_KILLED, signal as u64),
+            ChildEvent::Stopped(signal) => (libc::CLD_STOPPED, signal as u64),
+            ChildEvent::Continued => (libc::CLD_CONTINUED, libc::SIGCONT as u64),
         };
         SigInfo::new(libc::SIGCHLD, code, [pair(child.0, uid), status, 0, 0])
     }
@@ -175,15 +177,36 @@ pub enum Ending {
     Killed(i32),
 }
 
-impl Ending {
+/// What a parent may hear of its child.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChildEvent {
+    Ended(Ending),
+    Stopped(i32),
+    Continued,
+}
+
+impl ChildEvent {
     /// As `wait4` reports it.
     pub fn wait_status(self) -> i32 {
         match self {
-            Ending::Exited(code) => i32::from(code) << 8,
-            Ending::Killed(signal) => signal,
+            ChildEvent::Ended(Ending::Exited(code)) => i32::from(code) << 8,
+            ChildEvent::Ended(Ending::Killed(signal)) => signal,
+            ChildEvent::Stopped(signal) => signal << 8 | 0x7f,
+            ChildEvent::Continued => 0xffff,
         }
     }
 
+    /// The option of `waitid` that asks for it.
+    pub fn wait_option(self) -> i32 {
+        match self {
+            ChildEvent::Ended(_) => libc::WEXITED,
+            ChildEvent::Stopped(_) => libc::WSTOPPED,
+            ChildEvent::Continued => libc::WCONTINUED,
+        }
+    }
+}
+
+impl Ending {
     /// As a shell reports it.
     pub fn shell_status(self) -> u8 {
         match self {

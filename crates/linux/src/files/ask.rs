@@ -5,6 +5,7 @@ use tessellate_types::WINDOW;
 use super::mapped;
 use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
 use crate::context::{Context, Stop, SysResult};
+use crate::memory::own_regions;
 use crate::restart::Restart;
 use crate::table::Argument;
 use crate::{Errno, Machine};
@@ -43,13 +44,13 @@ pub fn conclude(
             Err(errno)
         }
         FileReply::Overlaps(overlap, call) => {
-            mapped::turn(machine, caller, |machine| mapped::settle(machine, caller, overlap, call))
+            mapped::turn(machine.job(), caller, |job| mapped::settle(job, caller, overlap, call))
         }
         FileReply::NeedsSurvey(call) => {
             let survey = Survey {
                 usage: machine.usage(),
                 thread_cpu: machine.thread_cpu_time(),
-                regions: machine.regions(WINDOW),
+                regions: own_regions(machine, WINDOW),
                 heap: machine.heap(),
             };
             let reply = machine.call(caller, Call::FileAgain(Groundwork::Surveyed(survey), call));

@@ -20,7 +20,7 @@ pub fn fcntl(cx: &mut Context, fd: Fd, command: i32, argument: u64) -> SysResult
         F_GETFD | F_SETFD | F_GETFL | F_SETFL | F_GETPIPE_SZ | F_SETPIPE_SZ | F_GET_SEALS
         | F_ADD_SEALS => cx.forward(FileCall::Control { fd, command, argument: number }),
         // These locks belong to a process, and to the kernel the child is still its parent.
-        F_GETLK | F_SETLK | F_SETLKW if cx.thread.child.is_some() => {
+        F_GETLK | F_SETLK | F_SETLKW if cx.thread.is_in_child() => {
             cx.refuse("a record lock in a child that has not called execve", Errno(ENOLCK))
         }
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {

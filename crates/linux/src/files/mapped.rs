@@ -43,7 +43,7 @@ pub fn map(
     let (mapped, wants_sweep) = answer!(reply, FileReply::Mappable { file, writable, wants_sweep } =>
         (MappedFile { file, writable }, wants_sweep));
     if wants_sweep {
-        turn(machine, caller, |machine| sweep(machine, caller))?;
+        turn(machine.job(), caller, |job| sweep(job, caller))?;
     }
     Ok(mapped)
 }

@@ -135,9 +135,7 @@ fn wait(
     deadline: Option<JobTime>,
 ) -> SysResult<Vec<u16>> {
     // Waiting for nothing is a common way to sleep, and needs no message.
-    let is_sleep = watched.is_empty();
-    let found = if is_sleep {
-        cx.on_sleep();
+    let found = if watched.is_empty() {
         Vec::new()
     } else {
         let reply = ask_until(cx, deadline, |timeout| FileCall::Poll { watched, timeout })?;
@@ -145,9 +143,6 @@ fn wait(
     };
     if found.iter().all(|&events| events == 0) {
         sleep_out(cx, deadline)?;
-        if !is_sleep {
-            cx.on_time_out();
-        }
     }
     Ok(found)
 }
@@ -264,7 +259,6 @@ fn collect_events(
     let found = answer!(reply, FileReply::EpollEvents(found) => found);
     if found.is_empty() {
         sleep_out(cx, deadline)?;
-        cx.on_time_out();
     }
     let pack = |&EpollEvent { events, data }| PackedEvent { events, data };
     cx.machine.write_value(to, &found.iter().map(pack).collect::<Vec<_>>()[..])?;

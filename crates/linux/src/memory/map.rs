@@ -4,7 +4,7 @@ use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MAP_SHARED, MAP_SHARED_V
 use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Sharing, Span, WINDOW};
 
 use super::layout::{LOW_AREA, STACK_AREA};
-use super::{Contents, commit, pages, shared_files};
+use super::{Contents, children, commit, pages, shared_files};
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine, Place, files, loader};
@@ -55,7 +55,7 @@ fn place(cx: &mut Context, addr: Addr, len: u64, flags: i32, mapping: Mapping) -
     shared_files::refuse_alias(cx, mapping, len, fixed)?;
     let start = match fixed {
         Some(_) if has(MAP_FIXED_NOREPLACE) => cx.machine.map(Place::Vacant(addr), len, mapping),
-        Some(span) => map_over(cx, span, mapping),
+        Some(span) => Ok(map_over(cx, span, mapping)?),
         None => {
             map_at_hint(cx.machine, addr, len, mapping).or_else(|_| match has(libc::MAP_32BIT) {
                 true => map_low(cx.machine, len, mapping),
@@ -108,11 +108,15 @@ pub fn fixed_span(cx: &mut Context, start: Addr, len: u64) -> SysResult<Span> {
     Ok(span)
 }
 
-pub fn map_over(cx: &mut Context, span: Span, mapping: Mapping) -> Result<Addr, Errno> {
+pub fn map_over(cx: &mut Context, span: Span, mapping: Mapping) -> SysResult<Addr> {
     let old = Contents::of(cx.machine, span);
+    if old.holds_child {
+        return cx.refuse("a fixed address at which a child's memory is kept", Errno::ENOMEM);
+    }
+    children::refuse_if_shared(cx, &old.regions)?;
     shared_files::in_turn(cx, old.mappings(), |cx| {
         shared_files::retire(cx, &old.regions);
-        cx.machine.map(Place::Over(span.start), span.len(), mapping)
+        Ok(cx.machine.map(Place::Over(span.start), span.len(), mapping)?)
     })
 }
 
@@ -160,9 +164,16 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
 
 pub fn unmap(cx: &mut Context, contents: &Contents) {
     shared_files::in_turn(cx, contents.mappings(), |cx| {
-        shared_files::retire(cx, &contents.regions);
-        if !contents.regions.is_empty() {
+        let going = contents.regions.iter().filter(|&&region| !children::must_stay(cx, region));
+        let going: Vec<_> = going.copied().collect();
+        shared_files::retire(cx, &going);
+        if contents.holds_child || going.len() < contents.regions.len() {
+            going.iter().for_each(|region| cx.machine.unmap(region.span));
+        } else if !going.is_empty() {
             cx.machine.unmap(contents.span.intersect(WINDOW));
         }
     });
+    if cx.thread.separate_child.is_some() && contents.mappings().any(|it| it.sharing.is_shared()) {
+        children::unmap_abandoned(cx);
+    }
 }

@@ -4,6 +4,7 @@
 //! round trip. So a plain `mmap` and a growing `brk` never ask, and the other hot calls ask once.
 
 mod advice;
+mod children;
 mod heap;
 pub mod layout;
 mod map;
@@ -12,14 +13,15 @@ mod protect;
 mod remap;
 mod shared_files;
 
+pub use children::{own_regions, unmap_abandoned, unmap_program};
 pub use shared_files::{save_shared_files, warn_of_shared_files};
-use tessellate_types::{Addr, Mapping, PAGE_SIZE, Region, Span};
+use tessellate_types::{Addr, Mapping, PAGE_SIZE, Region, Sharing, Span};
 
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine};
 
 crate::table::syscall_table! {
-    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to the file is not seen, and is overwritten when the copy is saved. That is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. Shared anonymous memory works, since a child loses it at `execve`. Pages of a file that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to the file is not seen, and is overwritten when the copy is saved. That is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a file that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
     full munmap => map::munmap;
     partial mremap => remap::mremap, "A move copies the pages that have been touched. It cannot make a second view of a shared mapping.";
     full mprotect => protect::mprotect;
@@ -61,12 +63,18 @@ fn pages(start: Addr, len: u64, too_far: Errno) -> Result<Span, Errno> {
 struct Contents {
     span: Span,
     regions: Vec<Region>,
+    /// Whether a child's memory is kept in some of the holes.
+    holds_child: bool,
 }
 
 impl Contents {
     fn of(machine: &mut dyn Machine, span: Span) -> Contents {
         let regions = if span.is_empty() { Vec::new() } else { machine.regions(span) };
-        Contents { span, regions: regions.into_iter().map(|region| region.clip(span)).collect() }
+        let (forked, regions): (Vec<_>, _) = regions
+            .into_iter()
+            .map(|region| region.clip(span))
+            .partition(|region| region.mapping.sharing == Sharing::Forked);
+        Contents { span, regions, holds_child: !forked.is_empty() }
     }
 
     fn mappings(&self) -> impl Iterator<Item = Mapping> {

@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
 
 use super::layout::STACK_AREA;
-use super::{Contents, pages, shared_files};
+use super::{Contents, children, pages, shared_files};
 use crate::Errno;
 use crate::context::{Context, SysResult};
 
@@ -29,6 +29,9 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
 /// As on Linux, what lies before a hole is changed although the call fails.
 fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     let changing = contents.leading();
+    if changing.iter().any(|region| !prot.covers(region.mapping.prot)) {
+        children::refuse_if_shared(cx, changing)?;
+    }
     if prot.covers(Prot::WRITE) {
         changing.iter().try_for_each(|&region| check_writable(cx, region))?;
     } else {

@@ -3,7 +3,7 @@
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE};
 use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, WINDOW};
 
-use super::{Contents, commit, map, pages, shared_files};
+use super::{Contents, children, commit, map, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place};
 
@@ -98,6 +98,10 @@ fn relocate(
     if keep_old_mapped && mapping.sharing != Sharing::Private {
         return cx.refuse("a second view of a shared mapping", Errno::EINVAL);
     }
+    if mapping.sharing.is_shared() && cx.thread.separate_child.is_some() {
+        return cx.refuse("moving a shared mapping in a child", Errno::ENOMEM);
+    }
+    children::refuse_if_shared(cx, &[source])?;
     // A shared file's content travels by way of the file; anything else has to be copied in.
     let is_copied = mapping.shared_file().is_none();
     let prot = if is_copied { Prot(mapping.prot.0 | Prot::READ_WRITE.0) } else { mapping.prot };
@@ -118,7 +122,7 @@ fn relocate(
     if keep_old_mapped {
         cx.machine.map(Place::Over(old.start), old.len(), mapping)?;
     } else {
-        map::unmap(cx, &Contents { span: old, regions: vec![source] });
+        map::unmap(cx, &Contents { span: old, regions: vec![source], holds_child: false });
     }
     Ok(start)
 }

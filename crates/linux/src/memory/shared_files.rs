@@ -93,6 +93,10 @@ pub fn refuse_alias(
     replaced: Option<Span>,
 ) -> SysResult<()> {
     let Some((file, offset)) = new.shared_file() else { return Ok(()) };
+    // All of a child's views lead to one of the job's.
+    if cx.thread.separate_child.is_some() {
+        return Ok(());
+    }
     let replaced = replaced.unwrap_or(Span::at(WINDOW.end, 0));
     let sides = [Span { end: replaced.start, ..WINDOW }, Span { start: replaced.end, ..WINDOW }];
     let conflicts = |old: Region| {

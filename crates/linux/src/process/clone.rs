@@ -3,6 +3,7 @@
 use tessellate_types::{Addr, PAGE_SIZE, Registers};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::separate;
 use super::stand_in::{self, Memory};
 use crate::calls::{Caller, NewThread, ProcessCall};
 use crate::context::{Context, SysResult};
@@ -55,6 +56,10 @@ impl Request {
         self.if_flag(libc::CLONE_CHILD_SETTID, self.child_tid)
     }
 
+    pub fn cleared_on_exit(&self) -> Option<Addr> {
+        self.if_flag(libc::CLONE_CHILD_CLEARTID, self.child_tid)
+    }
+
     pub fn clears_handlers(&self) -> bool {
         self.flags & CLONE_CLEAR_SIGHAND != 0
     }
@@ -102,8 +107,11 @@ pub fn vfork(cx: &mut Context) -> SysResult {
 fn start(cx: &mut Context, request: Request) -> SysResult {
     let kind = request.flags & !OPTIONS;
     match (kind & !CLONE_CLEAR_SIGHAND, request.exit_signal) {
+        // A child that is being played for `fork` can only fork in its turn.
+        _ if kind & VFORK != 0 && stand_in::is_forked(cx.thread) => separate::and_call_again(cx),
         _ if kind == THREAD => start_thread(cx, request),
         (VFORK, SIGCHLD) => stand_in::begin(cx, request, Memory::Shared),
+        (0, SIGCHLD) if cx.thread.separate_child.is_some() => separate::fork_again(cx, request),
         (0, SIGCHLD) => stand_in::begin(cx, request, Memory::Copied),
         (_, signal) => cx.refuse(&format!("flags {:#x}", request.flags | signal), Errno::EINVAL),
     }
@@ -111,14 +119,15 @@ fn start(cx: &mut Context, request: Request) -> SysResult {
 
 fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     if cx.thread.child.is_some() {
-        return cx.refuse("a thread in a child that has not called execve", Errno::EPERM);
+        return cx.refuse("a thread in a child of vfork", Errno::EPERM);
     }
     let NewThread { tid, ordinal, threads } = cx.query(ProcessCall::NewThread)?;
     let id = Caller { process: cx.thread.pid, thread: tid };
     let registers = request.child_registers(cx.thread.registers);
     let mut thread = Thread::new(id, registers, cx.thread.signals.inherited());
     thread.is_one_of_few = threads <= tessellate_allocator::FEW_THREADS;
-    thread.clear_on_exit = request.if_flag(libc::CLONE_CHILD_CLEARTID, request.child_tid);
+    thread.clear_on_exit = request.cleared_on_exit();
+    thread.separate_child = cx.thread.separate_child;
     // Linux ignores a bad address in either.
     let _ = cx.machine.write_optional(request.id_in_parent(), &tid.0);
     let _ = cx.machine.write_optional(request.id_in_child(), &tid.0);

@@ -1,6 +1,6 @@
 //! `execve`: a child becomes a real process, and the job's own process loads a new program.
 
-use tessellate_types::{Addr, VectorState, WINDOW};
+use tessellate_types::{Addr, VectorState};
 
 use crate::calls::{Command, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
@@ -18,7 +18,7 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
         args: read_strings(cx.machine, args, &mut room)?,
         env: read_strings(cx.machine, env, &mut room)?,
     };
-    if cx.thread.child.is_none() {
+    if !cx.thread.is_in_child() {
         return replace_program(cx, command);
     }
     memory::save_shared_files(cx);
@@ -35,7 +35,7 @@ fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> Sy
     cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
     // There is no way back from here.
     memory::save_shared_files(cx);
-    cx.machine.unmap(WINDOW);
+    memory::unmap_program(cx);
     let registers = executable.load(cx.machine, caller).unwrap_or_else(|errno| {
         cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
     });

@@ -24,6 +24,10 @@ struct RobustList {
 }
 
 pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
+    // Its parent may be waiting for one, in memory that they share.
+    if cx.thread.child.is_some() {
+        release_locks(cx);
+    }
     crate::memory::save_shared_files(cx);
     cx.query::<()>(ProcessCall::ExitProcess(ending))?;
     Err(Stop::Exit)
@@ -37,10 +41,7 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
     if cx.thread.child.is_some() {
         return exit_group(cx, code);
     }
-    // A bad address only ends the clean-up, here and below.
-    if let Some(head) = cx.thread.robust_list {
-        let _ = release_robust_locks(cx.machine, head, cx.thread.guest_tid());
-    }
+    release_locks(cx);
     // A C library ends its last thread with `exit_group`, but a program without one may end here.
     if cx.thread.is_main {
         crate::memory::save_shared_files(cx);
@@ -52,9 +53,18 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
     {
         cx.machine.futex_wake(word, 1, ANY_WAITER);
     }
-    // Or an `execve` could put a new program where that word was.
-    cx.query::<()>(ProcessCall::ThreadGone)?;
+    // Or an `execve` could put a new program where that word was. A child's threads say so later.
+    if cx.thread.separate_child.is_none() {
+        cx.query::<bool>(ProcessCall::ThreadGone)?;
+    }
     Err(Stop::Exit)
+}
+
+/// Those that are robust. A bad address only ends the clean-up.
+pub fn release_locks(cx: &mut Context) {
+    if let Some(head) = cx.thread.robust_list.take() {
+        let _ = release_robust_locks(cx.machine, head, cx.thread.guest_tid());
+    }
 }
 
 fn release_robust_locks(machine: &mut dyn Machine, head: Addr, owner: Tid) -> Result<(), Errno> {

@@ -2,7 +2,7 @@
 
 use tessellate_types::{Addr, JobTime};
 
-use super::stand_in::forked_child;
+use super::inheritance;
 use crate::context::{Context, Stop, SysResult};
 use crate::restart::Restart;
 use crate::time::{Clock, TimeFormat};
@@ -28,12 +28,17 @@ pub fn futex(
     };
     check_aligned(word)?;
     match command {
-        libc::FUTEX_LOCK_PI
-        | FUTEX_LOCK_PI2
-        | libc::FUTEX_UNLOCK_PI
-        | libc::FUTEX_TRYLOCK_PI
-        | libc::FUTEX_WAIT_REQUEUE_PI
-        | libc::FUTEX_CMP_REQUEUE_PI => cx.refuse("priority inheritance", Errno::ENOSYS),
+        libc::FUTEX_LOCK_PI | FUTEX_LOCK_PI2 => {
+            let is_realtime = is_realtime || command == libc::FUTEX_LOCK_PI;
+            let clock = if is_realtime { Clock::Realtime } else { Clock::Monotonic };
+            let deadline = timeout(cx)?.map(|time| clock.deadline(cx.machine, time));
+            inheritance::lock(cx, word, deadline)
+        }
+        libc::FUTEX_TRYLOCK_PI => inheritance::try_lock(cx, word),
+        libc::FUTEX_UNLOCK_PI => inheritance::unlock(cx, word),
+        libc::FUTEX_WAIT_REQUEUE_PI | libc::FUTEX_CMP_REQUEUE_PI => {
+            cx.refuse("requeueing to a priority-inheritance lock", Errno::ENOSYS)
+        }
         libc::FUTEX_WAIT_BITSET | libc::FUTEX_WAKE_BITSET if last == 0 => Err(Errno::EINVAL.into()),
         libc::FUTEX_WAIT_BITSET => {
             let clock = if is_realtime { Clock::Realtime } else { Clock::Monotonic };
@@ -67,22 +72,13 @@ fn wait(
 ) -> SysResult {
     match cx.machine.futex_wait(word, expected, bitset, deadline)? {
         WaitEnd::Woken => Ok(0),
-        WaitEnd::TimedOut => {
-            if cx.arguments()[1] as i32 & libc::FUTEX_PRIVATE_FLAG == 0 {
-                cx.on_time_out();
-            }
-            Err(Errno::ETIMEDOUT.into())
-        }
+        WaitEnd::TimedOut => Err(Errno::ETIMEDOUT.into()),
         WaitEnd::Interrupted if deadline.is_some() => Err(Stop::Interrupted(Restart::Never)),
         WaitEnd::Interrupted => Err(Stop::Interrupted(Restart::IfAsked)),
     }
 }
 
 fn wake(cx: &mut Context, word: Addr, count: u32, bitset: u32) -> u64 {
-    // The waiters are the parent's threads, which a forked child does not have.
-    if forked_child(cx.thread).is_some() {
-        return 0;
-    }
     // Linux wakes one waiter before it looks at the count.
     cx.machine.futex_wake(word, (count as i32).max(1) as u32, bitset).into()
 }

@@ -127,24 +127,24 @@ pub fn getsid(cx: &mut Context, process: Tid) -> SysResult {
 }
 
 pub fn setpgid(cx: &mut Context, process: Tid, group: Tid) -> SysResult {
-    // A parent and its child often both set the group. Linux tells a late parent just this.
-    if ![Tid(0), cx.thread.pid].contains(&process) {
-        return Err(Errno::EACCES.into());
+    let process = if process == Tid(0) { cx.thread.pid } else { process };
+    match group.0 {
+        ..0 => Err(Errno::EINVAL.into()),
+        0 => detach(cx, process, Detachment::Group(process)),
+        _ => detach(cx, process, Detachment::Group(group)),
     }
-    check_is_own_process(cx, group)?;
-    detach(cx, Detachment::Group).and(Ok(0))
 }
 
 pub fn setsid(cx: &mut Context) -> SysResult {
-    detach(cx, Detachment::Session)
+    detach(cx, cx.thread.pid, Detachment::Session).and(Ok(cx.thread.pid.0 as u64))
 }
 
-fn detach(cx: &mut Context, how: Detachment) -> SysResult {
-    if cx.thread.child.is_none() {
+fn detach(cx: &mut Context, process: Tid, how: Detachment) -> SysResult {
+    if process == cx.thread.pid && !cx.thread.is_in_child() {
         return cx.refuse("leaving the launcher's process group", Errno::EPERM);
     }
-    cx.query::<()>(ProcessCall::Detach(how))?;
-    Ok(cx.thread.pid.0 as u64)
+    cx.query::<()>(ProcessCall::Detach(process, how))?;
+    Ok(0)
 }
 
 pub fn uname(cx: &mut Context, to: Addr) -> SysResult {

@@ -5,29 +5,32 @@ mod exec;
 mod exit;
 mod futex;
 mod identity;
+mod inheritance;
 mod resources;
 mod schedule;
+mod separate;
 mod settings;
 mod stand_in;
 mod wait;
 
 pub(crate) use exit::end_process;
+pub(crate) use separate::{leave_separate_child, separate};
 pub(crate) use stand_in::{StandIn, dispatch};
 
 crate::table::syscall_table! {
     partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared. It fails with `EAGAIN` at three quarters of the threads that the most limited node allows.";
     partial clone3 => clone::clone3, "As `clone`.";
-    partial vfork => clone::vfork, "The child must call `execve` or exit within 20 seconds, and cannot make threads before that.";
-    partial fork => clone::fork, "As `vfork`, and all of the parent's threads are stopped meanwhile, so the child must not wait for them: if its wait for a descriptor, a signal or a shared futex times out, the job halts, and if it sleeps or its timer expires, there is a warning. It can change only mappings that it made itself. Its memory is a copy, as usual.";
+    partial vfork => clone::vfork, "The child cannot make threads before it calls `execve`.";
+    partial fork => clone::fork, "A child that neither calls `execve` nor ends at once gets a copy of all the program's memory, while the program waits. Its threads share one core, and it is killed when the job ends, with a warning. See [children.md](children.md).";
     partial execve => exec::execve, "A child becomes an ordinary process of the launching machine, and if it is still running when the job ends, it is killed, with a warning. The program itself is replaced in place, across the cluster.";
     full exit => exit::exit;
     full exit_group => exit::exit_group;
-    partial wait4 => wait::wait4, "Reports children that end, not those that stop or continue. Of their resources, only CPU time.";
+    partial wait4 => wait::wait4, "Of a child's resources, only CPU time.";
     partial waitid => wait::waitid, "As `wait4`.";
     full set_tid_address => exit::set_tid_address;
     full set_robust_list => exit::set_robust_list;
     partial get_robust_list => exit::get_robust_list, "Only the caller's.";
-    partial futex => futex::futex, "Priority inheritance is refused. Futexes are not shared with other processes.";
+    partial futex => futex::futex, "Priority-inheritance locks work, though all threads have one priority; requeueing to them is refused. Futexes are shared only with children that have not called `execve`.";
 
     full getpid => identity::getpid;
     full gettid => identity::gettid;
@@ -48,7 +51,7 @@ crate::table::syscall_table! {
     full getpgrp => identity::getpgrp;
     partial getpgid => identity::getpgid, "Only the caller's.";
     partial getsid => identity::getsid, "Only the caller's.";
-    partial setpgid => identity::setpgid, "Only for a child to lead a new group.";
+    partial setpgid => identity::setpgid, "Only for children that have not called `execve`.";
     partial setsid => identity::setsid, "Only in a child.";
     full uname => identity::uname, "Describes the launching machine.";
 
@@ -74,5 +77,5 @@ crate::table::syscall_table! {
     partial setpriority => schedule::setpriority, "Ignored.";
 
     partial arch_prctl => settings::arch_prctl, "The FS and GS bases. No shadow stacks or AMX.";
-    partial prctl => settings::prctl, "Thread names, and hints that cannot change a result.";
+    partial prctl => settings::prctl, "Thread names, `PR_GET_DUMPABLE`, a child's `PR_SET_PDEATHSIG`, and hints that cannot change a result.";
 }

@@ -3,7 +3,7 @@
 use tessellate_types::Addr;
 
 use crate::Errno;
-use crate::calls::{MAX_NAME_BYTES, ProcessCall};
+use crate::calls::{LAST_SIGNAL, MAX_NAME_BYTES, ProcessCall, Setting};
 use crate::context::{Context, SysResult};
 
 const ARCH_SET_GS: i32 = 0x1001;
@@ -28,6 +28,10 @@ pub fn arch_prctl(cx: &mut Context, option: i32, value: u64) -> SysResult {
     Ok(0)
 }
 
+fn swap(cx: &mut Context, setting: Setting, new: Option<i32>) -> SysResult<i32> {
+    Ok(cx.query(ProcessCall::SwapSetting(setting, new))?)
+}
+
 pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
     match option {
         libc::PR_SET_NAME => {
@@ -44,12 +48,18 @@ pub fn prctl(cx: &mut Context, option: i32, value: Addr) -> SysResult {
             let few = if cx.thread.is_one_of_few { tessellate_allocator::ONE_OF_FEW } else { 0 };
             return Ok(u64::from(cx.machine.current_node().0) | few);
         }
-        libc::PR_SET_DUMPABLE
-        | libc::PR_SET_PTRACER
-        | libc::PR_SET_THP_DISABLE
-        | libc::PR_SET_TIMERSLACK => {}
-        // Children die with the job in any case.
-        libc::PR_SET_PDEATHSIG if cx.thread.child.is_some() => {}
+        libc::PR_GET_DUMPABLE => return Ok(swap(cx, Setting::Dumpable, None)? as u64),
+        libc::PR_SET_DUMPABLE if value.0 > 1 => return Err(Errno::EINVAL.into()),
+        libc::PR_SET_DUMPABLE => drop(swap(cx, Setting::Dumpable, Some(value.0 as i32))?),
+        libc::PR_GET_PDEATHSIG => {
+            let signal = swap(cx, Setting::DeathSignal, None)?;
+            cx.machine.write_value(value, &signal)?;
+        }
+        libc::PR_SET_PDEATHSIG if value.0 > LAST_SIGNAL as u64 => return Err(Errno::EINVAL.into()),
+        libc::PR_SET_PDEATHSIG if cx.thread.is_in_child() => {
+            swap(cx, Setting::DeathSignal, Some(value.0 as i32))?;
+        }
+        libc::PR_SET_PTRACER | libc::PR_SET_THP_DISABLE | libc::PR_SET_TIMERSLACK => {}
         // Probes, for names on mappings and for capabilities, that older kernels fail too.
         libc::PR_SET_VMA | libc::PR_CAPBSET_READ => return Err(Errno::EINVAL.into()),
         _ => return cx.refuse(&format!("option {option}"), Errno::EINVAL),

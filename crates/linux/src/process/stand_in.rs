@@ -1,19 +1,35 @@
-//! `fork` and `vfork` without forking.
+//! `fork` and `vfork` without copying any memory.
 //!
 //! The calling thread plays the child, under the child's id and with the child's own descriptors
 //! and signal actions at the origin, until the child calls `execve` or ends. Then the parent's
 //! registers come back, and it sees its call return. For `fork`, the machine also stops the other
 //! threads and afterwards undoes the child's stores. A child may have children in the same way.
+//!
+//! A forked child that could tell that its parent is stopped, or that takes too long, is made
+//! [`separate`] instead.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, Prot, Span, Tid, VectorState};
+use tessellate_types::{Addr, Prot, Region, Sharing, Span, Tid, VectorState};
 
 use super::clone::Request;
-use crate::calls::{NOT_BESIDE_PARENT, ProcessCall};
+use super::separate;
+use crate::calls::ProcessCall;
 use crate::context::{Context, Stop, SysResult};
+use crate::memory::own_regions;
 use crate::restart::Restart;
 use crate::table::{self, Sysno};
 use crate::{Errno, Thread};
+
+/// Calls that wait for another process or for the time, or that use the child's own clocks.
+#[rustfmt::skip]
+const NEED_SEPARATION: [Sysno; 28] = [
+    Sysno::nanosleep, Sysno::clock_nanosleep, Sysno::pause, Sysno::rt_sigsuspend,
+    Sysno::rt_sigtimedwait, Sysno::poll, Sysno::ppoll, Sysno::select, Sysno::pselect6,
+    Sysno::epoll_wait, Sysno::epoll_pwait, Sysno::epoll_pwait2, Sysno::semop, Sysno::semtimedop,
+    Sysno::alarm, Sysno::setitimer, Sysno::timer_create, Sysno::timerfd_settime,
+    Sysno::clock_gettime, Sysno::getrusage, Sysno::times, Sysno::sched_yield,
+    Sysno::recvfrom, Sysno::recvmsg, Sysno::recvmmsg, Sysno::accept, Sysno::accept4, Sysno::connect,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Memory {
@@ -29,16 +45,23 @@ pub(crate) struct StandIn {
     memory: Memory,
     /// What a forked child has mapped. The parent knows nothing of it.
     own_mappings: Vec<Span>,
+    /// The parent's regions whose protection it has changed, as they were.
+    reprotected: Vec<Region>,
+    /// Those of them that it takes to be unmapped.
+    pub(super) unmapped: Vec<Span>,
+    /// The parent's, if the child has moved the break.
+    parent_heap: Option<Span>,
 }
 
 pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
-    if memory == Memory::Copied {
+    let stops_job = memory == Memory::Copied;
+    if stops_job {
         cx.machine.begin_fork().map_err(|_| Stop::Interrupted(Restart::Always))?;
     }
-    let fork = ProcessCall::Fork { clear_handlers: request.clears_handlers() };
+    let fork = ProcessCall::Fork { clear_handlers: request.clears_handlers(), stops_job };
     let child: Tid = cx.query(fork).inspect_err(|_| {
-        if memory == Memory::Copied {
-            cx.machine.end_fork();
+        if stops_job {
+            cx.machine.end_fork(&[]);
         }
     })?;
     let stand_in = StandIn {
@@ -47,51 +70,35 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
         id_in_parent: request.id_in_parent(),
         memory,
         own_mappings: Vec::new(),
+        reprotected: Vec::new(),
+        unmapped: Vec::new(),
+        parent_heap: None,
     };
     cx.thread.child = Some(Box::new(stand_in));
     cx.thread.pid = child;
     cx.thread.is_main = true;
     cx.thread.registers = request.child_registers(cx.thread.registers);
+    (cx.thread.clear_on_exit, cx.thread.robust_list) = (request.cleared_on_exit(), None);
     // Linux ignores a bad address.
     let _ = cx.machine.write_optional(request.id_in_child(), &child.0);
     Ok(0)
 }
 
-/// The child whose copy of memory the thread is using: itself, or if `vfork` made it, an ancestor.
-pub fn forked_child(thread: &mut Thread) -> Option<&mut StandIn> {
-    let child = thread.child.as_deref_mut()?;
-    if child.is_forked() { Some(child) } else { forked_child(&mut child.parent) }
-}
-
-impl Context<'_> {
-    /// For a wait that another process could have ended. If this is a forked child, that may have
-    /// been its parent, which is stopped. The child would then go on as it never does on Linux.
-    pub fn on_time_out(&mut self) {
-        if !self.progress.only_looks && forked_child(self.thread).is_some() {
-            let call = table::name(self.number());
-            self.machine
-                .halt(&format!("fork: a child's {call} timed out, and {NOT_BESIDE_PARENT}"));
-        }
-    }
-
-    /// A sleep may be only a delay, or a way to let the parent go first.
-    pub fn on_sleep(&mut self) {
-        if !self.progress.only_looks && forked_child(self.thread).is_some() {
-            self.machine.warn(&format!("fork: a child sleeps, and {NOT_BESIDE_PARENT}"));
-        }
-    }
+/// Whether the thread is playing a child of `fork`, with the rest of the job stopped.
+pub fn is_forked(thread: &Thread) -> bool {
+    thread.child.as_ref().is_some_and(|child| child.memory == Memory::Copied)
 }
 
 impl StandIn {
-    fn is_forked(&self) -> bool {
-        self.memory == Memory::Copied
-    }
-
     /// Returns from the parent's call, now that the child has gone its own way.
     pub fn resume_parent(self, cx: &mut Context) {
-        if self.is_forked() {
-            cx.machine.end_fork();
-            self.own_mappings.into_iter().for_each(|span| cx.machine.unmap(span));
+        if self.memory == Memory::Copied {
+            // Where the child has unmapped them again, a snapshot may be kept by now.
+            for &span in &self.own_mappings {
+                own_regions(cx.machine, span).iter().for_each(|it| cx.machine.unmap(it.span));
+            }
+            self.parent_heap.into_iter().for_each(|heap| cx.machine.set_heap(heap));
+            cx.machine.end_fork(&self.reprotected);
         }
         let child = cx.thread.pid;
         *cx.thread = self.parent;
@@ -103,30 +110,73 @@ impl StandIn {
     }
 }
 
-/// Runs the thread's call, but keeps a forked child's hands off its parent's mappings, since
-/// changes to those cannot be undone. Allocators take each of these refusals in their stride.
+/// Runs the thread's call. A forked child that is being played may do only what can be undone, which
+/// includes all that `malloc` and `free` usually need.
 pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
-    let [start, len, prot, flags, ..] = cx.arguments();
-    let Some(child) = forked_child(cx.thread) else { return table::dispatch(cx) };
-    let pages_at = |start| Span::at(Addr(start), len).page_aligned();
-    let is_own = child.own_mappings.iter().any(|own| own.covers(pages_at(start)));
-    let is_fixed = flags as i32 & libc::MAP_FIXED != 0;
-    match Sysno::new(cx.number() as usize) {
-        Some(Sysno::brk) => Ok(cx.machine.heap().end.0),
-        Some(Sysno::munmap) => Ok(0),
-        Some(Sysno::mremap) => Err(Errno::ENOMEM.into()),
-        Some(Sysno::mmap) if !is_fixed => {
+    let (true, Some(call)) = (is_forked(cx.thread), Sysno::new(cx.number() as usize)) else {
+        return table::dispatch(cx);
+    };
+    let [start, len, third, flags, ..] = cx.arguments();
+    let pages = |start, len| Span::at(Addr(start), len).page_aligned();
+    let is_own = played(cx).own_mappings.iter().any(|own| own.covers(pages(start, len)));
+    let has = |flag: i32| flags as i32 & flag != 0;
+    match call {
+        Sysno::mmap if has(libc::MAP_SHARED) || has(libc::MAP_FIXED) && !is_own => {
+            separate::and_call_again(cx)
+        }
+        Sysno::mremap if !is_own || has(libc::MREMAP_FIXED) => separate::and_call_again(cx),
+        Sysno::mmap | Sysno::mremap => {
             let start = table::dispatch(cx)?;
-            forked_child(cx.thread).expect("it still is").own_mappings.push(pages_at(start));
+            let len = if call == Sysno::mmap { len } else { third };
+            played(cx).own_mappings.push(pages(start, len));
             Ok(start)
         }
-        // This is how `malloc` grows a thread's arena. It maps fresh memory instead.
-        Some(Sysno::mprotect) if !is_own && prot == u64::from(Prot::READ_WRITE.0) => {
-            Err(Errno::ENOMEM.into())
+        Sysno::brk => move_break(cx, Addr(start)),
+        Sysno::munmap | Sysno::mprotect if !is_own => {
+            change_inherited(cx, pages(start, len), call == Sysno::munmap)
         }
-        Some(Sysno::mmap | Sysno::mprotect | Sysno::pkey_mprotect | Sysno::madvise) if !is_own => {
-            cx.refuse("a forked child's change to an inherited mapping", Errno::ENOMEM)
-        }
+        Sysno::madvise | Sysno::pkey_mprotect if !is_own => separate::and_call_again(cx),
+        // Those who wait there are the parent's threads, which the child does not have.
+        Sysno::futex if len as i32 == libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG => Ok(0),
+        Sysno::futex => separate::and_call_again(cx),
+        _ if NEED_SEPARATION.contains(&call) => separate::and_call_again(cx),
         _ => table::dispatch(cx),
     }
+}
+
+fn played<'a>(cx: &'a mut Context) -> &'a mut StandIn {
+    cx.thread.child.as_mut().expect("the thread is playing a child")
+}
+
+fn move_break(cx: &mut Context, wanted: Addr) -> SysResult {
+    let heap = cx.machine.heap();
+    let parents = *played(cx).parent_heap.get_or_insert(heap);
+    if parents.contains(wanted) {
+        return separate::and_call_again(cx);
+    }
+    let end = table::dispatch(cx)?;
+    let added = Span { start: parents.end.page_ceil(), end: Addr(end).page_ceil() };
+    played(cx).own_mappings.extend((!added.is_empty()).then_some(added));
+    Ok(end)
+}
+
+/// The parent needs the pages again, so to unmap them is only to make them inaccessible.
+fn change_inherited(cx: &mut Context, span: Span, unmaps: bool) -> SysResult {
+    let is_valid = span.start.0 == cx.arguments()[0] && !span.is_empty();
+    let regions = if is_valid { cx.machine.regions(span) } else { Vec::new() };
+    let regions: Vec<Region> = regions.into_iter().map(|region| region.clip(span)).collect();
+    let private = regions.iter().filter(|region| region.mapping.sharing == Sharing::Private);
+    let is_plain = is_valid && private.map(|region| region.span.len()).sum::<u64>() == span.len();
+    let child = played(cx);
+    let is_mixed = child.unmapped.iter().chain(&child.own_mappings).any(|it| it.overlaps(span));
+    if !is_plain || is_mixed {
+        return separate::and_call_again(cx);
+    }
+    child.reprotected.extend(regions);
+    if !unmaps {
+        return table::dispatch(cx);
+    }
+    child.unmapped.push(span);
+    cx.machine.protect(span, Prot::NONE).or(Err(Errno::EINVAL))?;
+    Ok(0)
 }

@@ -7,7 +7,7 @@ use crate::Errno;
 use crate::calls::{Children, ProcessCall, Reaped, SigInfo};
 use crate::context::{Context, SysResult};
 
-/// Options of both calls. Children are never seen to stop, and all signal `SIGCHLD`.
+/// Options of both calls. All children signal `SIGCHLD`.
 const COMMON_OPTIONS: i32 =
     libc::WNOHANG | libc::WUNTRACED | libc::WCONTINUED | libc::__WALL | libc::__WNOTHREAD;
 
@@ -26,8 +26,8 @@ pub fn wait4(
         1.. => Children::One(Tid(pid)),
         _ => Children::Group(Tid(pid.wrapping_neg())),
     };
-    let Some(reaped) = wait(cx, children, options, usage_at)? else { return Ok(0) };
-    cx.machine.write_optional(status_at, &reaped.ending.wait_status())?;
+    let Some(reaped) = wait(cx, children, options | libc::WEXITED, usage_at)? else { return Ok(0) };
+    cx.machine.write_optional(status_at, &reaped.event.wait_status())?;
     Ok(reaped.child.0 as u64)
 }
 
@@ -42,8 +42,8 @@ pub fn waitid(
     if options & !(COMMON_OPTIONS | libc::WEXITED | libc::WNOWAIT) != 0 {
         return Err(Errno::EINVAL.into());
     }
-    if options & libc::WEXITED == 0 {
-        return cx.refuse("waiting for a child to stop or continue", Errno::EINVAL);
+    if options & (libc::WEXITED | libc::WSTOPPED | libc::WCONTINUED) == 0 {
+        return Err(Errno::EINVAL.into());
     }
     let children = match kind {
         libc::P_ALL => Children::Any,
@@ -52,7 +52,7 @@ pub fn waitid(
         _ => return Err(Errno::EINVAL.into()),
     };
     let reaped = wait(cx, children, options, usage_at)?;
-    let info = reaped.map(|reaped| SigInfo::from_child(reaped.child, reaped.uid, reaped.ending));
+    let info = reaped.map(|reaped| SigInfo::from_child(reaped.child, reaped.uid, reaped.event));
     cx.machine.write_optional(info_at, &info.unwrap_or_default())?;
     Ok(0)
 }
@@ -63,8 +63,7 @@ fn wait(
     options: i32,
     usage_at: Option<Addr>,
 ) -> SysResult<Option<Reaped>> {
-    let (block, reap) = (options & libc::WNOHANG == 0, options & libc::WNOWAIT == 0);
-    let call = ProcessCall::Wait { children, block, reap };
+    let (block, call) = (options & libc::WNOHANG == 0, ProcessCall::Wait { children, options });
     let reaped: Option<Reaped> = if block { cx.query_blocking(call)? } else { cx.query(call)? };
     if let Some(reaped) = reaped {
         cx.machine.write_optional(usage_at, &usage_record(reaped.cpu, 0))?;

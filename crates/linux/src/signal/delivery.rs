@@ -3,9 +3,10 @@
 use tessellate_types::{Addr, Exception};
 
 use super::frame;
-use crate::calls::{Ending, ProcessCall, SigAction, SigInfo, SigSet, Taken};
+use crate::calls::{Ending, Errand, ProcessCall, SigAction, SigInfo, SigSet, Taken};
 use crate::context::{Context, Stop, SysResult};
-use crate::process::end_process;
+use crate::process::{end_process, separate};
+use crate::time::tell_clocks;
 
 /// What Linux raises when it cannot write or read a signal frame.
 const BAD_FRAME: Exception = Exception {
@@ -26,9 +27,19 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
             return Ok(());
         }
         let allowed = SigSet::ALL - cx.thread.signals.mask;
-        let Taken { signal, left } =
+        let Taken { signal, left, errand } =
             cx.query(ProcessCall::Take(allowed)).map_err(|_| Stop::Exit)?;
         cx.thread.signals.maybe_pending = left;
+        cx.thread.is_stopped = errand == Some(Errand::Stop);
+        match errand {
+            Some(Errand::Separate) => return separate(cx),
+            Some(Errand::ReadClocks) => {
+                tell_clocks(cx);
+                // The poke may have been for a signal too.
+                cx.thread.signals.recheck();
+            }
+            Some(Errand::Stop) | None => {}
+        }
         if let Some((info, action)) = signal {
             deliver(cx, info, action, None)?;
         }
@@ -53,10 +64,6 @@ fn deliver(
 ) -> SysResult<()> {
     let signal = info.signal;
     if !action.is_handler() {
-        if SigSet::STOPPING.contains(signal) {
-            cx.machine.warn(&format!("stopping the program (signal {signal}) is not supported"));
-            return Ok(());
-        }
         return end_process(cx, Ending::Killed(signal));
     }
     cx.end_unfinished_call(action.has_flag(libc::SA_RESTART));

@@ -89,7 +89,7 @@ pub fn sigtimedwait(
     // A wanted signal is then not delivered when it interrupts the sleep, but found by the restart.
     cx.thread.signals.set_temporary_mask(cx.thread.signals.mask | wanted);
 
-    let Taken { signal, left } = cx.query(ProcessCall::Accept(wanted))?;
+    let Taken { signal, left, .. } = cx.query(ProcessCall::Accept(wanted))?;
     cx.thread.signals.maybe_pending = left;
     match signal {
         Some((info, _)) => {
@@ -99,7 +99,6 @@ pub fn sigtimedwait(
         None if cx.thread.signals.should_ask() => Err(Stop::Interrupted(Restart::Never)),
         None => {
             cx.sleep_until(deadline)?;
-            cx.on_time_out();
             Err(Errno::EAGAIN.into())
         }
     }

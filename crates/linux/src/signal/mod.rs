@@ -21,7 +21,7 @@ use crate::calls::{LAST_SIGNAL, ProcessCall, SigAction, SigSet};
 use crate::context::{Context, SysResult};
 
 crate::table::syscall_table! {
-    partial rt_sigaction => sigaction, "A signal whose action is to stop the process is named and has no effect.";
+    full rt_sigaction => sigaction;
     full rt_sigreturn => delivery::sigreturn;
     full rt_sigprocmask => mask::sigprocmask;
     full rt_sigpending => mask::sigpending;
@@ -29,11 +29,11 @@ crate::table::syscall_table! {
     full rt_sigtimedwait => mask::sigtimedwait;
     full pause => mask::pause;
     full sigaltstack => stack::sigaltstack;
-    partial kill => send::kill, "Other processes are those of the launching machine. Not for the program's own process group, nor for all processes.";
+    partial kill => send::kill, "Other processes are those of the launching machine. Not for the program's own process group, nor for all processes. A program that has been stopped by one of its own signals goes on when the launcher gets `SIGCONT`.";
     full tkill => send::tkill;
-    partial tgkill => send::tgkill, "Only for the program's own threads.";
-    partial rt_sigqueueinfo => send::sigqueueinfo, "Only for the program's own process.";
-    partial rt_tgsigqueueinfo => send::tgsigqueueinfo, "Only for the program's own threads.";
+    partial tgkill => send::tgkill, "Only for the threads of the program, and of children that have not called `execve`.";
+    partial rt_sigqueueinfo => send::sigqueueinfo, "Only for the program, and for children that have not called `execve`.";
+    partial rt_tgsigqueueinfo => send::tgsigqueueinfo, "As `tgkill`.";
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

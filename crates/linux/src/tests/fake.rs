@@ -7,7 +7,7 @@ use tessellate_types::{
     Addr, CpuModel, JobTime, Mapping, Prot, Region, Span, Tid, Usage, VectorState,
 };
 
-use crate::calls::{Call, Caller, ProcessCall, Reply, SigAction, SigInfo, Taken};
+use crate::calls::{Call, Caller, Layout, ProcessCall, Reply, SigAction, SigInfo, Taken};
 use crate::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 
 pub const MEMORY_END: u64 = 0x1_0000;
@@ -146,7 +146,7 @@ impl Machine for Fake {
             Call::Process(ProcessCall::Take(allowed)) => {
                 let signal = self.pending.take_if(|(info, _)| allowed.contains(info.signal));
                 let left = self.pending.iter().map(|(info, _)| info.signal).collect();
-                Taken { signal, left }.into()
+                Taken { signal, left, errand: None }.into()
             }
             Call::Process(ProcessCall::UseAction(_)) => SigAction::DEFAULT.into(),
             Call::Process(ProcessCall::Fork { .. }) => Tid(2).into(),
@@ -154,7 +154,7 @@ impl Machine for Fake {
                 self.has_ended = true;
                 ().into()
             }
-            Call::Process(ProcessCall::ThreadGone) => ().into(),
+            Call::Process(ProcessCall::ThreadGone) => false.into(),
             call => panic!("no test expects {call:?}"),
         })
     }
@@ -162,6 +162,10 @@ impl Machine for Fake {
     /// Asked at exit, for shared files to save.
     fn regions(&mut self, _: Span) -> Vec<Region> {
         Vec::new()
+    }
+
+    fn job(&mut self) -> &mut dyn Machine {
+        self
     }
 
     unused! {
@@ -178,7 +182,8 @@ impl Machine for Fake {
         usage() -> Usage;
         spawn(Thread, VectorState, u64) -> ();
         begin_fork() -> Result<(), Interrupted>;
-        end_fork() -> ();
+        end_fork(&[Region]) -> ();
+        snapshot(&[Span]) -> Layout;
         call_blocking(Caller, Call) -> Result<Reply, Interrupted>;
     }
 }

@@ -15,7 +15,7 @@ pub(crate) enum Clock {
 }
 
 impl Clock {
-    fn from_id(cx: &mut Context, id: i32) -> SysResult<Clock> {
+    pub(super) fn from_id(cx: &mut Context, id: i32) -> SysResult<Clock> {
         Ok(match id {
             libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => Clock::Realtime,
             libc::CLOCK_MONOTONIC
@@ -24,7 +24,8 @@ impl Clock {
             | libc::CLOCK_BOOTTIME => Clock::Monotonic,
             libc::CLOCK_PROCESS_CPUTIME_ID => Clock::ProcessCpu,
             libc::CLOCK_THREAD_CPUTIME_ID => Clock::ThreadCpu,
-            ..0 => return Clock::from_owner(cx, Tid(!(id >> 3)), id & 4 != 0),
+            // The two lowest bits say how the time is counted, and this value names a descriptor.
+            ..0 if id & 3 != 3 => return Clock::from_owner(cx, Tid(!(id >> 3)), id & 4 != 0),
             _ => return Err(Errno::EINVAL.into()),
         })
     }
@@ -43,7 +44,7 @@ impl Clock {
     }
 
     /// A clock that can be waited on.
-    pub(super) fn wall_from_id(cx: &mut Context, id: i32) -> SysResult<Clock> {
+    fn wall_from_id(cx: &mut Context, id: i32) -> SysResult<Clock> {
         match Clock::from_id(cx, id)? {
             Clock::ProcessCpu | Clock::ThreadCpu => cx.refuse("a CPU clock", Errno::EINVAL),
             wall => Ok(wall),
@@ -114,7 +115,6 @@ pub fn clock_nanosleep(
         }
         cx.deadline_after(time)
     };
-    cx.on_sleep();
     cx.sleep_until(Some(deadline))?;
     Ok(0)
 }

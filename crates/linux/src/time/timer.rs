@@ -8,7 +8,10 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::TimeFormat::{Timespec, Timeval};
 use super::{Clock, TimeFormat};
 use crate::Errno;
-use crate::calls::{LAST_SIGNAL, ProcessCall, TimerId, TimerNotice, TimerReading, TimerSetting};
+use crate::calls::{
+    CpuClocks, LAST_SIGNAL, ProcessCall, TimerClock, TimerId, TimerNotice, TimerReading,
+    TimerSetting,
+};
 use crate::context::{Context, SysResult};
 
 /// `itimerval` or `itimerspec`: the interval, then the time until the next expiry.
@@ -35,7 +38,22 @@ fn encode(format: TimeFormat, reading: TimerReading) -> TimerRecord {
 }
 
 fn swap(cx: &mut Context, timer: TimerId, new: Option<TimerSetting>) -> SysResult<TimerReading> {
-    Ok(cx.query(ProcessCall::SwapTimer { timer, new })?)
+    match cx.query(ProcessCall::SwapTimer { timer, new, clocks: None }) {
+        Err(Errno(libc::ENODATA)) => {
+            // An old reading would make it expire early.
+            let (process, thread) = (cx.machine.usage().cpu, cx.machine.thread_cpu_time());
+            let clocks = Some(CpuClocks { process, thread });
+            Ok(cx.query(ProcessCall::SwapTimer { timer, new, clocks })?)
+        }
+        reading => Ok(reading?),
+    }
+}
+
+/// The origin cannot read CPU clocks, so it asks when a timer on one may be due.
+pub fn tell_clocks(cx: &mut Context) {
+    let [process, thread] = [Clock::ProcessCpu, Clock::ThreadCpu].map(|it| it.read(cx.machine));
+    let told = cx.query::<()>(ProcessCall::TellClocks(CpuClocks { process, thread }));
+    told.expect("it cannot fail");
 }
 
 pub fn alarm(cx: &mut Context, seconds: u32) -> SysResult {
@@ -60,25 +78,29 @@ fn swap_itimer(
     new: Option<TimerSetting>,
     old: Option<Addr>,
 ) -> SysResult {
-    let previous = match which {
-        libc::ITIMER_REAL => encode(Timeval, swap(cx, TimerId::Alarm, new)?),
-        libc::ITIMER_VIRTUAL | libc::ITIMER_PROF => match new {
-            Some(new) if !new.first.is_zero() => return cx.refuse("a CPU timer", Errno::EINVAL),
-            _ => TimerRecord::default(),
-        },
+    let timer = match which {
+        libc::ITIMER_REAL => TimerId::Alarm,
+        libc::ITIMER_VIRTUAL => TimerId::Virtual,
+        libc::ITIMER_PROF => TimerId::Profile,
         _ => return Err(Errno::EINVAL.into()),
     };
+    let previous = encode(Timeval, swap(cx, timer, new)?);
     cx.machine.write_optional(old, &previous)?;
     Ok(0)
 }
 
 pub fn create(cx: &mut Context, clock: i32, event: Option<Addr>, id_at: Addr) -> SysResult {
-    let realtime = Clock::wall_from_id(cx, clock)? == Clock::Realtime;
+    let clock = match Clock::from_id(cx, clock)? {
+        Clock::Realtime => TimerClock::Realtime,
+        Clock::Monotonic => TimerClock::Monotonic,
+        Clock::ProcessCpu => TimerClock::ProcessCpu,
+        Clock::ThreadCpu => TimerClock::ThreadCpu(cx.thread.tid),
+    };
     let notice = match cx.machine.read_optional(event)? {
         Some(event) => notice(event)?,
         None => TimerNotice::Signal { signal: libc::SIGALRM, value: None, thread: None },
     };
-    let id: i32 = cx.query(ProcessCall::NewTimer { realtime, notice })?;
+    let id: i32 = cx.query(ProcessCall::NewTimer { clock, notice })?;
     cx.machine.write_value(id_at, &id)?;
     Ok(0)
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tessellate_linux::calls::{
-    Call, Caller, Description, FileCall, FileReply, Position, ProcessCall, Reply, Status,
+    Call, Caller, Description, FileCall, FileReply, Layout, Position, ProcessCall, Reply, Status,
 };
 use tessellate_linux::loader::{HEAD_LEN, check, load};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
@@ -196,7 +196,9 @@ impl Machine for Strict<'_> {
         fn spawn(&mut Self, Thread, VectorState, u64) -> ();
         fn take_poke(&mut Self) -> bool;
         fn begin_fork(&mut Self) -> Result<(), Interrupted>;
-        fn end_fork(&mut Self) -> ();
+        fn end_fork(&mut Self, &[Region]) -> ();
+        fn snapshot(&mut Self, &[Span]) -> Layout;
+        fn job(&mut Self) -> &mut dyn Machine;
         fn call_blocking(&mut Self, Caller, Call) -> Result<Reply, Interrupted>;
     }
 }

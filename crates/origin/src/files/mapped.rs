@@ -259,8 +259,10 @@ impl Request<'_> {
     }
 
     pub fn begin_sweep(&self) -> Outcome {
-        let threads: HashSet<Tid> =
-            self.job.table.lock().processes[&self.job.pid].threads.keys().copied().collect();
+        let table = self.job.table.lock();
+        let threads = table.processes.values().flat_map(|process| process.threads.keys());
+        let threads: HashSet<Tid> = threads.copied().collect();
+        drop(table);
         let Known { files, latest, doubted, .. } = &mut *self.files.mapped.known.write();
         latest.retain(|thread, _| threads.contains(thread));
         *doubted = files.keys().copied().collect();

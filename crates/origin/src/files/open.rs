@@ -141,7 +141,7 @@ impl Request<'_> {
     }
 
     pub fn close_range(&self, first: u32, last: u32, only_on_exec: bool, unshare: bool) -> Outcome {
-        if unshare && self.caller.process == self.job.pid && self.job.threads().len() > 1 {
+        if unshare && self.job.threads(self.caller.process).len() > 1 {
             return Err(Stop::Refused("a descriptor table for one thread".into(), Errno::EINVAL));
         }
         let [first, last] = [first, last].map(|number| Fd(number.try_into().unwrap_or(i32::MAX)));

@@ -5,129 +5,203 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, Children, CpuTimes, Detachment, Ending, NOT_BESIDE_PARENT, Reaped, SigInfo,
+    Caller, ChildEvent, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo,
 };
 use tessellate_types::{JobTime, Tid};
 
 use super::signals::{Actions, Pending};
-use super::table::{Notice, Process, Table};
+use super::table::{Fate, Notice, Process, Role, Table};
 
-/// How long a child may keep its parent stopped. One that waits for its parent would do so for
-/// ever, and cannot be told from one that is merely slow.
-const STAND_IN_LIMIT: Duration = Duration::from_secs(20);
-
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
     pub parent: Option<Tid>,
-    /// Whether it has called `execve`, so that the kernel knows it by the same id.
-    pub is_real: bool,
-    pub leads_group: bool,
-    end: Option<(Ending, CpuTimes)>,
+    /// Once it has called `execve`. This is its own id, unless the job has been restored since its fork.
+    pub real_pid: Option<i32>,
+    pub group: Tid,
+    pub session: Tid,
+    /// What its parent has yet to wait for.
+    event: Option<ChildEvent>,
+    cpu: CpuTimes,
 }
 
 impl Child {
-    pub fn is_real_and_running(&self) -> bool {
-        self.is_real && self.end.is_none()
+    pub fn has_ended(&self) -> bool {
+        matches!(self.event, Some(ChildEvent::Ended(_)))
+    }
+
+    pub fn running_pid(&self) -> Option<i32> {
+        self.real_pid.filter(|_| !self.has_ended())
     }
 }
 
 impl Table {
     /// Fails if the id is taken.
-    pub fn fork(&mut self, parent: Caller, id: Tid, clear_handlers: bool, now: JobTime) -> bool {
-        if id == self.job || self.children.contains_key(&id) {
+    pub fn fork(
+        &mut self,
+        parent: Caller,
+        id: Tid,
+        clear_handlers: bool,
+        deadline: Option<JobTime>,
+    ) -> bool {
+        if self.processes.contains_key(&id) || self.children.contains_key(&id) {
             return false;
         }
+        let [group, session] = self.group_and_session(parent.process);
         let name = self.process(parent.process).swap_name(parent.thread, None);
-        let Process { actions, limits, .. } = self.process(parent.process);
+        let Process { actions, limits, is_dumpable, .. } = self.process(parent.process);
         let actions =
             if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
-        let mut process = Process::new(parent.thread, actions, limits.clone(), now);
+        let mut process =
+            Process::new(parent.thread, actions, limits.clone(), Role::Played { deadline });
+        process.is_dumpable = *is_dumpable;
         process.names.insert(parent.thread, name);
         self.processes.insert(id, process);
-        self.children.insert(id, Child { parent: Some(parent.process), ..Child::default() });
+        let (parent, cpu) = (Some(parent.process), CpuTimes::default());
+        self.children
+            .insert(id, Child { parent, real_pid: None, group, session, event: None, cpu });
         true
     }
 
-    pub fn detach(&mut self, played: Tid, how: Detachment) {
-        self.process(played).detachment = Some(how);
-        self.children.get_mut(&played).expect("a played process is a child").leads_group = true;
+    pub fn group_and_session(&self, id: Tid) -> [Tid; 2] {
+        self.children.get(&id).map_or([self.group, self.session], |it| [it.group, it.session])
     }
 
-    pub fn make_real(&mut self, played: Tid) {
-        self.stop_playing(played);
-        self.children.get_mut(&played).expect("a played process is a child").is_real = true;
+    pub fn detach(&mut self, caller: Tid, id: Tid, how: Detachment) -> Result<(), Errno> {
+        let is_meant = |child: &&Child| id == caller || child.parent == Some(caller);
+        let &Child { real_pid, group, session, .. } =
+            self.children.get(&id).filter(is_meant).ok_or(Errno::ESRCH)?;
+        let exists = |wanted: Tid| {
+            let mut all = self.children.keys().chain([&self.job]);
+            all.any(|&other| self.group_and_session(other) == [wanted, session])
+        };
+        let new = match how {
+            _ if real_pid.is_some() => return Err(Errno::EACCES),
+            Detachment::Session if group != id => (id, id),
+            Detachment::Group(wanted) if session != id && (wanted == id || exists(wanted)) => {
+                (wanted, session)
+            }
+            _ => return Err(Errno::EPERM),
+        };
+        let child = self.children.get_mut(&id).expect("it was found");
+        (child.group, child.session) = new;
+        Ok(())
+    }
+
+    /// A separate child's threads and memory outlast this by a moment.
+    pub fn make_real(&mut self, caller: Caller, pid: i32) {
+        let id = caller.process;
+        self.children.get_mut(&id).expect("the caller is a child").real_pid = Some(pid);
+        if pid != id.0 {
+            self.warn(
+                "execve: a child from before a recovery or a resume keeps its pid only for the \
+                 program, and its new program sees another",
+            );
+        }
+        if self.process(id).is_played() {
+            return drop(self.remove_process(id));
+        }
+        // Even if it was being killed, it is the real process's end that its parent must hear of.
+        if let Some(Fate::Ends(_)) = self.process(id).fate.replace(Fate::Replaced) {
+            self.outbox.push(Notice::Kill(pid));
+        }
+        self.poke_all(id);
+        self.begin_exit(caller, 0);
+    }
+
+    /// A separate child's threads and memory have gone.
+    pub fn bury(&mut self, id: Tid, cpu_time: Duration) {
+        let Process { fate, children_cpu, .. } = self.remove_process(id);
+        if let Some(Fate::Ends(ending)) = fate {
+            self.end_child(
+                id,
+                ending,
+                CpuTimes { user: children_cpu.user + cpu_time, ..children_cpu },
+            );
+        }
     }
 
     /// Its own children become orphans.
-    pub fn stop_playing(&mut self, played: Tid) {
-        self.processes.remove(&played);
-        let mut ended = Vec::new();
-        for (&id, child) in self.children.iter_mut().filter(|(_, it)| it.parent == Some(played)) {
+    pub fn remove_process(&mut self, id: Tid) -> Process {
+        let process = self.processes.remove(&id).expect("a process goes once");
+        let own = self.children.iter().filter(|(_, child)| child.parent == Some(id));
+        for orphan in Vec::from_iter(own.map(|(&orphan, _)| orphan)) {
+            let child = self.children.get_mut(&orphan).expect("it was listed");
             child.parent = None;
-            ended.extend(child.end.map(|_| id));
+            if child.has_ended() {
+                self.forget_child(orphan);
+            } else if let Some(signal @ 1..) = self.processes.get(&orphan).map(|it| it.death_signal)
+                && !matches!(process.fate, Some(Fate::Replaced))
+            {
+                let info = SigInfo::from_process(signal, libc::SI_USER, id, self.uid);
+                let _ = self.post(orphan, None, Pending::new(info, None));
+            }
         }
-        ended.into_iter().for_each(|id| self.forget_child(id));
+        process
     }
 
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
-        let child = self.children.get_mut(&id).expect("a child ends once");
-        child.end = Some((ending, cpu));
-        let Some(parent) = child.parent else { return self.forget_child(id) };
-        let action = self.process(parent).actions.get(libc::SIGCHLD);
-        if action.is_sig_ign() || action.has_flag(libc::SA_NOCLDWAIT) {
+        self.children.get_mut(&id).expect("a child ends once").cpu = cpu;
+        self.report(id, ChildEvent::Ended(ending));
+    }
+
+    /// Tells a child's parent, if it has one and wants to hear.
+    pub fn report(&mut self, id: Tid, event: ChildEvent) {
+        let Some(child) = self.children.get_mut(&id) else { return };
+        child.event = Some(event);
+        let (parent, has_ended) = (child.parent, child.has_ended());
+        let action = parent.map(|parent| self.process(parent).actions.get(libc::SIGCHLD));
+        let action = action.filter(|action| !action.is_sig_ign());
+        if has_ended && action.is_none_or(|action| action.has_flag(libc::SA_NOCLDWAIT)) {
             self.forget_child(id);
         }
-        if !action.is_sig_ign() {
-            let signal = Pending::new(SigInfo::from_child(id, self.uid, ending), None);
+        if let Some((parent, action)) = parent.zip(action)
+            && (has_ended || !action.has_flag(libc::SA_NOCLDSTOP))
+        {
+            let signal = Pending::new(SigInfo::from_child(id, self.uid, event), None);
             self.post(parent, None, signal).expect("a standard signal always finds room");
         }
     }
 
     fn forget_child(&mut self, id: Tid) {
-        if self.children.remove(&id).is_some_and(|child| child.is_real) {
-            self.outbox.push(Notice::Reap(id.0));
-        }
+        let real_pid = self.children.remove(&id).and_then(|child| child.real_pid);
+        self.outbox.extend(real_pid.map(Notice::Reap));
     }
 
-    /// `None` if some of `which` exist, but none has ended.
+    /// `None` if some of `which` exist, but none has anything to tell. The options are `waitid`'s.
     pub fn try_wait(
         &mut self,
         caller: Caller,
         which: Children,
-        reap: bool,
+        options: i32,
     ) -> Result<Option<Reaped>, Errno> {
+        let [own_group, _] = self.group_and_session(caller.process);
         let is_meant = |&(&id, child): &(&Tid, &Child)| match which {
             _ if child.parent != Some(caller.process) => false,
+            _ if child.has_ended() && options & libc::WEXITED == 0 => false,
             Children::Any => true,
             Children::One(wanted) => id == wanted,
-            Children::Group(Tid(0)) => !child.leads_group,
-            Children::Group(leader) => child.leads_group && id == leader,
+            Children::Group(Tid(0)) => child.group == own_group,
+            Children::Group(group) => child.group == group,
         };
         let mut meant = self.children.iter().filter(is_meant).peekable();
         meant.peek().ok_or(Errno::ECHILD)?;
-        let Some((child, (ending, cpu))) = meant.find_map(|(&id, child)| Some((id, child.end?)))
-        else {
-            return Ok(None);
-        };
-        if reap {
-            self.forget_child(child);
-            self.children_cpu.user += cpu.user;
-            self.children_cpu.system += cpu.system;
+        let found = meant.find_map(|(&child, &Child { event, cpu, .. })| {
+            let event = event.filter(|event| options & event.wait_option() != 0)?;
+            Some(Reaped { child, uid: self.uid, event, cpu })
+        });
+        match found.filter(|_| options & libc::WNOWAIT == 0) {
+            Some(Reaped { child, event: ChildEvent::Ended(_), cpu, .. }) => {
+                self.forget_child(child);
+                let total = &mut self.process(caller.process).children_cpu;
+                total.user += cpu.user;
+                total.system += cpu.system;
+            }
+            Some(Reaped { child, .. }) => {
+                self.children.get_mut(&child).expect("it was found").event = None;
+            }
+            None => {}
         }
-        Ok(Some(Reaped { child, uid: self.uid, ending, cpu }))
-    }
-
-    /// Halts the job if a child has been played for too long. Returns when to look again.
-    pub fn watch_stand_ins(&mut self, now: JobTime) -> Option<JobTime> {
-        let played = self.processes.iter().filter(|&(&id, _)| id != self.job);
-        let deadline = played.map(|(_, process)| process.born + STAND_IN_LIMIT).min()?;
-        if deadline <= now {
-            let why =
-                format!("fork: a child has run for {STAND_IN_LIMIT:?}, and {NOT_BESIDE_PARENT}");
-            self.is_finished = true;
-            self.outbox.push(Notice::Halt(why));
-        }
-        Some(deadline)
+        Ok(found)
     }
 }

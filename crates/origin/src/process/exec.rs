@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use tessellate_linux::calls::{Caller, Command, CpuTimes, Detachment, Ending, SigSet};
+use tessellate_linux::calls::{Caller, ChildEvent, Command, CpuTimes, Ending, SigSet};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
-use tessellate_sys::child::{self, Recipe, Reserved, Settings};
+use tessellate_sys::child::{self, Event, Recipe, Reserved, Settings};
 use tessellate_types::Tid;
 
+use super::separate::longest_play;
 use crate::Job;
 use crate::cancel::Cancel;
 use crate::files::{Description, Embargo};
@@ -20,6 +21,7 @@ use crate::files::{Description, Embargo};
 /// Tells the thread that keeps a child's reserved process to start a program in it.
 pub struct Start {
     job: Arc<Job>,
+    caller: Caller,
     recipe: Recipe<Arc<Description>>,
     /// A child may use any file, so this lasts as long as it does.
     embargo: Embargo,
@@ -28,11 +30,18 @@ pub struct Start {
 
 /// Makes a child for `parent` to play. Its id is that of a real process, in which its program will
 /// run, so it is the same before and after `execve`, to the guest and to the kernel.
-pub fn fork(job: &Job, parent: Caller, clear_handlers: bool) -> Result<Tid, Errno> {
+pub fn fork(
+    job: &Job,
+    parent: Caller,
+    clear_handlers: bool,
+    stops_job: bool,
+) -> Result<Tid, Errno> {
     loop {
         let (id, starter) = reserve()?;
+        let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
+        let deadline = stops_job.then_some(deadline);
         // An id outlives its process if the child ran no program, or the job has been restored.
-        if job.update(|table| table.fork(parent, id, clear_handlers, job.events.now())) {
+        if job.update(|table| table.fork(parent, id, clear_handlers, deadline)) {
             job.reserved.lock().insert(id, starter);
             job.files.fork(parent.process, id);
             return Ok(id);
@@ -55,41 +64,56 @@ fn reserve() -> io::Result<(Tid, mpsc::Sender<Start>)> {
 }
 
 fn keep(mut process: Reserved, starts: mpsc::Receiver<Start>) {
-    let id = Tid(process.pid());
-    for Start { job, recipe, embargo, outcome } in starts {
+    let pid = process.pid();
+    while let Ok(Start { job, caller, recipe, embargo, outcome }) = starts.recv() {
         let started = process.exec(&recipe);
         drop(recipe);
         if started.is_err() {
             let _ = outcome.send(started);
             continue;
         }
-        job.reserved.lock().remove(&id);
-        job.files.exit(id);
-        job.update(|table| table.make_real(id));
+        drop(starts);
+        let is_played = job.table.lock().process(caller.process).is_played();
+        if is_played {
+            job.release(caller.process);
+        }
+        job.update(|table| table.make_real(caller, pid));
         let _ = outcome.send(started);
-        watch(&job, id);
+        watch(&job, caller.process, pid);
         return drop(embargo);
     }
 }
 
 pub fn spawn(
     job: &Arc<Job>,
-    played: Tid,
+    caller: Caller,
     command: Command,
     blocked: SigSet,
     embargo: Embargo,
 ) -> Result<(), Errno> {
-    let recipe = recipe(job, played, command, blocked)?;
+    let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
     let (outcome, started) = mpsc::channel();
-    let start = Start { job: job.clone(), recipe, embargo, outcome };
-    job.reserved.lock()[&played].send(start).expect("a played child has a process");
-    Ok(started.recv().expect("the child's thread reports")?)
+    let start = Start { job: job.clone(), caller, recipe, embargo, outcome };
+    let reserved = job.reserved.lock().get(&caller.process).cloned();
+    // A separate child's process does not outlive the epoch, as the child does.
+    let starter = reserved.map_or_else(|| reserve().map(|(_, starter)| starter), Ok)?;
+    // It fails if another of the child's threads has got there first.
+    starter.send(start).or(Err(Errno::EAGAIN))?;
+    Ok(started.recv().or(Err(Errno::EAGAIN))??)
 }
 
-fn watch(job: &Job, id: Tid) {
-    let exit = child::await_exit(id.0).expect("nothing else in the launcher reaps children");
+fn watch(job: &Job, id: Tid, pid: i32) {
+    let exit = loop {
+        match child::await_event(pid).expect("nothing else in the launcher reaps children") {
+            Event::Exit(exit) => break exit,
+            Event::Stop(signal) => {
+                job.update(|table| table.report(id, ChildEvent::Stopped(signal)))
+            }
+            Event::Continuation => job.update(|table| table.report(id, ChildEvent::Continued)),
+        }
+    };
     let ending = match exit.was_killed {
         true => Ending::Killed(exit.status),
         false => Ending::Exited(exit.status as u8),
@@ -116,6 +140,7 @@ fn recipe(
     let inheritance = job.files.inheritance(played)?;
     let table = job.table.lock();
     let process = &table.processes[&played];
+    let [group, session] = table.group_and_session(played);
     let settings = Settings {
         path,
         args: command.args.into_iter().map(c_string).collect(),
@@ -124,8 +149,8 @@ fn recipe(
         blocked_signals: blocked.0,
         ignored_signals: process.actions.ignored().0,
         limits: process.limits.clone(),
-        leads_group: process.detachment.is_some(),
-        leads_session: process.detachment == Some(Detachment::Session),
+        leads_group: group == played,
+        leads_session: session == played,
     };
     Ok(Recipe { settings, descriptors: inheritance.descriptors, cwd: inheritance.cwd })
 }

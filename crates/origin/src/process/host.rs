@@ -6,7 +6,7 @@ use std::{fs, io};
 use rustix::process;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Caller, CpuTimes, Description, Detachment, SigSet};
+use tessellate_linux::calls::{Caller, Description, SigSet};
 use tessellate_types::{Tid, Usage};
 
 use super::table::Table;
@@ -40,21 +40,27 @@ pub fn process_group() -> Tid {
     relatives()[1]
 }
 
+impl Table {
+    /// An orphan is told of the launcher's parent, as the job's own process is.
+    pub fn parent_of(&self, id: Tid) -> Tid {
+        self.children.get(&id).and_then(|child| child.parent).unwrap_or_else(|| relatives()[0])
+    }
+}
+
 pub fn describe(table: &Table, caller: Caller, usage: Usage) -> Box<Description> {
     let own = &table.processes[&caller.process];
-    let is_job = caller.process == table.job;
-    let ([parent, ..], &Table { group, session, .. }) = (relatives(), table);
+    let [group, session] = table.group_and_session(caller.process);
     let names = rustix::system::uname();
     Box::new(Description {
         uids: [process::getuid().as_raw(), process::geteuid().as_raw()],
         gids: [process::getgid().as_raw(), process::getegid().as_raw()],
         groups: process::getgroups().iter().flatten().map(|group| group.as_raw()).collect(),
-        parent: table.children.get(&caller.process).and_then(|it| it.parent).unwrap_or(parent),
-        group: if own.detachment.is_some() { caller.process } else { group },
-        session: if own.detachment == Some(Detachment::Session) { caller.process } else { session },
+        parent: table.parent_of(caller.process),
+        group,
+        session,
         threads: own.threads.len() as u32,
         resident_bytes: usage.resident_bytes,
-        children_cpu: if is_job { table.children_cpu } else { CpuTimes::default() },
+        children_cpu: own.children_cpu,
         has_running_child: table.has_running_child(),
         system_names: [
             names.sysname(),

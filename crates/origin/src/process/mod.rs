@@ -9,7 +9,9 @@ mod exec;
 mod host;
 mod names;
 mod send;
+mod separate;
 mod signals;
+mod stopping;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -48,8 +50,8 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | Fork { .. }
             | Spawn { .. }
             | Exec(_)
-            | Wait { block: true, .. }
-    )
+            | ProcessGone(_)
+    ) || matches!(call, Wait { options, .. } if options & libc::WNOHANG == 0)
 }
 
 pub(crate) fn serve(
@@ -75,26 +77,32 @@ pub(crate) fn serve(
             let has_looked = |table: &mut Table| !table.awaits_receiver(own, target, signal);
             job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
         }
-        ProcessCall::Fork { clear_handlers } => reply(exec::fork(job, caller, clear_handlers)),
+        ProcessCall::Fork { clear_handlers, stops_job } => {
+            reply(exec::fork(job, caller, clear_handlers, stops_job))
+        }
         ProcessCall::Spawn { command, blocked } => {
             if let Some(tracker) = job.files.tracker() {
                 tracker.await_save(cancel)?;
             }
             let embargo = job.files.loans.embargo(Scope::Everything)?;
-            reply(exec::spawn(job, own, command, blocked, embargo))
+            reply(exec::spawn(job, caller, command, blocked, embargo))
         }
         ProcessCall::Exec(path) => reply(exec::replace(job, caller, &path, cancel)?),
         ProcessCall::ExitProcess(ending) => {
-            // The job's descriptors stay, for its other threads, which run on until they hear.
-            if own != job.pid {
-                job.reserved.lock().remove(&own);
-                job.files.exit(own);
+            // Otherwise the descriptors stay, for its other threads, which run on until they hear.
+            if job.table.lock().process(own).is_played() {
+                job.release(own);
             }
-            job.update(|table| table.exit_process(own, ending));
+            job.update(|table| table.exit_process(caller, ending));
             DONE
         }
-        ProcessCall::Wait { children, block: true, reap } => {
-            let attempt = |table: &mut Table| table.try_wait(caller, children, reap).transpose();
+        ProcessCall::ProcessGone(cpu_time) => {
+            job.release(own);
+            job.update(|table| table.bury(own, cpu_time));
+            DONE
+        }
+        ProcessCall::Wait { children, options } if options & libc::WNOHANG == 0 => {
+            let attempt = |table: &mut Table| table.try_wait(caller, children, options).transpose();
             reply(job.wait_until(cancel, attempt)?.map(Some))
         }
         call => job.update(|table| serve_from_table(job, table, caller, call)),
@@ -114,21 +122,19 @@ fn serve_from_table(
         table.run_timers(job.events.now());
     }
     match call {
-        NewThread => reply(table.new_thread(caller.thread, job.cluster.most_threads)),
+        NewThread => reply(table.new_thread(caller, job.cluster.most_threads)),
         ExitThread(code) => {
-            table.begin_exit(caller.thread, code);
+            table.begin_exit(caller, code);
             DONE
         }
-        ThreadGone => {
-            table.departing -= 1;
-            DONE
-        }
+        ThreadGone => table.end_exit(own).into(),
         EndTurn => {
             table.end_turn(caller.thread);
             DONE
         }
         Describe => host::describe(table, caller, job.usage()).into(),
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
+        SwapSetting(setting, new) => table.process(own).swap_setting(setting, new).into(),
         SwapAction { signal, new, blocked } => {
             table.process(own).swap_action(signal, new, blocked).into()
         }
@@ -137,16 +143,26 @@ fn serve_from_table(
         Take(allowed) => reply(table.take(caller, allowed)),
         Accept(wanted) => table.accept(caller, wanted).into(),
         Pending => table.process(own).pending_for(caller.thread).into(),
-        NewTimer { realtime, notice } => reply(table.new_timer(own, realtime, notice)),
-        SwapTimer { timer, new } => {
-            reply(table.swap_timer(own, timer, new, job.events.now(), &job.cluster))
+        NewTimer { clock, notice } => reply(table.new_timer(own, clock, notice)),
+        SwapTimer { timer, new, clocks } => {
+            reply(table.swap_timer(caller, timer, new, clocks, job.events.now(), &job.cluster))
         }
-        DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
-        Detach(how) => {
-            table.detach(own, how);
+        TellClocks(clocks) => {
+            table.note_clocks(caller, clocks, job.events.now());
             DONE
         }
-        Wait { children, reap, .. } => reply(table.try_wait(caller, children, reap)),
+        DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
+        Detach(child, how) => reply(table.detach(own, child, how)),
+        Separate(layout) => table.separate(caller, layout).into(),
+        LoadLayout(child) => table.layout(child).clone().into(),
+        SaveLayout(child, layout) => {
+            *table.layout(child) = layout;
+            DONE
+        }
+        IsShared(span) => table.is_shared(span).into(),
+        Abandon(span) => table.abandon(span).into(),
+        TakeAbandoned => table.take_abandoned().into(),
+        Wait { children, options } => reply(table.try_wait(caller, children, options)),
         call => unreachable!("`serve` answers {call:?}"),
     }
 }
@@ -197,29 +213,34 @@ impl Job {
                 Notice::Poke(thread) => self.events.poke(thread),
                 Notice::ThreadExited(thread) => self.events.thread_exited(thread),
                 Notice::Warning(text) => self.events.warn(&text),
-                Notice::Halt(why) => self.events.halt(&why),
                 Notice::Finished(status) => {
                     let events = self.events.clone();
                     self.files.loans.wind_up(move || events.finished(status));
                 }
                 Notice::Reap(pid) => tessellate_sys::child::reap(pid),
+                Notice::Kill(pid) => drop(tessellate_sys::child::kill(pid, libc::SIGKILL)),
             }
         }
+    }
+
+    /// Lets go of what a child held outside the table.
+    fn release(&self, child: Tid) {
+        self.reserved.lock().remove(&child);
+        self.files.exit(child);
     }
 
     /// Kills the real children, and returns when they have gone.
     pub(crate) fn end_children(&self) {
         self.reserved.lock().clear();
         let mut table = self.table.lock();
-        for (&Tid(pid), child) in table.children.iter().filter(|(_, it)| it.is_real_and_running()) {
-            let targets = [pid].into_iter().chain(child.leads_group.then_some(-pid));
+        for (&id, child) in &table.children {
+            let Some(pid) = child.running_pid() else { continue };
+            let targets = [pid].into_iter().chain((child.group == id).then_some(-pid));
             targets.for_each(|target| drop(tessellate_sys::child::kill(target, libc::SIGKILL)));
         }
         self.table_changed.wait_while(&mut table, |table| table.has_running_child());
-        for (id, child) in table.children.iter_mut().filter(|(_, child)| child.is_real) {
-            child.is_real = false;
-            tessellate_sys::child::reap(id.0);
-        }
+        let ended = table.children.values_mut().filter_map(|child| child.real_pid.take());
+        ended.for_each(tessellate_sys::child::reap);
     }
 
     /// Acts on the passing of time, until the job ends.
@@ -236,7 +257,8 @@ impl Job {
     /// Returns the time until the next tick is due.
     fn tick(&self, table: &mut Table) -> Option<Duration> {
         let now = self.events.now();
-        let deadlines = [table.run_timers(now), table.watch_stand_ins(now)];
+        let deadlines =
+            [table.run_timers(now), table.ask_for_clocks(now), table.watch_stand_ins(now)];
         self.flush(table);
         deadlines.into_iter().flatten().min().map(|deadline| deadline.since(now))
     }
@@ -247,10 +269,10 @@ impl Job {
         let _ = self.update(|table| table.post(self.pid, None, Pending::new(info, None)));
     }
 
-    /// The job's threads, by the ids that the guest knows.
-    pub fn threads(&self) -> Vec<Tid> {
+    /// A process's threads, by the ids that the guest knows.
+    pub fn threads(&self, id: Tid) -> Vec<Tid> {
         let table = self.table.lock();
-        let process = &table.processes[&self.pid];
-        process.threads.keys().map(|&id| if id == process.main { self.pid } else { id }).collect()
+        let Some(process) = table.processes.get(&id) else { return Vec::new() };
+        process.threads.keys().map(|&it| if it == process.main { id } else { it }).collect()
     }
 }

@@ -5,12 +5,14 @@ use tessellate_linux::calls::{Caller, Message, SigInfo, Target};
 use tessellate_sys::child::kill;
 use tessellate_types::Tid;
 
+use super::children::Child;
 use super::signals::Pending;
-use super::table::{Notice, Table};
+use super::table::{Fate, Notice, Table};
 
 pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Result<(), Errno> {
     let (process, thread) = match to {
-        Target::Process(id) if table.processes.contains_key(&id) => (id, None),
+        Target::Process(Tid(id @ ..=0)) => return send_to_group(table, from, id, message),
+        Target::Process(id) if table.is_guest(id) => (id, None),
         Target::Process(id) => return send_outside(table, id, message),
         Target::Thread { process, thread } => {
             let meant = table.processes.iter().filter(|(id, _)| process.is_none_or(|p| p == **id));
@@ -18,6 +20,21 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
             found.next().map(|(id, thread)| (id, Some(thread))).ok_or(Errno::ESRCH)?
         }
     };
+    post(table, from, process, thread, message)?;
+    // A signal for another process may bring one back, as `SIGCONT` does `SIGCHLD`.
+    if process == from.process {
+        table.outbox.retain(|notice| !matches!(notice, Notice::Poke(id) if *id == from.thread));
+    }
+    Ok(())
+}
+
+fn post(
+    table: &mut Table,
+    from: Caller,
+    process: Tid,
+    thread: Option<Tid>,
+    message: Message,
+) -> Result<(), Errno> {
     let info = match message {
         _ if message.signal() == 0 => return Ok(()),
         Message::Queued(info) => info,
@@ -25,27 +42,62 @@ pub fn send(table: &mut Table, from: Caller, to: Target, message: Message) -> Re
             SigInfo::from_process(signal, code, from.process, table.uid)
         }
     };
-    table.post(process, thread, Pending::new(info, None))?;
-    table.outbox.retain(|notice| !matches!(notice, Notice::Poke(id) if *id == from.thread));
-    Ok(())
+    table.post(process, thread, Pending::new(info, None))
+}
+
+/// `id` is as for `kill`.
+fn send_to_group(table: &mut Table, from: Caller, id: i32, message: Message) -> Result<(), Errno> {
+    let [own, _] = table.group_and_session(from.process);
+    let group = if id == 0 { own } else { Tid(id.saturating_neg()) };
+    // These would reach the launcher, and local nodes, as well as the program.
+    if [Tid(1), table.group, super::host::process_group()].contains(&group) {
+        return refuse(table, "for the program's own process group, or for all processes,");
+    }
+    let members = table.children.iter().filter(|(_, child)| child.group == group);
+    let members = Vec::from_iter(members.map(|(&member, _)| member));
+    if members.is_empty() {
+        return send_real(table, -group.0, message);
+    }
+    members.into_iter().try_for_each(|member| match table.children.get(&member) {
+        _ if table.is_guest(member) => post(table, from, member, None, message),
+        // The kernel knows only of groups that a real process leads.
+        Some(&Child { real_pid: Some(pid), .. }) => {
+            send_real(table, if member == group { -pid } else { pid }, message)
+        }
+        _ => Ok(()),
+    })
 }
 
 /// The table is locked meanwhile, so a child's pid cannot be freed and reused.
 fn send_outside(table: &mut Table, id: Tid, message: Message) -> Result<(), Errno> {
-    let group = table.group;
-    let mut refuse = |what: &str| {
-        table.warn(&format!("kill: a signal {what} is not supported"));
-        Err(Errno::EPERM)
-    };
-    let Message::Plain { signal, .. } = message else {
-        return refuse("with a value, for another process,");
-    };
-    // These would reach the launcher, and local nodes, as well as the program.
-    if [0, -1, -group.0, -super::host::process_group().0].contains(&id.0) {
-        return refuse("for the program's own process group, or for all processes,");
+    match table.children.get(&id).map_or(Some(id.0), |child| child.real_pid) {
+        Some(pid) => send_real(table, pid, message),
+        None => Ok(()), // It has ended, and its pid may be another's.
     }
-    match table.children.get(&Tid(id.0.saturating_abs())) {
-        Some(child) if !child.is_real => Ok(()), // It has ended, and its pid may be another's.
-        _ => Ok(kill(id.0, signal)?),
+}
+
+fn send_real(table: &mut Table, pid: i32, message: Message) -> Result<(), Errno> {
+    match message {
+        Message::Plain { signal, .. } => Ok(kill(pid, signal)?),
+        Message::Queued(info) => {
+            kill(pid, 0)?;
+            if info.signal == 0 {
+                Ok(())
+            } else {
+                refuse(table, "with a value, for another process,")
+            }
+        }
+    }
+}
+
+fn refuse(table: &mut Table, what: &str) -> Result<(), Errno> {
+    table.warn(&format!("kill: a signal {what} is not supported"));
+    Err(Errno::EPERM)
+}
+
+impl Table {
+    /// Whether its signals are kept here, and not by the kernel.
+    fn is_guest(&self, id: Tid) -> bool {
+        self.processes.get(&id).is_some_and(|it| !matches!(it.fate, Some(Fate::Replaced)))
     }
 }

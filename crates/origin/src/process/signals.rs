@@ -13,7 +13,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::Tid;
 
-use super::table::{Notice, Process, Table};
+use super::table::{Fate, Notice, Process, Table};
 
 /// For each queue. Beyond it a sender gets `EAGAIN`.
 const MAX_QUEUED: usize = 1 << 16;
@@ -116,9 +116,22 @@ impl Process {
     /// What `thread` could take if it blocked nothing.
     pub fn offered_to(&self, thread: Tid) -> SigSet {
         let Some(own) = self.threads.get(&thread) else { return SigSet::EMPTY };
-        // A doomed thread must keep asking until it is told.
-        let doom = if self.is_doomed(thread) { SigSet::UNCATCHABLE } else { SigSet::EMPTY };
-        own.signals(true) | self.pending.signals(thread == self.main) | doom
+        let is_stopped = self.stopped_by.is_some();
+        let has_errand = self.errands.contains_key(&thread) && !is_stopped;
+        // No mask blocks all of these, so the thread keeps asking until it is told.
+        if self.is_doomed(thread) || self.is_out_of_step(thread) || has_errand {
+            return SigSet::ALL;
+        }
+        let signals = own.signals(true) | self.pending.signals(thread == self.main);
+        if is_stopped { SigSet::EMPTY } else { signals }
+    }
+
+    pub fn has_fatal_signal(&self) -> bool {
+        self.pending.0.iter().any(|it| self.actions.get(it.info.signal).is_fatal(it.info.signal))
+    }
+
+    fn withdraw(&mut self, signals: SigSet) {
+        self.queues().for_each(|queue| queue.0.retain(|it| !signals.contains(it.info.signal)));
     }
 
     pub fn pending_for(&mut self, thread: Tid) -> SigSet {
@@ -157,7 +170,7 @@ impl Process {
             // Linux drops an ignored signal as it is sent, unless it is blocked. Here one may
             // still be on its way to being dropped, and must not reach the new handler.
             if new.ignores(signal) || old.ignores(signal) && !blocked.contains(signal) {
-                self.queues().for_each(|queue| queue.0.retain(|it| it.info.signal != signal));
+                self.withdraw(SigSet::of(&[signal]));
             }
         }
         old
@@ -177,9 +190,19 @@ impl Process {
 impl Table {
     /// Makes a signal pending for a thread, or with `None` for its whole process.
     pub fn post(&mut self, id: Tid, thread: Option<Tid>, mut new: Pending) -> Result<(), Errno> {
-        if new.info.signal == libc::SIGKILL && id == self.job {
-            self.exit_process(id, Ending::Killed(libc::SIGKILL));
-            return Ok(());
+        match new.info.signal {
+            libc::SIGKILL if !self.process(id).is_played() => {
+                self.doom(id, Fate::Ends(Ending::Killed(libc::SIGKILL)));
+                return Ok(());
+            }
+            libc::SIGKILL | libc::SIGCONT => {
+                self.process(id).withdraw(SigSet::STOPPING);
+                self.go_on(id);
+            }
+            signal if SigSet::STOPPING.contains(signal) => {
+                self.process(id).withdraw(SigSet::of(&[libc::SIGCONT]));
+            }
+            _ => {}
         }
         let process = self.process(id);
         let receiver = thread.unwrap_or(process.main);
@@ -229,9 +252,17 @@ impl Table {
         }
         let process = self.process(caller.process);
         if process.is_doomed(caller.thread) {
-            self.exit_thread(caller.thread, 0);
+            match process.is_separate() {
+                true => self.begin_exit(caller, 0),
+                false => self.exit_thread(caller, 0),
+            }
             return Err(Errno::ESRCH);
         }
+        if let errand @ Some(_) = self.errand_for(caller) {
+            let left = self.process(caller.process).offered_to(caller.thread);
+            return Ok(Taken { signal: None, left, errand });
+        }
+        let process = self.process(caller.process);
         let signal = loop {
             let Some(pending) = process.dequeue(caller.thread, allowed) else { break None };
             let signal = pending.info.signal;
@@ -243,11 +274,16 @@ impl Table {
                 process.complete(pending);
             }
         };
-        // At once, so that whoever sent it cannot get in first with an exit status of its own.
-        if let Some((info, _)) = signal.filter(|(info, action)| action.is_fatal(info.signal))
-            && caller.process == self.job
-        {
-            self.exit_process(self.job, Ending::Killed(info.signal));
+        match signal.map(|(info, action)| (info.signal, action)) {
+            // At once, so that whoever sent it cannot get in first with an exit status of its own.
+            Some((signal, action)) if action.is_fatal(signal) && !process.is_played() => {
+                self.doom(caller.process, Fate::Ends(Ending::Killed(signal)));
+            }
+            Some((signal, action)) if !action.is_handler() && !action.is_fatal(signal) => {
+                self.stop(caller.process, signal);
+                return self.take(caller, allowed);
+            }
+            _ => {}
         }
         Ok(self.conclude_take(caller, signal))
     }
@@ -265,7 +301,7 @@ impl Table {
         if caller.thread == self.process(caller.process).main {
             self.offer_to_all(caller.process);
         }
-        Taken { signal, left: self.process(caller.process).offered_to(caller.thread) }
+        Taken { signal, left: self.process(caller.process).offered_to(caller.thread), errand: None }
     }
 
     pub fn has_pending(&self, thread: Tid) -> bool {

@@ -2,15 +2,15 @@
 //!
 //! This is plain data and does no I/O. What must happen outside is left in the outbox.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, CpuTimes, Detachment, Ending, Limit, NewThread, SigSet, TimerId,
+    Caller, CpuTimes, Ending, Errand, Layout, Limit, NewThread, Setting, SigSet, TimerId,
 };
-use tessellate_types::{JobTime, Tid};
+use tessellate_types::{Addr, JobTime, Tid};
 
 use super::children::Child;
 use super::signals::{Actions, Queue};
@@ -25,9 +25,9 @@ pub enum Notice {
     ThreadExited(Tid),
     Warning(String),
     Finished(u8),
-    Halt(String),
     /// The guest is done with this real process, which has ended.
     Reap(i32),
+    Kill(i32),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,17 +37,16 @@ pub struct Table {
     /// The first launcher's, as the pid is.
     pub group: Tid,
     pub session: Tid,
-    /// The job's process, and the children that its threads are playing.
+    /// The job's process, and the children that have not called `execve`.
     pub processes: BTreeMap<Tid, Process>,
     /// By the id that the guest knows, until they are waited for.
     pub children: BTreeMap<Tid, Child>,
-    pub children_cpu: CpuTimes,
+    /// Mappings that the job keeps only because children share them.
+    pub abandoned: Vec<Range<Addr>>,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
     turns: Vec<Tid>,
-    /// Threads that have exited, but have yet to clear their ids in memory.
-    pub departing: u32,
     last_id: i32,
     threads_made: u64,
 }
@@ -63,14 +62,44 @@ pub struct Process {
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
     pub limits: Vec<Limit>,
-    pub born: JobTime,
-    pub detachment: Option<Detachment>,
+    pub role: Role,
+    /// Of the children that it has waited for.
+    pub children_cpu: CpuTimes,
+    pub is_dumpable: bool,
+    pub death_signal: i32,
     /// The thread that is in `execve`, and waits for all the others to go.
     pub survivor: Option<Tid>,
+    /// Threads that have exited, but have yet to clear their ids in memory.
+    pub departing: u32,
+    /// Why all of a separate child's threads must go.
+    pub fate: Option<Fate>,
+    pub stopped_by: Option<i32>,
+    /// Those that have been told to stop, and not yet to go on.
+    pub stopped_threads: BTreeSet<Tid>,
+    pub errands: BTreeMap<Tid, Errand>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Role {
+    Job,
+    /// A child that one of its parent's threads is playing. If that stops the job, it may go on
+    /// until the deadline.
+    Played {
+        deadline: Option<JobTime>,
+    },
+    /// A child with memory and threads of its own.
+    Separate(Layout),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Fate {
+    Ends(Ending),
+    /// A real process has taken its place.
+    Replaced,
 }
 
 impl Process {
-    pub fn new(main: Tid, actions: Actions, limits: Vec<Limit>, born: JobTime) -> Process {
+    pub fn new(main: Tid, actions: Actions, limits: Vec<Limit>, role: Role) -> Process {
         Process {
             main,
             threads: BTreeMap::from([(main, Queue::default())]),
@@ -79,20 +108,48 @@ impl Process {
             actions,
             timers: BTreeMap::new(),
             limits,
-            born,
-            detachment: None,
+            role,
+            children_cpu: CpuTimes::default(),
+            is_dumpable: true,
+            death_signal: 0,
             survivor: None,
+            departing: 0,
+            fate: None,
+            stopped_by: None,
+            stopped_threads: BTreeSet::new(),
+            errands: BTreeMap::new(),
         }
     }
 
+    pub fn is_played(&self) -> bool {
+        matches!(self.role, Role::Played { .. })
+    }
+
+    pub fn is_separate(&self) -> bool {
+        matches!(self.role, Role::Separate(_))
+    }
+
     pub fn is_doomed(&self, thread: Tid) -> bool {
-        self.survivor.is_some_and(|survivor| survivor != thread)
+        self.fate.is_some() || self.survivor.is_some_and(|survivor| survivor != thread)
+    }
+
+    pub fn swap_setting(&mut self, setting: Setting, new: Option<i32>) -> i32 {
+        match setting {
+            Setting::Dumpable => {
+                let new = new.map_or(self.is_dumpable, |new| new != 0);
+                std::mem::replace(&mut self.is_dumpable, new).into()
+            }
+            Setting::DeathSignal => {
+                let new = new.unwrap_or(self.death_signal);
+                std::mem::replace(&mut self.death_signal, new)
+            }
+        }
     }
 }
 
 impl Table {
     pub fn new(job: Tid, uid: u32, ignored: SigSet, limits: Vec<Limit>) -> Table {
-        let process = Process::new(job, Actions::ignoring(ignored), limits, JobTime(0));
+        let process = Process::new(job, Actions::ignoring(ignored), limits, Role::Job);
         Table {
             job,
             uid,
@@ -100,11 +157,10 @@ impl Table {
             session: job,
             processes: BTreeMap::from([(job, process)]),
             children: BTreeMap::new(),
-            children_cpu: CpuTimes::default(),
+            abandoned: Vec::new(),
             is_finished: false,
             outbox: Vec::new(),
             turns: Vec::new(),
-            departing: 0,
             last_id: OWN_IDS.start - 1,
             threads_made: 0,
         }
@@ -115,11 +171,11 @@ impl Table {
         if self.is_finished {
             return Err("the program has ended");
         }
-        if self.processes.len() > 1 || self.has_running_child() {
+        if self.processes.values().any(Process::is_played) || self.has_running_child() {
             return Err("a child process is running");
         }
         let mut copy = self.clone();
-        copy.children.values_mut().for_each(|child| child.is_real = false);
+        copy.children.values_mut().for_each(|child| child.real_pid = None);
         Ok(copy)
     }
 
@@ -127,21 +183,25 @@ impl Table {
         self.processes.get_mut(&id).expect("a caller's process exists")
     }
 
-    fn fresh_thread_id(&mut self) -> Tid {
+    pub fn poke_all(&mut self, id: Tid) {
+        self.outbox.extend(self.processes[&id].threads.keys().copied().map(Notice::Poke));
+    }
+
+    pub fn fresh_thread_id(&mut self) -> Tid {
         loop {
             self.last_id += 1;
             if !OWN_IDS.contains(&self.last_id) {
                 self.last_id = OWN_IDS.start;
             }
             let id = Tid(self.last_id);
-            if !self.process(self.job).threads.contains_key(&id) {
+            if self.processes.values().all(|process| !process.threads.contains_key(&id)) {
                 return id;
             }
         }
     }
 
-    pub fn new_thread(&mut self, creator: Tid, most: u32) -> Result<NewThread, Errno> {
-        if self.process(self.job).threads.len() >= most as usize {
+    pub fn new_thread(&mut self, creator: Caller, most: u32) -> Result<NewThread, Errno> {
+        if self.processes.values().map(|it| it.threads.len()).sum::<usize>() >= most as usize {
             self.warn(&format!(
                 "clone: the nodes allow only {most} threads: raise `ulimit -u`, `ulimit -i` or \
                  the cgroup's pids.max"
@@ -149,27 +209,38 @@ impl Table {
             return Err(Errno::EAGAIN);
         }
         let tid = self.fresh_thread_id();
-        let process = self.process(self.job);
+        let process = self.process(creator.process);
         process.threads.insert(tid, Queue::default());
-        let name = process.swap_name(creator, None);
+        let name = process.swap_name(creator.thread, None);
         process.names.insert(tid, name);
-        self.threads_made += 1;
-        Ok(NewThread {
-            tid,
-            ordinal: self.threads_made,
-            threads: self.process(self.job).threads.len(),
-        })
+        let threads = process.threads.len();
+        // A child's threads are not dealt round the nodes.
+        self.threads_made += u64::from(creator.process == self.job);
+        Ok(NewThread { tid, ordinal: self.threads_made, threads })
     }
 
-    /// For a thread that exits of its own accord, and says later when it has gone.
-    pub fn begin_exit(&mut self, thread: Tid, code: u8) {
-        self.departing += 1;
-        self.exit_thread(thread, code);
+    /// For a thread that says later when it has gone.
+    pub fn begin_exit(&mut self, caller: Caller, code: u8) {
+        self.process(caller.process).departing += 1;
+        self.exit_thread(caller, code);
     }
 
-    pub fn exit_thread(&mut self, thread: Tid, code: u8) {
-        let process = self.process(self.job);
+    /// Returns whether it was the last of a separate child.
+    pub fn end_exit(&mut self, id: Tid) -> bool {
+        // Once the job has ended, threads leave without having begun to.
+        if self.is_finished {
+            return false;
+        }
+        let process = self.process(id);
+        process.departing -= 1;
+        process.is_separate() && process.departing == 0 && process.threads.is_empty()
+    }
+
+    pub fn exit_thread(&mut self, Caller { process: id, thread }: Caller, code: u8) {
+        let process = self.process(id);
         process.threads.remove(&thread).expect("a thread exits once");
+        process.stopped_threads.remove(&thread);
+        process.errands.remove(&thread);
         let (was_last, was_main) = (process.threads.is_empty(), thread == process.main);
         // The process goes on being known by its main thread's name.
         if !was_main {
@@ -177,18 +248,33 @@ impl Table {
         }
         self.outbox.push(Notice::ThreadExited(thread));
         if was_last {
-            self.finish(code);
-        } else if was_main {
-            self.offer_to_all(self.job);
+            return self.doom(id, Fate::Ends(Ending::Exited(code)));
+        }
+        if was_main {
+            self.offer_to_all(id);
+        }
+        self.report_if_all_stopped(id);
+    }
+
+    pub fn exit_process(&mut self, caller: Caller, ending: Ending) {
+        let id = caller.process;
+        if self.process(id).is_played() {
+            self.remove_process(id);
+            return self.end_child(id, ending, CpuTimes::default());
+        }
+        self.doom(id, Fate::Ends(ending));
+        if id != self.job {
+            self.begin_exit(caller, 0);
         }
     }
 
-    pub fn exit_process(&mut self, process: Tid, ending: Ending) {
-        if process == self.job {
+    /// Ends the job, or tells a separate child's threads to go. The first fate stands.
+    pub fn doom(&mut self, id: Tid, fate: Fate) {
+        if let (true, Fate::Ends(ending)) = (id == self.job, fate) {
             self.finish(ending.shell_status());
-        } else {
-            self.stop_playing(process);
-            self.end_child(process, ending, CpuTimes::default());
+        } else if self.process(id).fate.is_none() {
+            self.process(id).fate = Some(fate);
+            self.poke_all(id);
         }
     }
 
@@ -197,14 +283,14 @@ impl Table {
         if std::mem::replace(&mut self.is_finished, true) {
             return;
         }
-        if self.has_running_child() {
+        if self.has_running_child() || self.processes.values().any(Process::outlives_job) {
             self.warn("children that outlive the program are not supported, and are killed");
         }
         self.outbox.push(Notice::Finished(status));
     }
 
     pub fn has_running_child(&self) -> bool {
-        self.children.values().any(Child::is_real_and_running)
+        self.children.values().any(|child| child.running_pid().is_some())
     }
 
     pub fn begin_turn(&mut self, thread: Tid) -> Option<()> {
@@ -231,13 +317,13 @@ impl Table {
 
     /// Resets what `execve` resets, if the other threads have gone.
     pub fn complete_exec(&mut self, thread: Tid) -> Option<()> {
-        let is_quiet = self.departing == 0;
         let process = self.process(self.job);
-        (is_quiet && process.threads.len() == 1).then(|| {
+        (process.departing == 0 && process.threads.len() == 1).then(|| {
             process.survivor = None;
             process.main = thread;
             process.actions = Actions::ignoring(process.actions.ignored());
-            process.timers.retain(|&id, _| id == TimerId::Alarm);
+            process.timers.retain(|id, _| !matches!(id, TimerId::Posix(_)));
+            process.is_dumpable = true;
         })
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tessellate_linux::calls::{
-    Caller, Children, CpuTimes, Ending, SigAction, SigInfo, SigSet, TimerId, TimerNotice,
-    TimerSetting,
+    Caller, ChildEvent, Children, CpuTimes, Ending, Errand, SigAction, SigInfo, SigSet, TimerClock,
+    TimerId, TimerNotice, TimerSetting,
 };
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{CpuModel, JobTime, Tid};
@@ -22,7 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn two_threads() -> (Table, Caller) {
     let mut table = Table::new(JOB, 0, SigSet::EMPTY, Vec::new());
     table.process(JOB).swap_action(USR1, Some(HANDLED), SigSet::EMPTY);
-    let thread = table.new_thread(JOB, u32::MAX).unwrap().tid;
+    let thread = table.new_thread(MAIN, u32::MAX).unwrap().tid;
     (table, Caller { process: JOB, thread })
 }
 
@@ -62,7 +62,7 @@ fn the_main_thread_has_first_refusal() {
 fn a_main_thread_that_exits_passes_its_signals_on() {
     let (mut table, other) = two_threads();
     post(&mut table, USR1);
-    table.exit_thread(JOB, 0);
+    table.exit_thread(MAIN, 0);
     assert_eq!(pokes(&mut table), [JOB, other.thread]);
     assert_eq!(take(&mut table, other, SigSet::ALL), Some(USR1));
     post(&mut table, USR1);
@@ -82,7 +82,7 @@ fn a_fatal_signal_beats_its_sender_s_exit() {
     let (mut table, _) = two_threads();
     post(&mut table, libc::SIGTERM);
     take(&mut table, MAIN, SigSet::ALL);
-    table.exit_process(JOB, Ending::Exited(0));
+    table.exit_process(MAIN, Ending::Exited(0));
     assert_eq!(statuses(&mut table), [143]);
 }
 
@@ -90,7 +90,7 @@ fn a_fatal_signal_beats_its_sender_s_exit() {
 fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
     let (mut table, other) = two_threads();
     table.begin_exec(other.thread);
-    let late = Caller { process: JOB, thread: table.new_thread(JOB, u32::MAX).unwrap().tid };
+    let late = Caller { process: JOB, thread: table.new_thread(MAIN, u32::MAX).unwrap().tid };
     for doomed in [MAIN, late] {
         assert!(table.complete_exec(other.thread).is_none() && table.has_pending(doomed.thread));
         assert_eq!(table.take(doomed, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
@@ -104,9 +104,9 @@ fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
 fn execve_waits_until_an_exited_thread_has_cleared_its_id() {
     let (mut table, other) = two_threads();
     table.begin_exec(JOB);
-    table.begin_exit(other.thread, 0);
+    table.begin_exit(other, 0);
     assert!(table.complete_exec(JOB).is_none());
-    table.departing -= 1;
+    table.end_exit(JOB);
     assert!(table.complete_exec(JOB).is_some());
 }
 
@@ -123,9 +123,9 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
         has_allocator: false,
     };
     let notice = TimerNotice::Signal { signal: USR1, value: Some(9), thread: None };
-    let id = table.new_timer(JOB, false, notice).unwrap();
+    let id = table.new_timer(JOB, TimerClock::Monotonic, notice).unwrap();
     let setting = TimerSetting { first: SECOND, is_absolute: false, interval: SECOND };
-    table.swap_timer(JOB, TimerId::Posix(id), Some(setting), JobTime(0), &cluster).unwrap();
+    table.swap_timer(MAIN, TimerId::Posix(id), Some(setting), None, JobTime(0), &cluster).unwrap();
 
     table.run_timers(JobTime(0) + SECOND / 2);
     assert!(!table.has_pending(JOB));
@@ -140,22 +140,38 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
 fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
     let (mut table, other) = two_threads();
     let id = Tid(555);
-    assert!(table.fork(other, id, false, JobTime(0)));
-    table.make_real(id);
-    assert!(!table.fork(other, id, false, JobTime(0)));
-    assert!(table.try_wait(MAIN, Children::One(id), true).unwrap().is_none());
+    assert!(table.fork(other, id, false, None));
+    table.make_real(Caller { process: id, ..other }, id.0);
+    assert!(!table.fork(other, id, false, None));
+    assert!(table.try_wait(MAIN, Children::One(id), libc::WEXITED).unwrap().is_none());
     table.end_child(id, Ending::Exited(3), CpuTimes::default());
-    let reaped = table.try_wait(MAIN, Children::Any, true).unwrap().unwrap();
-    assert_eq!((reaped.child, reaped.ending), (id, Ending::Exited(3)));
-    assert_eq!(table.try_wait(MAIN, Children::Any, true).unwrap_err(), Errno::ECHILD);
+    let reaped = table.try_wait(MAIN, Children::Any, libc::WEXITED).unwrap().unwrap();
+    assert_eq!((reaped.child, reaped.event), (id, ChildEvent::Ended(Ending::Exited(3))));
+    assert_eq!(table.try_wait(MAIN, Children::Any, libc::WEXITED).unwrap_err(), Errno::ECHILD);
 }
 
 #[test]
-fn a_child_that_never_lets_its_parent_go_halts_the_job() {
+fn a_child_that_keeps_the_job_stopped_is_told_to_separate() {
     let (mut table, other) = two_threads();
-    table.fork(other, Tid(555), false, JobTime(0));
-    let deadline = table.watch_stand_ins(JobTime(0)).unwrap();
+    let (child, deadline) = (Caller { process: Tid(555), ..other }, JobTime(0) + SECOND);
+    table.fork(other, child.process, false, Some(deadline));
+    assert_eq!(table.watch_stand_ins(JobTime(0)), Some(deadline));
     assert!(table.outbox.is_empty());
     table.watch_stand_ins(deadline);
-    assert!(matches!(table.outbox[..], [Notice::Halt(_)]));
+    assert_eq!(pokes(&mut table), [other.thread]);
+    assert_eq!(table.take(child, SigSet::EMPTY).unwrap().errand, Some(Errand::Separate));
+}
+
+#[test]
+fn a_stopped_thread_that_missed_its_poke_still_goes_on() {
+    let (mut table, other) = two_threads();
+    post(&mut table, libc::SIGSTOP);
+    for thread in [MAIN, other] {
+        assert_eq!(table.take(thread, SigSet::ALL).unwrap().errand, Some(Errand::Stop));
+    }
+    post(&mut table, USR1);
+    assert!(!table.has_pending(JOB) && !table.has_pending(other.thread));
+    post(&mut table, libc::SIGCONT);
+    assert!(table.has_pending(other.thread));
+    assert_eq!(table.take(other, SigSet::ALL).unwrap().errand, None);
 }

@@ -1,25 +1,34 @@
-//! `alarm`, `setitimer` and POSIX timers, on the job clock.
+//! `alarm`, `setitimer` and POSIX timers.
+//!
+//! Only the job clock can be read here. For a timer on a CPU clock, a thread is asked for a reading
+//! at the earliest moment at which the timer could be due.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{
-    NOT_BESIDE_PARENT, SigInfo, TimerId, TimerNotice, TimerReading, TimerSetting,
+    Caller, CpuClocks, Errand, SigInfo, TimerClock, TimerId, TimerNotice, TimerReading,
+    TimerSetting,
 };
 use tessellate_linux::{Cluster, Errno};
 use tessellate_types::{JobTime, Tid};
 
 use super::signals::Pending;
-use super::table::Table;
+use super::table::{Notice, Table};
 
-const ALARM: TimerNotice = TimerNotice::Signal { signal: libc::SIGALRM, value: None, thread: None };
+/// CPU clocks are read no more often than Linux's usual tick.
+const CPU_TICK: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Timer {
     id: TimerId,
-    is_realtime: bool,
+    clock: TimerClock,
     notice: TimerNotice,
+    /// For a CPU clock, as a reading of that.
     expiry: Option<JobTime>,
+    /// The last reading of its CPU clock, and when to ask for another.
+    cpu_time: Duration,
+    next_reading: Option<JobTime>,
     interval: Duration,
     /// Expiries that the pending signal stands for, beyond its own.
     missed: u64,
@@ -28,9 +37,46 @@ pub struct Timer {
 }
 
 impl Timer {
-    fn new(id: TimerId, is_realtime: bool, notice: TimerNotice) -> Timer {
-        let interval = Duration::ZERO;
-        Timer { id, is_realtime, notice, expiry: None, interval, missed: 0, overrun: 0 }
+    fn new(id: TimerId, clock: TimerClock, notice: TimerNotice) -> Timer {
+        let (expiry, cpu_time, next_reading, interval) = Default::default();
+        Timer { id, clock, notice, expiry, cpu_time, next_reading, interval, missed: 0, overrun: 0 }
+    }
+
+    /// One of the three that every process has.
+    fn interval_timer(id: TimerId) -> Option<Timer> {
+        let (clock, signal) = match id {
+            TimerId::Alarm => (TimerClock::Monotonic, libc::SIGALRM),
+            TimerId::Virtual => (TimerClock::ProcessCpu, libc::SIGVTALRM),
+            TimerId::Profile => (TimerClock::ProcessCpu, libc::SIGPROF),
+            TimerId::Posix(_) => return None,
+        };
+        Some(Timer::new(id, clock, TimerNotice::Signal { signal, value: None, thread: None }))
+    }
+
+    fn is_on_cpu(&self) -> bool {
+        matches!(self.clock, TimerClock::ProcessCpu | TimerClock::ThreadCpu(_))
+    }
+
+    /// What its own clock reads, as far as is known, when the job's reads `now`.
+    fn own_time(&self, now: JobTime) -> JobTime {
+        if self.is_on_cpu() { JobTime(0) + self.cpu_time } else { now }
+    }
+
+    /// Returns whether its clock is among those that `reader` has read.
+    fn note_clocks(&mut self, reader: Tid, clocks: CpuClocks) -> bool {
+        let reading = match self.clock {
+            TimerClock::ProcessCpu => clocks.process,
+            TimerClock::ThreadCpu(thread) if thread == reader => clocks.thread,
+            _ => return false,
+        };
+        (self.cpu_time, self.next_reading) = (self.cpu_time.max(reading), None);
+        true
+    }
+
+    /// When to ask for a reading, if its clock can run at `speed` times the job's at most.
+    fn plan_reading(&mut self, now: JobTime, speed: u32) -> Option<JobTime> {
+        let left = self.expiry.filter(|_| self.is_on_cpu())?.since(self.own_time(now));
+        Some(*self.next_reading.get_or_insert(now + (left / speed).max(CPU_TICK)))
     }
 
     fn read(&self, now: JobTime) -> TimerReading {
@@ -42,7 +88,7 @@ impl Timer {
 
     fn set(&mut self, setting: TimerSetting, now: JobTime, cluster: &Cluster) {
         self.expiry = (!setting.first.is_zero()).then(|| match setting.is_absolute {
-            true if self.is_realtime => cluster.job_time_at(setting.first),
+            true if self.clock == TimerClock::Realtime => cluster.job_time_at(setting.first),
             true => JobTime(0) + setting.first,
             false => now + setting.first,
         });
@@ -75,7 +121,7 @@ impl Table {
     pub fn new_timer(
         &mut self,
         owner: Tid,
-        is_realtime: bool,
+        clock: TimerClock,
         mut notice: TimerNotice,
     ) -> Result<i32, Errno> {
         let process = self.process(owner);
@@ -85,29 +131,71 @@ impl Table {
         let is_free = |number: &i32| !process.timers.contains_key(&TimerId::Posix(*number));
         let number = (0..i32::MAX).find(is_free).ok_or(Errno::EAGAIN)?;
         let id = TimerId::Posix(number);
-        process.timers.insert(id, Timer::new(id, is_realtime, notice));
+        process.timers.insert(id, Timer::new(id, clock, notice));
         Ok(number)
     }
 
     pub fn swap_timer(
         &mut self,
-        owner: Tid,
+        caller: Caller,
         id: TimerId,
         new: Option<TimerSetting>,
+        clocks: Option<CpuClocks>,
         now: JobTime,
         cluster: &Cluster,
     ) -> Result<TimerReading, Errno> {
-        self.run_timers(now);
-        let timers = &mut self.process(owner).timers;
-        if id == TimerId::Alarm {
-            timers.entry(id).or_insert_with(|| Timer::new(id, false, ALARM));
+        let timers = &mut self.process(caller.process).timers;
+        if let Some(timer) = Timer::interval_timer(id) {
+            timers.entry(id).or_insert(timer);
         }
         let timer = timers.get_mut(&id).ok_or(Errno::EINVAL)?;
+        if timer.is_on_cpu()
+            && !timer.note_clocks(caller.thread, clocks.ok_or(Errno(libc::ENODATA))?)
+            && new.is_some_and(|new| !new.first.is_zero())
+        {
+            self.warn("timer_settime: a timer on another thread's CPU clock is not supported");
+            return Err(Errno::EINVAL);
+        }
+        self.run_timers(now);
+        let timer = self.process(caller.process).timers.get_mut(&id).expect("it was found");
+        let now = timer.own_time(now);
         let old = timer.read(now);
         if let Some(setting) = new {
             timer.set(setting, now, cluster);
+            timer.next_reading = None;
         }
         Ok(old)
+    }
+
+    pub fn note_clocks(&mut self, caller: Caller, clocks: CpuClocks, now: JobTime) {
+        for timer in self.process(caller.process).timers.values_mut() {
+            timer.note_clocks(caller.thread, clocks);
+        }
+        self.run_timers(now);
+    }
+
+    /// Asks for the readings of CPU clocks that are due, and returns when the next one is.
+    pub fn ask_for_clocks(&mut self, now: JobTime) -> Option<JobTime> {
+        let mut next = Vec::new();
+        for process in self.processes.values_mut() {
+            let threads = &process.threads;
+            let any = [&process.main].into_iter().chain(threads.keys());
+            let Some(&any) = any.into_iter().find(|it| threads.contains_key(it)) else { continue };
+            for timer in process.timers.values_mut() {
+                let (reader, speed) = match timer.clock {
+                    TimerClock::ThreadCpu(thread) => (thread, 1),
+                    _ => (any, threads.len() as u32),
+                };
+                match timer.plan_reading(now, speed).filter(|_| threads.contains_key(&reader)) {
+                    Some(when) if when > now => next.push(when),
+                    Some(_) if process.errands.insert(reader, Errand::ReadClocks).is_none() => {
+                        self.outbox.push(Notice::Poke(reader));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        next.into_iter().min()
     }
 
     pub fn delete_timer(&mut self, owner: Tid, id: TimerId) -> Result<(), Errno> {
@@ -122,7 +210,7 @@ impl Table {
         let mut expired = Vec::new();
         for (&owner, process) in &mut self.processes {
             for (&id, timer) in &mut process.timers {
-                expired.push((owner, id, timer.advance(now), timer.notice));
+                expired.push((owner, id, timer.advance(timer.own_time(now)), timer.notice));
             }
         }
         for (owner, id, count, notice) in expired {
@@ -131,14 +219,11 @@ impl Table {
             }
         }
         let timers = self.processes.values().flat_map(|process| process.timers.values());
-        timers.filter_map(|timer| timer.expiry).min()
+        timers.filter(|timer| !timer.is_on_cpu()).filter_map(|timer| timer.expiry).min()
     }
 
     /// A timer has one signal pending at most. Further expiries are only counted.
     fn signal_expiry(&mut self, owner: Tid, id: TimerId, count: u64, signal: i32, to: Option<Tid>) {
-        if owner != self.job {
-            self.warn(&format!("fork: a child's timer expired, and {NOT_BESIDE_PARENT}"));
-        }
         let is_new = !self.process(owner).has_signal_from(id, to);
         let timer = self.process(owner).timers.get_mut(&id).expect("it has just expired");
         timer.missed = if is_new { count - 1 } else { timer.missed + count };

@@ -20,11 +20,33 @@ pub struct Exit {
     pub system_cpu: Duration,
 }
 
-/// Waits for a child to end, but leaves it a zombie, so that its pid stays taken until [`reap`].
-pub fn await_exit(pid: i32) -> io::Result<Exit> {
+pub enum Event {
+    Exit(Exit),
+    Stop(i32),
+    Continuation,
+}
+
+/// Waits for a child to stop, go on or end. It is left a zombie, so that its pid stays taken until
+/// [`reap`].
+pub fn await_event(pid: i32) -> io::Result<Event> {
+    const NOT_ENDING: i32 = libc::WSTOPPED | libc::WCONTINUED;
+    loop {
+        let (info, usage) = wait(pid, NOT_ENDING | libc::WEXITED | libc::WNOWAIT)?;
+        if ![libc::CLD_STOPPED, libc::CLD_CONTINUED].contains(&info.si_code) {
+            return Ok(Event::Exit(exit(info, usage)));
+        }
+        // This time it is used up. It may have been overtaken by the child's end.
+        match wait(pid, NOT_ENDING | libc::WNOHANG).map(|(info, _)| (info.si_code, status(&info))) {
+            Ok((libc::CLD_STOPPED, signal)) => return Ok(Event::Stop(signal)),
+            Ok((libc::CLD_CONTINUED, _)) => return Ok(Event::Continuation),
+            _ => {}
+        }
+    }
+}
+
+fn wait(pid: i32, options: i32) -> io::Result<(libc::siginfo_t, libc::rusage)> {
     // SAFETY: both are plain C structs, for which zeroes are valid.
     let (mut info, mut usage): (libc::siginfo_t, libc::rusage) = unsafe { mem::zeroed() };
-    let options = libc::WEXITED | libc::WNOWAIT;
     // SAFETY: the kernel writes only to `info` and `usage`.
     while let Err(error) = checked(unsafe {
         libc::syscall(libc::SYS_waitid, libc::P_PID, pid, &raw mut info, options, &raw mut usage)
@@ -33,15 +55,23 @@ pub fn await_exit(pid: i32) -> io::Result<Exit> {
             return Err(error);
         }
     }
+    Ok((info, usage))
+}
+
+fn status(info: &libc::siginfo_t) -> i32 {
+    // SAFETY: `waitid` filled in the `SIGCHLD` member of the union, or left zeroes.
+    unsafe { info.si_status() }
+}
+
+fn exit(info: libc::siginfo_t, usage: libc::rusage) -> Exit {
     let duration =
         |time: libc::timeval| Duration::new(time.tv_sec as _, time.tv_usec as u32 * 1000);
-    Ok(Exit {
+    Exit {
         was_killed: info.si_code != libc::CLD_EXITED,
-        // SAFETY: `waitid` filled in the `SIGCHLD` member of the union.
-        status: unsafe { info.si_status() },
+        status: status(&info),
         user_cpu: duration(usage.ru_utime),
         system_cpu: duration(usage.ru_stime),
-    })
+    }
 }
 
 /// Frees the pid of a child that has ended, or is just about to.

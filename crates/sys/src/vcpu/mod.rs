@@ -14,6 +14,7 @@ mod xsave;
 
 use std::sync::LazyLock;
 
+use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW};
 
 use crate::cpu::host;
@@ -35,7 +36,7 @@ static LAYOUT: LazyLock<Layout> =
     LazyLock::new(|| Layout::new(host::xcr0(), |component| host::cpuid(0xd, component)));
 
 /// Why the guest stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trap {
     /// `rax` holds the number, and `rip` points after the two-byte instruction.
     Syscall,

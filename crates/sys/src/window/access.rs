@@ -11,12 +11,18 @@ use crate::{PageFault, PartialCopy};
 
 global_asm!(
     ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_access_end",
+    ".globl tessellate_exchange_wide",
     "tessellate_copy:",
     "    mov rcx, rdx",
     "    rep movsb",
     "    jmp tessellate_access_end",
     "tessellate_load:",
     "    mov ecx, [rdi]",
+    "    jmp tessellate_access_end",
+    "tessellate_exchange_wide:",
+    "    mov rax, rsi",
+    "    lock cmpxchg [rdi], rdx",
+    "    mov rcx, rax",
     "    jmp tessellate_access_end",
     "tessellate_exchange:",
     "    mov eax, esi",
@@ -36,6 +42,7 @@ unsafe extern "C" {
     fn tessellate_copy(to: u64, from: u64, len: usize, _: u64, fault: &mut Outcome) -> usize;
     fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
+    fn tessellate_exchange_wide(word: u64, old: u64, new: u64, _: u64, fault: &mut Outcome) -> u64;
     fn tessellate_access_end();
 }
 
@@ -80,6 +87,20 @@ pub unsafe fn exchange(window: Span, word: Addr, old: u32, new: u32) -> Result<u
     on_word(window, word, Access::Write, |fault| {
         // SAFETY: the word is in the window, and a fault is recovered.
         unsafe { tessellate_exchange(word.0, old, new, 0, fault) }
+    })
+}
+
+/// # Safety
+/// No Rust object may live in `window`.
+pub unsafe fn exchange_wide(
+    window: Span,
+    word: Addr,
+    old: u64,
+    new: u64,
+) -> Result<u64, PageFault> {
+    on_word(window, word, Access::Write, |fault| {
+        // SAFETY: the word is in the window, and a fault is recovered.
+        unsafe { tessellate_exchange_wide(word.0, old, new, 0, fault) }
     })
 }
 

@@ -51,6 +51,15 @@ impl Window {
         in_parts.unwrap_or_else(|| unsafe { access::exchange(self.span(), word, expected, new) })
     }
 
+    /// The same for an aligned word of eight bytes, whose page must not be split.
+    pub fn try_compare_exchange_u64(&self, word: Addr, expected: u64, new: u64) -> Outcome<u64> {
+        if self.split.contains(word.page()) {
+            return Err(needs_whole_page(word));
+        }
+        // SAFETY: no Rust object lives in the reservation.
+        unsafe { access::exchange_wide(self.span(), word, expected, new) }
+    }
+
     /// `step` is given an address, and the part of the buffer that goes with the rest of its page.
     fn copy(
         &self,

@@ -124,4 +124,6 @@ The exit status is the program's, or 125 if Tessellate itself fails. After 143
     },
     #[command(hide = true)]
     Worker,
+    #[command(hide = true)]
+    ForkedChild,
 }

@@ -24,7 +24,19 @@ pub fn copy_to(faults: &mut Faults, to: Addr, bytes: &[u8]) -> Result<(), Errno>
     })
 }
 
-pub fn move_touched_pages(faults: &mut Faults, from: Span, to: Addr) -> Result<(), Errno> {
+/// What becomes of the pages that have been copied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Originals {
+    Kept,
+    Discarded,
+}
+
+pub fn copy_touched_pages(
+    faults: &mut Faults,
+    from: Span,
+    to: Addr,
+    originals: Originals,
+) -> Result<(), Errno> {
     let Parts { memory, discarder, .. } = faults.parts;
     for extent in discarder.maybe_touched(&faults.mailbox, &[from]) {
         let mut left = extent.pages_in(from);
@@ -47,7 +59,9 @@ pub fn move_touched_pages(faults: &mut Faults, from: Span, to: Addr) -> Result<(
                 copy_to(faults, to + (start - from.start), &bytes)?;
             }
         }
-        discarder.discard(&faults.mailbox, &[extent.span().intersect(from)]);
+        if originals == Originals::Discarded {
+            discarder.discard(&faults.mailbox, &[extent.span().intersect(from)]);
+        }
     }
     Ok(())
 }

@@ -12,8 +12,8 @@ mod undo;
 
 use std::rc::Rc;
 
-pub use copy::{copy_in, copy_to, move_touched_pages};
-pub use miss::Miss;
+pub use copy::{Originals, copy_in, copy_to, copy_touched_pages};
+pub use miss::{Miss, Refusal};
 use pins::Pinner;
 pub use pins::Pins;
 use split::pin_parts;
@@ -24,7 +24,7 @@ use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::jumps_through_slot;
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
-use tessellate_types::{Access, Addr, Prot, Region, Registers, Span};
+use tessellate_types::{Access, Addr, Prot, Region, Registers, Sharing, Span};
 use undo::UndoLog;
 
 use crate::directory::Directory;
@@ -268,8 +268,12 @@ impl Faults {
 
     pub fn become_parent(&mut self) {
         for (page, bytes) in self.undo.end(self.parts.memory) {
-            // It fails only if the child mapped this page and has unmapped it again.
-            let _ = copy_to(self, page.addr(), &bytes);
+            // If the child mapped this page, it has gone, and a snapshot may be kept in its place.
+            let region = self.pinner.region_allowing(page.addr(), Access::Write, false);
+            if region.is_ok_and(|region| region.mapping.sharing == Sharing::Private) {
+                // It fails only if its file has been cut short, which takes the page away.
+                let _ = copy_to(self, page.addr(), &bytes);
+            }
         }
     }
 }

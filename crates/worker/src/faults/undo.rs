@@ -1,8 +1,8 @@
 //! Standing in for a forked child.
 //!
 //! A worker cannot fork: the copy would lose userfaultfd and read remote pages as zeroes. Instead
-//! every other thread stops, the child runs in the parent's memory until it calls `execve`, and
-//! what it stored is put back.
+//! every other thread stops, the child runs in the parent's memory until it calls `execve` or is
+//! given a snapshot of that, and what it stored is put back.
 
 use std::collections::BTreeMap;
 

@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_figures::Doing;
-use tessellate_linux::calls::{Call, Caller, Located, Reply};
+use tessellate_linux::calls::{Call, Caller, Layout, Located, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_protocol::futex::Requeue;
 use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState};
 use tessellate_wire::{Consistency, ThreadImage};
 
-use super::Guest;
-use crate::faults::{copy_in, copy_to, move_touched_pages};
+use super::{Guest, child};
+use crate::faults::{Originals, copy_in, copy_to, copy_touched_pages};
 use crate::mailbox::{Interrupt, Patience};
 use crate::messages::{Peer, PeerReply, Question, unpack};
 
@@ -87,7 +87,7 @@ impl Machine for Guest {
     }
 
     fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
-        move_touched_pages(&mut self.faults, from, to)
+        copy_touched_pages(&mut self.faults, from, to, Originals::Discarded)
     }
 
     fn heap(&mut self) -> Span {
@@ -176,7 +176,10 @@ impl Machine for Guest {
             moves: 0,
             placed_by_hand: false,
         };
-        let to = self.services.placer.place(ordinal);
+        let to = match image.thread.separate_child {
+            Some(_) => child::NODE,
+            None => self.services.placer.place(ordinal),
+        };
         self.origin.on_spawn(image.thread.tid, to);
         self.services.threads.note_sent(to);
         self.link.tell(to, Peer::Thread(Box::new(image), Vec::new()));
@@ -194,11 +197,26 @@ impl Machine for Guest {
         Ok(())
     }
 
-    fn end_fork(&mut self) {
+    fn end_fork(&mut self, reprotected: &[Region]) {
+        let all_there = "a stand-in unmaps nothing of its parent's";
+        for region in reprotected {
+            self.mappings.protect_regions(region.span, Prot::READ_WRITE).expect(all_there);
+        }
         self.faults.become_parent();
+        for region in reprotected.iter().rev() {
+            self.mappings.protect_regions(region.span, region.mapping.prot).expect(all_there);
+        }
         if !self.faults.is_forked_child() {
             self.services.forks.resume_other_threads();
         }
+    }
+
+    fn snapshot(&mut self, left_out: &[Span]) -> Layout {
+        child::snapshot_of_job(self, left_out)
+    }
+
+    fn job(&mut self) -> &mut dyn Machine {
+        self
     }
 
     fn call(&mut self, caller: Caller, call: Call) -> Reply {

@@ -4,7 +4,9 @@
 //! its registers and its [`Thread`]. Every wait that could be long gives up when it is wanted there.
 //!
 //! A trap is either a fault, or a system call that comes back to the thread as its [`machine`].
+//! The threads of a separate [`child`] are guests too, but another process runs their code.
 
+mod child;
 mod hosts;
 mod machine;
 mod spin;
@@ -15,6 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use child::Child;
+pub use child::{Children, serve_child};
 pub use hosts::HostThreads;
 use hosts::{Arrival, HostThread};
 use spin::SpinDetector;
@@ -44,6 +48,7 @@ pub struct Services {
     pub queries: &'static Queries,
     pub threads: &'static ThreadTable,
     pub forks: &'static Forks,
+    pub children: Children,
     pub placer: &'static Placer,
     pub lease: Arc<Lease>,
     pub recent_usage: RecentUsage,
@@ -60,6 +65,8 @@ struct Guest {
     faults: Faults,
     mappings: MappingClient,
     origin: OriginClient,
+    /// The separate child that it belongs to, once it has run on this node.
+    child: Option<Arc<Child>>,
     spin: SpinDetector,
     profile: Profile,
     cpu_time_elsewhere: Duration,
@@ -75,12 +82,13 @@ impl Guest {
         caller: Caller,
         placed_by_hand: bool,
         moves: u64,
+        is_in_child: bool,
     ) -> Guest {
         let Services { link, faults, .. } = services;
         let mailbox = Rc::new(services.mailboxes.open_for_guest(host.vcpu.kicker()));
         let (status, kicker) = (mailbox.status.clone(), host.vcpu.kicker());
         let handle = Arc::new(ThreadHandle::new(status, kicker, placed_by_hand, moves));
-        services.threads.join(caller.thread, handle.clone());
+        services.threads.join(caller.thread, handle.clone(), is_in_child);
         mailbox.admission().start();
         Guest {
             link,
@@ -90,6 +98,7 @@ impl Guest {
             faults: Faults::new(faults, mailbox.clone(), caller),
             mappings: MappingClient::new(faults.mappings, mailbox.clone()),
             origin: OriginClient::new(faults.origin, mailbox.clone()),
+            child: None,
             spin: SpinDetector::default(),
             profile: Profile::start(services.placer, faults.stats, handle.clone(), mailbox.clone()),
             mailbox,
@@ -102,7 +111,7 @@ impl Guest {
 
     fn launch(services: &'static Services, host: HostThread, program: Program) {
         let caller = Caller { process: program.pid, thread: program.pid };
-        let mut guest = Guest::new(services, host, caller, false, 0);
+        let mut guest = Guest::new(services, host, caller, false, 0, false);
         let thread = Thread::launch(&program, &mut guest);
         guest.run(thread);
     }
@@ -111,7 +120,9 @@ impl Guest {
     fn carry_on(services: &'static Services, host: HostThread, arrival: Arrival) -> HostThread {
         let (image, working_set) = arrival;
         let ThreadImage { thread, vector_state, cpu_time, moves, placed_by_hand } = image;
-        let mut guest = Guest::new(services, host, thread.caller(), placed_by_hand, moves);
+        let is_in_child = thread.separate_child.is_some();
+        let mut guest =
+            Guest::new(services, host, thread.caller(), placed_by_hand, moves, is_in_child);
         guest.cpu_time_elsewhere = cpu_time;
         guest.faults.prefetcher.working_set = working_set.into();
         if guest.host.vcpu.set_vector_state(&vector_state).is_err() {
@@ -131,23 +142,44 @@ impl Guest {
         loop {
             self.mailbox.admission().pause();
             if self.mailbox.status.is_raised(Interrupt::Stop) {
+                self.save_child();
                 threads.park(&self.mailbox, self.capture(thread.clone()));
             }
-            // A forked child's undo log cannot move, so it ignores the request.
-            if let Some(to) = self.handle.take_destination()
-                && !self.faults.is_forked_child()
-            {
+            if let Some(to) = self.destination(&thread) {
                 return self.depart(thread, to);
             }
-            let flow = match self.mailbox.status.is_raised(Interrupt::Poke) {
-                true => thread.on_poke(self),
-                false => self.run_until_trap(&mut thread),
+            let is_poked = self.mailbox.status.is_raised(Interrupt::Poke);
+            let flow = match thread.separate_child {
+                _ if thread.is_stopped && !is_poked => {
+                    let _ = self.sleep_until(None);
+                    Flow::Resume
+                }
+                Some(id) => child::advance(self, id, &mut thread, is_poked),
+                None if is_poked => thread.on_poke(self),
+                None => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {
+                self.save_child();
                 self.profile.book_cpu_time();
                 threads.leave(self.tid);
                 return;
             }
+        }
+    }
+
+    /// A stand-in's undo log cannot move, nor can a separate child, so they ignore any request.
+    fn destination(&self, thread: &Thread) -> Option<NodeId> {
+        let requested = self.handle.take_destination();
+        match thread.separate_child {
+            Some(_) => (self.link.id != child::NODE).then_some(child::NODE),
+            None => requested.filter(|_| !self.faults.is_forked_child()),
+        }
+    }
+
+    /// Each of a child's threads does this as it stops, so the last leaves nothing unsaved.
+    fn save_child(&mut self) {
+        if let Some(child) = self.child.clone() {
+            child.save(self);
         }
     }
 

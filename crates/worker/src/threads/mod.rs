@@ -11,7 +11,7 @@ use std::time::Duration;
 pub use fork::Forks;
 pub use handle::ThreadHandle;
 use parking_lot::{Condvar, Mutex};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{NodeId, Tid};
 use tessellate_wire::ThreadImage;
@@ -43,6 +43,8 @@ struct State {
     /// For a checkpoint, or because the job has ended.
     halted: bool,
     fork: Option<Fork>,
+    /// Those of separate children. They have memory of their own, so a fork need not stop them.
+    in_children: FxHashSet<Tid>,
     /// Those of `threads` that have stopped, as they now are.
     parked: FxHashMap<Tid, ThreadImage>,
 }
@@ -71,8 +73,9 @@ impl ThreadTable {
         state.arrivals += u64::from(was_sent);
     }
 
-    pub fn join(&self, tid: Tid, handle: Arc<ThreadHandle>) {
+    pub fn join(&self, tid: Tid, handle: Arc<ThreadHandle>, is_in_child: bool) {
         let mut state = self.state.lock();
+        state.in_children.extend(is_in_child.then_some(tid));
         if state.stops(tid) {
             handle.status.raise(Interrupt::Stop);
         }
@@ -84,6 +87,7 @@ impl ThreadTable {
         let mut state = self.state.lock();
         let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
         state.departed_cpu_time += cpu_time;
+        state.in_children.remove(&tid);
         self.note_fewer_running(&mut state);
     }
 
@@ -207,9 +211,10 @@ impl ThreadTable {
         if state.all_parked() {
             self.fewer_running.notify_all();
         }
-        let State { fork: Some(fork), threads, parked, .. } = state else { return };
-        let forker_runs = threads.contains_key(&fork.forker) && !parked.contains_key(&fork.forker);
-        if parked.len() + usize::from(forker_runs) == threads.len()
+        let State { fork: Some(fork), threads, parked, in_children, .. } = state else { return };
+        let spared = in_children.iter().chain([&fork.forker]);
+        let running = spared.filter(|tid| threads.contains_key(tid) && !parked.contains_key(tid));
+        if parked.len() + running.count() == threads.len()
             && let Some(asker) = fork.confirm_to.take()
         {
             self.link.reply(asker, PeerReply::Ack);
@@ -219,7 +224,8 @@ impl ThreadTable {
 
 impl State {
     fn stops(&self, tid: Tid) -> bool {
-        self.halted || self.fork.as_ref().is_some_and(|fork| fork.forker != tid)
+        let is_spared = |fork: &Fork| fork.forker == tid || self.in_children.contains(&tid);
+        self.halted || !self.fork.as_ref().is_none_or(is_spared)
     }
 
     fn all_parked(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use libtest_mimic::Trial;
-use tessellate_harness::{Mode, Outcome, Run, Stats, Status};
+use tessellate_harness::{Mode, Outcome, Run, Stats};
 
 use crate::guest::Guest;
 use crate::{recovery, trial};
@@ -17,7 +17,8 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::spread_uses_every_node".into(), spread_uses_every_node),
         trial("cluster::churn_moves_threads".into(), churn_moves_threads),
         trial("cluster::churn_keeps_to_the_budget".into(), churn_keeps_to_the_budget),
-        trial("cluster::recovery_restores_all_state".into(), recovery::restores_all_state),
+        trial("cluster::recovery_restores_all_state".into(), || recovery::restores("restored.c")),
+        trial("cluster::recovery_restores_a_child".into(), || recovery::restores("watchdog.c")),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
         trial("cluster::small_blocks_are_set_apart".into(), small_blocks_are_set_apart),
     ];
@@ -26,10 +27,6 @@ pub fn trials() -> Vec<Trial> {
     }
     for (case, warning) in WARNINGS {
         trials.push(trial(format!("cluster::warns::{case}"), move || warns(case, warning)));
-    }
-    for (way, status, message) in WAITING_CHILDREN {
-        let name = format!("cluster::waiting_child::{way}");
-        trials.push(trial(name, move || names_a_waiting_child(way, status, message)));
     }
     for (name, file, options) in RACES {
         trials.push(trial(format!("cluster::{name}"), move || passes_under(file, options)));
@@ -60,25 +57,6 @@ const WARNINGS: [(&str, Option<&str>); 9] = [
     ("kill_group", Some("kill")),
     ("event_descriptors", Some("timerfd_create")),
 ];
-
-/// The cases of `waiting_child.c`, with the job's status and what it must be told, if anything.
-const WAITING_CHILDREN: [(&str, i32, Option<&str>); 7] = [
-    ("poll", 125, Some("poll timed out")),
-    ("epoll_wait", 125, Some("epoll_wait timed out")),
-    ("futex", 125, Some("futex timed out")),
-    ("sigtimedwait", 125, Some("sigtimedwait timed out")),
-    ("sleep", 0, Some("a child sleeps")),
-    ("timer", 0, Some("a child's timer expired")),
-    ("harmless", 0, None),
-];
-
-fn names_a_waiting_child(way: &str, status: i32, message: Option<&str>) -> Result<()> {
-    let run = Guest::named("waiting_child.c")?.run()?.args([way]);
-    let outcome = run.under_tessellate(Mode::Spread.options("")).finish()?;
-    let is_told = message.map_or(outcome.stderr.is_empty(), |text| outcome.stderr.contains(text));
-    ensure!(outcome.status == Status::Exited(status) && is_told, "expected {message:?}: {outcome}");
-    Ok(())
-}
 
 fn small_blocks_are_set_apart() -> Result<()> {
     let guest = Guest::named("allocator_neighbours.c")?;

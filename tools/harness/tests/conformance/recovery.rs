@@ -35,9 +35,9 @@ struct Node {
 }
 
 /// A guest may end before the first kill. This one waits until it has been restored.
-pub fn restores_all_state() -> Result<()> {
+pub fn restores(guest: &str) -> Result<()> {
     let cues = tempfile::tempdir()?;
-    let run = Guest::named("restored.c")?.run()?.env("CUES", cues.path());
+    let run = Guest::named(guest)?.run()?.env("CUES", cues.path());
     let outcome = under_fire(run, Some(cues.path()))?;
     ensure!(outcome.succeeded(), "{outcome}");
     ensure!(outcome.stderr.contains("going on from checkpoint"), "it was not restored: {outcome}");

@@ -48,7 +48,7 @@ pub fn stat(job: &Job) -> String {
         format!("cpu{name} {} 0 0 {} 0 0 0 0 0 0\n", busy / share, idle / share)
     };
     let rows: String = (0..cpus).map(|cpu| row(&cpu.to_string(), cpus)).collect();
-    let (boot, threads) = (job.cluster.realtime_at_zero.as_secs(), job.threads().len());
+    let (boot, threads) = (job.cluster.realtime_at_zero.as_secs(), job.threads(job.pid).len());
     format!(
         "{}{rows}intr 0\nctxt 0\nbtime {boot}\nprocesses {threads}\n\
          procs_running {threads}\nprocs_blocked 0\n",

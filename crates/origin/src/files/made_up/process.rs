@@ -3,14 +3,13 @@
 use std::fmt::Write;
 
 use rustix::fs::{major, minor};
-use rustix::process::{Pid, getegid, geteuid, getgid, getppid, getuid};
+use rustix::process::{getegid, geteuid, getgid, getuid};
 use tessellate_linux::calls::Survey;
 use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
 
 use super::cpu;
 use super::machine::ticks;
 use crate::files::request::{Outcome, Request, Stop};
-use crate::process::Table;
 
 #[derive(Clone, Copy)]
 pub struct Task {
@@ -31,7 +30,7 @@ fn mapped_bytes(survey: &Survey, prot: Prot) -> u64 {
 
 impl Task {
     pub fn threads(self, request: &Request) -> Vec<Tid> {
-        if self.process == request.job.pid { request.job.threads() } else { vec![self.process] }
+        request.job.threads(self.process)
     }
 
     pub fn name(self, request: &Request) -> String {
@@ -47,7 +46,17 @@ impl Task {
     }
 
     fn parent(self, request: &Request) -> i32 {
-        if self.process == request.job.pid { Pid::as_raw(getppid()) } else { request.job.pid.0 }
+        request.job.table.lock().parent_of(self.process).0
+    }
+
+    fn is_stopped(self, request: &Request) -> bool {
+        request
+            .job
+            .table
+            .lock()
+            .processes
+            .get(&self.process)
+            .is_some_and(|it| it.stopped_by.is_some())
     }
 
     pub fn stat(self, request: &Request) -> Outcome<String> {
@@ -58,7 +67,7 @@ impl Task {
             // Only its own node knows. Let it have an equal share.
             Some(_) => survey.usage.cpu / self.threads(request).len().max(1) as u32,
         };
-        let Table { group, session, .. } = *request.job.table.lock();
+        let [group, session] = request.job.table.lock().group_and_session(self.process);
         // Numbered as in proc(5). The rest are zero.
         let known = [
             (4, self.parent(request) as u64),
@@ -76,7 +85,8 @@ impl Task {
         ];
         let field = |number| known.iter().find(|(known, _)| *known == number).map_or(0, |f| f.1);
         let fields: String = (4..=52).map(|number| format!(" {}", field(number))).collect();
-        Ok(format!("{} ({}) R{fields}\n", self.id(), self.name(request)))
+        let state = if self.is_stopped(request) { 'T' } else { 'R' };
+        Ok(format!("{} ({}) {state}{fields}\n", self.id(), self.name(request)))
     }
 
     pub fn statm(self, request: &Request) -> Outcome<String> {
@@ -95,7 +105,7 @@ impl Task {
         let rows = [
             ("Name", self.name(request)),
             ("Umask", format!("{:04o}", request.files.table(self.process)?.lock().umask)),
-            ("State", "R (running)".into()),
+            ("State", if self.is_stopped(request) { "T (stopped)" } else { "R (running)" }.into()),
             ("Tgid", self.process.0.to_string()),
             ("Pid", self.id().to_string()),
             ("PPid", self.parent(request).to_string()),

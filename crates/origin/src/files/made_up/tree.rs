@@ -74,7 +74,9 @@ impl Request<'_> {
         if self.files.table(id).is_ok() {
             return Some(id);
         }
-        (id == self.job.pid || self.job.threads().contains(&id)).then_some(self.job.pid)
+        [self.caller.process, self.job.pid]
+            .into_iter()
+            .find(|&it| self.job.threads(it).contains(&id))
     }
 
     fn in_process(&self, task: Task, names: &[&str]) -> Outcome<Option<Node>> {

@@ -8,15 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, FileType, OFlags, accessat, fcntl_getfl, fstat, tell};
 use rustix::process::geteuid;
-use tessellate_types::Tid;
 
 use super::channels::{SavedPipe, SavedSocket};
 use super::kernel::Info;
-use super::{Index, Object, SavedDescription, SavedDescriptors};
+use super::{Index, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::sockets::SavedEndpoint;
-use crate::files::{Description, Files, examine, magic_link};
+use crate::files::{Description, Files, Table, examine, magic_link};
 use crate::given::Role;
 use crate::undo::{Attributes, Location, OpenFiles, Translation};
 
@@ -34,6 +33,12 @@ impl Census {
             self.files.len() - 1
         })
     }
+
+    fn table(&mut self, table: &Table) -> SavedTable {
+        let slots = table.iter().map(|(fd, it)| (fd, self.index(&it.file), it.close_on_exec));
+        let (slots, &Table { umask, limit, has_posix_locks, .. }) = (slots.collect(), table);
+        SavedTable { slots, cwd: self.index(&table.cwd), umask, limit, has_posix_locks }
+    }
 }
 
 struct Capture<'a> {
@@ -47,14 +52,15 @@ struct Capture<'a> {
 }
 
 impl Files {
-    pub fn capture(&self, process: Tid) -> Result<(SavedDescriptors, OpenFiles)> {
+    pub fn capture(&self) -> Result<(SavedDescriptors, OpenFiles)> {
         let is_idle = self.reads.lock().is_empty() && self.writes.lock().is_empty();
         ensure!(is_idle, "a long read or write is under way");
-        let table = self.table(process).ok().context("the job has ended")?.lock().clone();
         let mut census = Census::default();
-        let slots = table.iter().map(|(fd, it)| (fd, census.index(&it.file), it.close_on_exec));
-        let slots = slots.collect();
-        let cwd = census.index(&table.cwd);
+        let live = self.tables.read().clone();
+        let tables = live.iter().map(|(&process, table)| (process, census.table(&table.lock())));
+        let tables: BTreeMap<_, _> = tables.collect();
+        ensure!(!tables.is_empty(), "the job has ended");
+        let has_posix_locks = tables.values().any(|table| table.has_posix_locks);
         let (mapped, next_mapped) = self.mapped.all();
         let mapped = mapped.into_iter().map(|(id, it)| {
             (id, (census.index(&it.reader), it.writer.map(|it| census.index(&it)), it.was_shared))
@@ -68,7 +74,7 @@ impl Files {
             has_locks: self.has_locks.load(Relaxed),
             pipes: BTreeMap::new(),
             sockets: BTreeMap::new(),
-            open: OpenFiles { has_posix_locks: table.has_posix_locks, ..OpenFiles::default() },
+            open: OpenFiles { has_posix_locks, ..OpenFiles::default() },
         };
         // First, since it decides how other descriptions of the same file are saved.
         census.files.iter().try_for_each(|file| capture.adopt_if_orphan(file))?;
@@ -77,11 +83,7 @@ impl Files {
             descriptions: descriptions.collect::<Result<_>>()?,
             pipes: capture.pipes,
             sockets: capture.sockets,
-            slots,
-            cwd,
-            umask: table.umask,
-            limit: table.limit,
-            has_posix_locks: table.has_posix_locks,
+            tables,
             has_used_network: self.network.was_used.load(Relaxed),
             mapped,
             next_mapped,

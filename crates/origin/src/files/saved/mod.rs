@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::{EpollEvent, Fd, Image};
-use tessellate_types::FileId;
+use tessellate_types::{FileId, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
@@ -27,17 +27,22 @@ pub struct SavedDescriptors {
     /// Those within the job, by their inodes' numbers.
     pipes: BTreeMap<u64, SavedPipe>,
     sockets: BTreeMap<u64, SavedSocket>,
+    tables: BTreeMap<Tid, SavedTable>,
+    pub has_used_network: bool,
+    /// The reader, the writer, and whether it was ever mapped shared.
+    mapped: BTreeMap<FileId, (Index, Option<Index>, bool)>,
+    next_mapped: u32,
+    loaded: Image,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SavedTable {
     /// Each with its close-on-exec flag.
     slots: Vec<(Fd, Index, bool)>,
     cwd: Index,
     umask: u32,
     limit: u64,
     has_posix_locks: bool,
-    pub has_used_network: bool,
-    /// The reader, the writer, and whether it was ever mapped shared.
-    mapped: BTreeMap<FileId, (Index, Option<Index>, bool)>,
-    next_mapped: u32,
-    loaded: Image,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use tessellate_linux::calls::Fd;
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
 
-use super::{Lock, Object, SavedDescription, SavedDescriptors};
+use super::{Lock, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::files::description::Made;
@@ -93,12 +93,10 @@ impl SavedDescriptors {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
             saved.complete(file, &all, restored).with_context(name)?;
         }
-        let mut table = Table::new(all[self.cwd].clone(), self.umask, self.limit);
-        table.has_posix_locks = self.has_posix_locks;
-        for &(fd, index, close_on_exec) in &self.slots {
-            table.put(fd, all[index].clone(), close_on_exec);
+        let mut files = Files::resumed(job, self.tables[&job].rebuild(&all), host, tracker);
+        for (&child, saved) in self.tables.iter().filter(|(process, _)| **process != job) {
+            files.tables.get_mut().insert(child, Arc::new(saved.rebuild(&all).into()));
         }
-        let mut files = Files::resumed(job, table, host, tracker);
         let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared))| {
             let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));
             (id, Mapped { reader, writer, was_shared })
@@ -108,6 +106,17 @@ impl SavedDescriptors {
         *files.network.was_used.get_mut() = self.has_used_network;
         *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());
         Ok(files)
+    }
+}
+
+impl SavedTable {
+    fn rebuild(&self, all: &[Arc<Description>]) -> Table {
+        let mut table = Table::new(all[self.cwd].clone(), self.umask, self.limit);
+        table.has_posix_locks = self.has_posix_locks;
+        for &(fd, index, close_on_exec) in &self.slots {
+            table.put(fd, all[index].clone(), close_on_exec);
+        }
+        table
     }
 }
 

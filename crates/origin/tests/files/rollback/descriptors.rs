@@ -91,7 +91,7 @@ fn pending_signals_and_timers_return() {
     let (pid, hour) = (job.origin.pid(), Duration::from_secs(3600));
     let alarm = |first| {
         let new = Some(TimerSetting { first, is_absolute: false, interval: Duration::ZERO });
-        ProcessCall::SwapTimer { timer: TimerId::Alarm, new }
+        ProcessCall::SwapTimer { timer: TimerId::Alarm, new, clocks: None }
     };
     job.origin.signal(libc::SIGUSR1);
     job.process_call(pid, alarm(hour));

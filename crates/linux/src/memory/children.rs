@@ -1,0 +1,54 @@
+//! What the job's process must leave alone for its separate children: the copies that hold their
+//! private memory, and the mappings of its own that they share.
+
+use tessellate_types::{Region, Span, WINDOW};
+
+use super::{Contents, map};
+use crate::calls::ProcessCall;
+use crate::context::{Context, SysResult};
+use crate::{Errno, Machine, files};
+
+/// Those that the program itself has mapped.
+pub fn own_regions(machine: &mut dyn Machine, span: Span) -> Vec<Region> {
+    Contents::of(machine, span).regions
+}
+
+/// For `execve`.
+pub fn unmap_program(cx: &mut Context) {
+    let everything = Contents::of(cx.machine, WINDOW);
+    map::unmap(cx, &everything);
+}
+
+/// Fails if a child would lose memory, or its right to it, were these regions changed.
+pub fn refuse_if_shared(cx: &mut Context, regions: &[Region]) -> SysResult<()> {
+    for region in regions.iter().filter(|region| region.mapping.sharing.is_shared()) {
+        if cx.thread.separate_child.is_none() && cx.query(ProcessCall::IsShared(region.span))? {
+            return cx.refuse("changing a mapping that a child shares", Errno::ENOMEM);
+        }
+    }
+    Ok(())
+}
+
+/// Whether a region that the program is unmapping must stay, until no child shares it.
+pub fn must_stay(cx: &mut Context, region: Region) -> bool {
+    let stays = region.mapping.sharing.is_shared()
+        && cx.thread.separate_child.is_none()
+        && cx.query(ProcessCall::Abandon(region.span)) == Ok(true);
+    if stays {
+        cx.machine.warn("munmap: memory that a child shares stays mapped until the child lets go");
+    }
+    stays
+}
+
+/// A separate child has just stopped sharing something.
+pub fn unmap_abandoned(cx: &mut Context) {
+    let caller = cx.caller();
+    files::turn(cx.machine.job(), caller, |machine| {
+        let mut cx = Context { thread: cx.thread, machine, progress: Default::default() };
+        for span in cx.query::<Vec<Span>>(ProcessCall::TakeAbandoned).expect("it cannot fail") {
+            let regions = own_regions(cx.machine, span);
+            super::shared_files::retire(&mut cx, &regions);
+            cx.machine.unmap(span);
+        }
+    });
+}

@@ -1,0 +1,51 @@
+//! Priority-inheritance locks. All threads have one priority, so there is nothing to inherit, and
+//! what is left is a lock whose word holds its owner's id, built on a plain futex.
+
+use libc::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS};
+use tessellate_types::{Addr, JobTime};
+
+use super::futex::{ANY_WAITER, update_word};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
+use crate::{Errno, WaitEnd};
+
+/// Takes the lock if it is free. Either way its owner will come here to unlock it, since others may
+/// be waiting. Returns what the word holds if it was not free.
+fn contend(cx: &mut Context, word: Addr) -> Result<Option<u32>, Errno> {
+    let own = cx.thread.guest_tid().0 as u32;
+    let found = update_word(cx.machine, word, |value| match value & FUTEX_TID_MASK {
+        0 => Some(value & FUTEX_OWNER_DIED | FUTEX_WAITERS | own),
+        owner => (owner != own).then_some(value | FUTEX_WAITERS),
+    })?;
+    match found & FUTEX_TID_MASK {
+        0 => Ok(None),
+        owner if owner == own => Err(Errno(libc::EDEADLK)),
+        _ => Ok(Some(found | FUTEX_WAITERS)),
+    }
+}
+
+pub fn try_lock(cx: &mut Context, word: Addr) -> SysResult {
+    contend(cx, word)?.map_or(Ok(0), |_| Err(Errno::EAGAIN.into()))
+}
+
+pub fn lock(cx: &mut Context, word: Addr, deadline: Option<JobTime>) -> SysResult {
+    while let Some(held) = contend(cx, word)? {
+        match cx.machine.futex_wait(word, held, ANY_WAITER, deadline) {
+            Ok(WaitEnd::Woken) | Err(Errno::EAGAIN) => {}
+            Ok(WaitEnd::TimedOut) => return Err(Errno::ETIMEDOUT.into()),
+            Ok(WaitEnd::Interrupted) => return Err(Stop::Interrupted(Restart::Always)),
+            Err(errno) => return Err(errno.into()),
+        }
+    }
+    Ok(0)
+}
+
+pub fn unlock(cx: &mut Context, word: Addr) -> SysResult {
+    let own = cx.thread.guest_tid().0 as u32;
+    let is_own = |value| value & FUTEX_TID_MASK == own;
+    if !is_own(update_word(cx.machine, word, |value| is_own(value).then_some(0))?) {
+        return Err(Errno::EPERM.into());
+    }
+    cx.machine.futex_wake(word, 1, ANY_WAITER);
+    Ok(0)
+}

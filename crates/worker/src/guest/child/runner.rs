@@ -1,0 +1,199 @@
+//! The process that runs a child's code, and the worker's end of the socket to it.
+//!
+//! It has a window and one [`Vcpu`], and does as it is told. It ends when the socket closes.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::process::{self, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_linux::Cluster;
+use tessellate_sys::{self as sys, CpuTicker, Trap, Vcpu, Window};
+use tessellate_types::{Addr, Prot, Registers, Span, VectorState, WINDOW};
+
+use crate::link::Link;
+use crate::mailbox::Mailbox;
+
+/// Nothing interrupts a run, so a signal or a checkpoint may wait this long for each thread.
+const TIME_SLICE: Duration = Duration::from_millis(4);
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Protect(Span, Prot),
+    Install {
+        at: Addr,
+        bytes: ByteBuf,
+        writable: bool,
+    },
+    AllowStores(Span),
+    Drop(Span),
+    /// Answered with the bytes.
+    Read(Span),
+    /// Answered with [`Ran`].
+    Run {
+        state: Box<CpuState>,
+        one_instruction: bool,
+        clock_offset_ns: i64,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CpuState {
+    pub registers: Registers,
+    pub vectors: VectorState,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ran {
+    pub trap: Trap,
+    pub state: CpuState,
+    pub cpu_time: Duration,
+}
+
+struct Socket {
+    from: BufReader<UnixStream>,
+    to: BufWriter<UnixStream>,
+}
+
+impl Socket {
+    fn new(stream: UnixStream) -> io::Result<Socket> {
+        Ok(Socket { from: BufReader::new(stream.try_clone()?), to: BufWriter::new(stream) })
+    }
+
+    /// It may not go before the next [`Socket::receive`].
+    fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        self.to.write_all(&bytes.len().to_ne_bytes())?;
+        self.to.write_all(&bytes)
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.to.flush()?;
+        let mut len = [0; size_of::<usize>()];
+        self.from.read_exact(&mut len)?;
+        let mut bytes = vec![0; usize::from_ne_bytes(len)];
+        self.from.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    }
+}
+
+pub struct Runner {
+    socket: Socket,
+    process: process::Child,
+}
+
+impl Runner {
+    pub fn start(link: &Link) -> Runner {
+        let start = || -> io::Result<Runner> {
+            let (ours, theirs) = UnixStream::pair()?;
+            let mut command = Command::new("/proc/self/exe");
+            command.arg("forked-child").stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
+            let mut runner = Runner { socket: Socket::new(ours)?, process: command.spawn()? };
+            drop(command);
+            runner.socket.send(&link.plan.cluster)?;
+            runner.socket.receive::<Result<(), String>>()?.map_err(io::Error::other)?;
+            Ok(runner)
+        };
+        start().unwrap_or_else(|error| link.fail(format!("fork: cannot start a child: {error}")))
+    }
+
+    pub fn tell(&mut self, order: Order) {
+        self.socket.send(&order).unwrap_or_else(|_| share_its_fate());
+    }
+
+    pub fn ask<T: DeserializeOwned>(&mut self, mailbox: &Mailbox, order: Order) -> T {
+        self.tell(order);
+        mailbox.block_on(|| self.socket.receive()).unwrap_or_else(|_| share_its_fate())
+    }
+}
+
+/// The runner has been killed, and stores with it. To the job, that is the loss of this node.
+fn share_its_fate() -> ! {
+    process::exit(1)
+}
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// The runner's whole life. Its standard input is the socket.
+pub fn serve_child() -> io::Result<()> {
+    sys::interrupt::accept(false);
+    sys::outsiders::ignore(&sys::outsiders::SIGNALS);
+    let mut socket = Socket::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
+    let core = Core::new(&socket.receive()?);
+    socket.send(&core.as_ref().map(drop))?;
+    socket.to.flush()?;
+    let Ok(mut core) = core else { return Ok(()) };
+    // Any error means that the worker has gone.
+    while socket.receive().and_then(|order| core.obey(order, &mut socket)).is_ok() {}
+    Ok(())
+}
+
+struct Core {
+    window: Window,
+    vcpu: Vcpu,
+    clock_offset_ns: Arc<AtomicI64>,
+    _ticker: CpuTicker,
+}
+
+impl Core {
+    fn new(cluster: &Cluster) -> Result<Core, String> {
+        let (window, vcpu) = (Window::reserve()?, Vcpu::new(&cluster.cpu_model));
+        let clock_offset_ns = Arc::<AtomicI64>::default();
+        let _ticker = sys::vdso::open_gate(clock_offset_ns.clone(), cluster.realtime_at_zero)
+            .and_then(|()| CpuTicker::for_this_thread(TIME_SLICE))
+            .map_err(|error| error.to_string())?;
+        Ok(Core { window, vcpu, clock_offset_ns, _ticker })
+    }
+
+    fn obey(&mut self, order: Order, socket: &mut Socket) -> io::Result<()> {
+        match order {
+            Order::Protect(span, prot) => {
+                // Rights are asked for again as they are needed.
+                if self.window.set_prot(span, prot).is_err() {
+                    self.window.set_prot(WINDOW, Prot::NONE).map_err(io::Error::other)?;
+                }
+            }
+            Order::Install { at, bytes, writable } => self.window.install(at, &bytes, writable),
+            Order::AllowStores(span) => self.window.unprotect(span),
+            Order::Drop(span) => self.window.drop_pages(span),
+            Order::Read(span) => {
+                let mut bytes = ByteBuf::from(vec![0; span.len() as usize]);
+                self.window.copy_out(span.start, &mut bytes);
+                socket.send(&bytes)?;
+            }
+            Order::Run { state, one_instruction, clock_offset_ns } => {
+                self.clock_offset_ns.store(clock_offset_ns, Ordering::Release);
+                socket.send(&self.run(*state, one_instruction))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, CpuState { mut registers, vectors }: CpuState, one_instruction: bool) -> Ran {
+        self.vcpu.set_vector_state(&vectors).expect("it came from this machine");
+        let (rip, began) = (registers.rip, self.vcpu.kicker().cpu_time());
+        let trap = loop {
+            if !one_instruction {
+                break self.vcpu.run(&mut registers);
+            }
+            // A step is only one round of a repeated instruction.
+            match self.vcpu.step(&self.window, &mut registers) {
+                Trap::Stepped if registers.rip == rip => {}
+                trap => break trap,
+            }
+        };
+        let state = CpuState { registers, vectors: self.vcpu.vector_state() };
+        Ran { trap, state, cpu_time: self.vcpu.kicker().cpu_time() - began }
+    }
+}

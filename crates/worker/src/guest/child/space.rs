@@ -1,0 +1,232 @@
+//! A child's address space: changing it, reaching into it, and running code in it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tessellate_linux::calls::{Area, Layout, ProcessCall};
+use tessellate_linux::{Errno, Machine, Place};
+use tessellate_sys::{Cause, PageFault, Trap};
+use tessellate_types::{Access, Addr, Mapping, Prot, Region, Registers, Span, Tid, WINDOW};
+
+use super::areas::{Areas, new_area};
+use super::ask_origin;
+use super::cache::Cache;
+use super::runner::{CpuState, Order, Ran, Runner};
+use super::shared::{self, Copies};
+use crate::faults::{Originals, Refusal};
+use crate::guest::Guest;
+
+const LONGEST_INSTRUCTION: usize = 15;
+
+pub struct Space {
+    id: Tid,
+    pub areas: Areas,
+    pub heap: Span,
+    pub cpu_time: Duration,
+    cache: Cache,
+}
+
+impl Space {
+    pub fn load(guest: &mut Guest, id: Tid) -> Space {
+        let layout: Layout = ask_origin(guest, id, ProcessCall::LoadLayout(id));
+        let mut areas = Areas::default();
+        layout.areas.into_iter().for_each(|area| areas.insert(area));
+        let cache = Cache::new(guest.mailbox.block_on(|| Runner::start(guest.link)));
+        Space { id, areas, heap: layout.heap, cpu_time: layout.cpu_time, cache }
+    }
+
+    /// The origin must know at once what is shared. The rest it needs only for a checkpoint.
+    pub fn save_layout(&self, guest: &mut Guest) {
+        let Space { id, heap, cpu_time, .. } = *self;
+        let layout = Layout { areas: self.areas.within(WINDOW), heap, cpu_time };
+        ask_origin(guest, id, ProcessCall::SaveLayout(id, layout))
+    }
+
+    pub fn write_back(&mut self, guest: &mut Guest, span: Span) {
+        self.cache.write_back(guest, span.intersect(WINDOW));
+    }
+
+    /// Runs the thread for a time slice at most. Faults are served, and never returned.
+    pub fn run(&mut self, guest: &mut Guest, registers: &mut Registers) -> Trap {
+        if self.cache.is_full(guest) {
+            self.write_back(guest, WINDOW);
+        }
+        let mut copies = Copies::default();
+        let mut state = CpuState { registers: *registers, vectors: guest.vector_state() };
+        let mut trap = self.run_once(guest, &mut state, false);
+        let before = state.clone();
+        while let Trap::Fault(fault) = trap {
+            trap = match self.serve(guest, fault, &mut copies) {
+                Err(refusal) => Trap::Exception(refusal.exception(fault)),
+                Ok(()) if copies.is_empty() => Trap::Kicked,
+                Ok(()) => self.run_once(guest, &mut state, true),
+            };
+        }
+        let stores = copies.take_back(guest, &mut self.cache.runner);
+        let mut code = [0; LONGEST_INSTRUCTION];
+        if !stores.is_empty() {
+            // Its mapping may end sooner than the longest would.
+            let _ = self.read(guest, Addr(before.registers.rip), &mut code);
+        }
+        if !shared::commit(guest, &stores, &code) {
+            (state, trap) = (before, Trap::Kicked);
+        }
+        *registers = state.registers;
+        guest.set_vector_state(&state.vectors).expect("it came from this machine");
+        trap
+    }
+
+    fn run_once(&mut self, guest: &mut Guest, state: &mut CpuState, one_instruction: bool) -> Trap {
+        let clock_offset_ns = guest.link.mesh.clock_offset_ns().load(Ordering::Acquire);
+        let order = Order::Run { state: Box::new(state.clone()), one_instruction, clock_offset_ns };
+        let ran: Ran = self.cache.runner.ask(&guest.mailbox, order);
+        self.cpu_time += ran.cpu_time;
+        guest.cpu_time_elsewhere += ran.cpu_time;
+        *state = ran.state;
+        ran.trap
+    }
+
+    fn serve(
+        &mut self,
+        guest: &mut Guest,
+        fault: PageFault,
+        copies: &mut Copies,
+    ) -> Result<(), Refusal> {
+        let area = self.areas.at(fault.addr).ok_or(Refusal::Unmapped)?;
+        let Region { span, mapping: Mapping { prot, .. } } = area.region;
+        if !prot.allows(fault.access) || fault.fetch && !prot.covers(Prot::EXEC) {
+            return Err(Refusal::Forbidden);
+        }
+        if fault.cause == Cause::Denied {
+            self.cache.runner.tell(Order::Protect(span, prot));
+        }
+        let area = self.areas.with_room(guest, fault.addr).expect("it is mapped");
+        match area.is_shared() {
+            true => copies.lend(guest, &mut self.cache.runner, area, fault.addr),
+            false => self.cache.fill(guest, area, fault.addr, fault.access),
+        }
+    }
+
+    /// Where the byte at `addr` is kept, and how many of the next `len` follow it there. They are up
+    /// to date, and the runner has no copy.
+    pub fn reach(
+        &mut self,
+        guest: &mut Guest,
+        addr: Addr,
+        len: usize,
+        access: Access,
+    ) -> Result<(Addr, usize), Errno> {
+        let area = self.areas.with_room(guest, addr);
+        let area = area.filter(|area| area.region.mapping.prot.allows(access));
+        let area = area.ok_or(Errno::EFAULT)?;
+        let span = Span::at(addr, len as u64).intersect(area.region.span);
+        self.write_back(guest, span);
+        Ok((area.kept_address(addr), span.len() as usize))
+    }
+
+    pub fn read(&mut self, guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
+        let mut done = 0;
+        while done < into.len() {
+            let (at, len) =
+                self.reach(guest, from + done as u64, into.len() - done, Access::Read)?;
+            guest.read(at, &mut into[done..][..len])?;
+            done += len;
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, guest: &mut Guest, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
+        let mut done = 0;
+        while done < bytes.len() {
+            let (at, len) =
+                self.reach(guest, to + done as u64, bytes.len() - done, Access::Write)?;
+            guest.write(at, &bytes[done..][..len])?;
+            done += len;
+        }
+        Ok(())
+    }
+
+    pub fn map(
+        &mut self,
+        guest: &mut Guest,
+        place: Place,
+        len: u64,
+        mapping: Mapping,
+    ) -> Result<Addr, Errno> {
+        let start = match place {
+            Place::Anywhere => self.areas.find_gap(len).ok_or(Errno::ENOMEM)?,
+            Place::Vacant(start) | Place::Over(start) => start,
+        };
+        let region = Region { span: Span::at(start, len), mapping };
+        if !WINDOW.covers(region.span) {
+            return Err(Errno::ENOMEM);
+        }
+        if matches!(place, Place::Vacant(_)) && !self.areas.within(region.span).is_empty() {
+            return Err(Errno::EEXIST);
+        }
+        let (kept_at, is_new) = match mapping.sharing.is_shared() {
+            true => shared::find_in_job(guest, region)?,
+            false => (new_area(guest, region)?.kept_at, true),
+        };
+        self.unmap(guest, region.span);
+        let area = Area { region, kept_at };
+        self.areas.insert(area);
+        if area.is_shared() {
+            self.save_layout(guest);
+            // The job has it only for its children's sake.
+            if is_new {
+                ask_origin::<bool>(guest, self.id, ProcessCall::Abandon(area.kept()));
+            }
+        }
+        Ok(start)
+    }
+
+    pub fn unmap(&mut self, guest: &mut Guest, span: Span) {
+        let (shared, private): (Vec<Area>, _) =
+            self.areas.within(span).into_iter().partition(|area| area.is_shared());
+        self.areas.remove(span);
+        self.cache.forget(span);
+        self.cache.runner.tell(Order::Protect(span, Prot::NONE));
+        private
+            .into_iter()
+            .filter(|area| area.has_room())
+            .for_each(|area| guest.unmap(area.kept()));
+        if !shared.is_empty() {
+            self.save_layout(guest);
+        }
+    }
+
+    pub fn protect(&mut self, guest: &mut Guest, span: Span, prot: Prot) -> Result<(), Errno> {
+        let areas = self.areas.within(span);
+        if areas.iter().map(|area| area.region.span.len()).sum::<u64>() < span.len() {
+            return Err(Errno::ENOMEM);
+        }
+        for area in areas.iter().filter(|area| area.is_shared()) {
+            if !guest.regions(area.kept()).iter().all(|it| shared::allows(it.mapping.prot, prot)) {
+                guest.warn("mprotect: more rights to shared memory in a child than in its parent are not supported");
+                return Err(Errno::EACCES);
+            }
+        }
+        for mut area in areas {
+            area.region.mapping.prot = prot;
+            self.areas.insert(area);
+        }
+        self.cache.runner.tell(Order::Protect(span, prot));
+        Ok(())
+    }
+
+    pub fn discard(&mut self, guest: &mut Guest, span: Span) {
+        self.cache.forget(span);
+        for area in self.areas.within(span).into_iter().filter(|area| area.has_room()) {
+            guest.discard(area.kept());
+        }
+    }
+
+    pub fn move_touched(&mut self, guest: &mut Guest, from: Span, to: Addr) -> Result<(), Errno> {
+        self.write_back(guest, from);
+        self.areas.within(from).into_iter().try_for_each(|area| {
+            let to = to + (area.region.span.start - from.start);
+            self.areas.fill(guest, area, to, Originals::Discarded)
+        })
+    }
+}
