@@ -60,6 +60,15 @@ pub enum Nodes {
 }
 
 impl Nodes {
+    /// Without the spares.
+    pub fn count(&self) -> usize {
+        match self {
+            Nodes::Local { count, .. } => count.get().into(),
+            Nodes::Hosts { addresses, .. } => addresses.len(),
+            Nodes::Hired(venue) => venue.hosts.len(),
+        }
+    }
+
     /// A checkpoint on the hosts' own disks is found only by looking there again.
     pub(crate) fn with_store_of(mut self, former: &Nodes) -> Nodes {
         if let (Nodes::Hired(venue), Nodes::Hired(former)) = (&mut self, former) {

@@ -38,7 +38,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     let is_one_of_many = binary.is_some();
     let recipe = recipe(arguments, binary)?;
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
-    if is_hired || has_several(&recipe.nodes) {
+    if is_hired || recipe.nodes.count() > 1 {
         wrapper::warn_if_script(recipe.program.as_ref());
     }
     if recipe.checkpoint_every.is_some() {
@@ -138,7 +138,7 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
     let limits = limits(&arguments);
     let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
     let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
-    let by_default = has_several(&nodes).then_some(Pace::Automatic);
+    let by_default = (nodes.count() > 1).then_some(Pace::Automatic);
     Ok(Recipe {
         program: resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?.into(),
         args: arguments.command,
@@ -158,14 +158,6 @@ fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
         consistency: arguments.consistency,
         migrate_every: arguments.migrate_every,
     })
-}
-
-fn has_several(nodes: &Nodes) -> bool {
-    match nodes {
-        Nodes::Local { count, .. } => count.get() > 1,
-        Nodes::Hosts { addresses, .. } => addresses.len() > 1,
-        Nodes::Hired(venue) => venue.hosts.len() > 1,
-    }
 }
 
 fn fan_out(arguments: &RunArguments) -> FanOut {

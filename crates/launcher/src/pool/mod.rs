@@ -10,7 +10,8 @@ use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use tessellate_net::{Credentials, SlowLink};
 
 use crate::{Nodes, Site};
@@ -55,6 +56,7 @@ impl Pool {
         site: &Site,
         needs_stores: bool,
     ) -> Result<Pool> {
+        check_descriptor_limit(nodes)?;
         let credentials = (site.credentials)(key.map(Path::new))?;
         let mut locals = Locals::new(credentials.clone(), site.job_dir.as_deref());
         let mut hired = None;
@@ -211,6 +213,19 @@ impl Pool {
         self.locals.clean();
         self.hired.take().into_iter().for_each(Hired::clean);
     }
+}
+
+/// Otherwise whatever runs out first would fail in a way of its own, or look like a silent node.
+fn check_descriptor_limit(nodes: &Nodes) -> Result<()> {
+    let count = nodes.count() as u64;
+    // Our own files, several connections to each node at the top of the tree, and one to any other.
+    let needed = 100 + 8 * count.min(32) + count;
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= needed,
+        "this job needs {needed} open files or more, and may have {limit}: raise `ulimit -Hn`"
+    );
+    Ok(())
 }
 
 /// Drops whoever is in the most quarrels, until there is none. In a tie the accused goes.

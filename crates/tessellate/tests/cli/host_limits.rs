@@ -35,3 +35,12 @@ fn a_descriptor_above_the_limit_is_inherited() {
     let outcome = Run::native("bash").args(["-c", &script]).finish().unwrap();
     assert_eq!(outcome.stdout, "/dev/zero\n", "{outcome}");
 }
+
+#[test]
+fn too_few_descriptors_are_named() {
+    for (limit, nodes) in [(24, 4), (64, 1), (128, 100)] {
+        let script = format!("ulimit -n {limit}; {TESSELLATE} run --nodes {nodes} -- true");
+        let outcome = Run::native("bash").args(["-c", &script]).finish().unwrap();
+        assert_refused(&outcome, 125, &["raise `ulimit -Hn`"]);
+    }
+}
