@@ -31,6 +31,7 @@ nav:
       - docs/monitoring.md
       - docs/guide.md
       - docs/failures.md
+      - docs/sockets.md
       - docs/troubleshooting.md
   - Reference:
       - docs/commands.md

@@ -8,9 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use signal_hook::low_level::raise;
 use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
 
+use crate::agent::Agent;
 use crate::orders::{Orders, Shelf};
 use crate::tether::{Greeting, Tether};
 use crate::{Access, Host, slurm, ssh};
@@ -22,15 +25,33 @@ const END_PATIENCE: Duration = Duration::from_secs(3);
 const SSH_AT_ONCE: usize = 8;
 
 /// Dropping it ends them all. So does the end of the thread that hired them.
-pub struct Crew {
+pub struct Crew(Keeper);
+
+enum Keeper {
+    Here(Tethers),
+    Outside(Agent, Terms),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Terms {
     access: Access,
     credentials: Credentials,
     signals: Vec<i32>,
+}
+
+/// Each daemon's `HOST:PORT`.
+pub type Answers = Vec<Result<String, Failure>>;
+
+/// A crew, in the process that runs `srun` or `ssh`.
+pub(crate) struct Tethers {
+    terms: Terms,
+    on_signal: Arc<dyn Fn(i32) + Send + Sync>,
     tethers: Vec<Tether>,
     chorus: Arc<Mutex<Chorus>>,
 }
 
 /// Why a host has no daemon, and what to do about it.
+#[derive(Serialize, Deserialize)]
 pub enum Failure {
     /// It may be down.
     Absent(String),
@@ -48,18 +69,38 @@ struct Chorus {
 
 impl Crew {
     /// If the daemons get one of `signals`, it is raised in this process too.
-    pub fn new(access: Access, credentials: Credentials, signals: Vec<i32>) -> Crew {
-        Crew { access, credentials, signals, tethers: Vec::new(), chorus: Arc::default() }
+    pub fn new(access: Access, credentials: Credentials, signals: Vec<i32>) -> Result<Crew> {
+        let terms = Terms { access, credentials, signals };
+        Ok(Crew(match Agent::connect()? {
+            Some(agent) => Keeper::Outside(agent, terms),
+            None => Keeper::Here(Tethers::new(terms, Arc::new(|signal| drop(raise(signal))))),
+        }))
     }
 
-    /// Starts a daemon for each post, and returns its `HOST:PORT`.
-    pub fn hire(&mut self, posts: &[(&Host, Shelf)]) -> Result<Vec<Result<String, Failure>>> {
+    /// Starts a daemon for each post.
+    pub fn hire(&mut self, posts: &[(&Host, Shelf)]) -> Result<Answers> {
+        let posts =
+            Vec::from_iter(posts.iter().map(|(host, shelf)| ((*host).clone(), shelf.clone())));
+        match &mut self.0 {
+            Keeper::Here(tethers) => tethers.hire(&posts),
+            Keeper::Outside(agent, terms) => agent.hire(terms.clone(), posts),
+        }
+    }
+}
+
+impl Tethers {
+    pub fn new(terms: Terms, on_signal: Arc<dyn Fn(i32) + Send + Sync>) -> Tethers {
+        Tethers { terms, on_signal, tethers: Vec::new(), chorus: Arc::default() }
+    }
+
+    pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
         let shared = posts.iter().find_map(|(_, shelf)| match shelf {
             Shelf::Shared(store) => Path::new(store).parent(),
             _ => None,
         });
         let probe = shared.map(locked_probe).transpose()?;
-        let at_once = if matches!(self.access, Access::Srun) { usize::MAX } else { SSH_AT_ONCE };
+        let at_once =
+            if matches!(self.terms.access, Access::Srun) { usize::MAX } else { SSH_AT_ONCE };
         let mut answers = Vec::new();
         for some in posts.chunks(at_once) {
             let (probe, deadline) =
@@ -69,7 +110,7 @@ impl Crew {
                 greetings.collect::<Result<Vec<_>>>()?.iter().map(|it| it.await_address(deadline)),
             );
         }
-        if matches!(self.access, Access::Srun) {
+        if matches!(self.terms.access, Access::Srun) {
             let new = self.tethers.iter_mut().rev().zip(answers.iter().rev());
             new.filter(|(_, answer)| answer.is_ok()).for_each(|(tether, _)| tether.deafen());
         }
@@ -78,29 +119,30 @@ impl Crew {
 
     fn start(&mut self, host: &Host, shelf: &Shelf, probe: Option<&Path>) -> Result<Greeting> {
         let executable = env::current_exe()?;
-        let command = match &self.access {
+        let command = match &self.terms.access {
             Access::Srun => slurm::command(host, &executable),
             Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
         };
         let orders = Orders {
-            credentials: self.credentials.clone(),
+            credentials: self.terms.credentials.clone(),
             host: host.clone(),
             shelf: shelf.clone(),
             probe: probe.map(Into::into),
-            signals: self.signals.clone(),
+            signals: self.terms.signals.clone(),
         };
         let (chorus, number) = (self.chorus.clone(), self.tethers.len());
+        let on_signal = self.on_signal.clone();
         chorus.lock().living += 1;
         let (tether, greeting) = Tether::start(command, &orders, move |news| {
             let agreed = chorus.lock().hear(number, news);
-            agreed.map(signal_hook::low_level::raise);
+            agreed.map(&*on_signal);
         })?;
         self.tethers.push(tether);
         Ok(greeting)
     }
 }
 
-impl Drop for Crew {
+impl Drop for Tethers {
     fn drop(&mut self) {
         self.tethers.iter_mut().for_each(Tether::release);
         let deadline = Instant::now() + END_PATIENCE;

@@ -4,28 +4,60 @@
 //! launcher --pipes--> srun or ssh --> `tessellate hired-node`
 //! ```
 //!
-//! - [`slurm`] reads an allocation, and [`ssh`] a host file. Either gives a [`Venue`].
+//! - [`slurm`] reads an allocation, and `ssh` a host file. A [`Search`] of either gives a [`Venue`].
 //! - A [`Crew`] is the daemons that a launcher has started there, and [`serve_hired`] is each of them.
+//! - A launcher inside a container has both done by an agent outside.
 //!
 //! Once a daemon has told its address, it is like any other. This crate knows nothing of epochs.
 
+mod agent;
 mod crew;
 mod hired;
 mod hostlist;
 mod interface;
 mod orders;
 pub mod slurm;
-pub mod ssh;
+mod ssh;
 mod tether;
 
 use std::ffi::OsString;
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+pub use agent::{serve_agent, start_agent, use_agent};
 pub use crew::{Crew, Failure};
 pub use hired::serve_hired;
 pub use interface::Interface;
 pub use orders::Shelf;
+
+/// Where to look for machines.
+#[derive(Serialize, Deserialize)]
+pub enum Search {
+    Slurm,
+    /// `ssh` is a command, as a shell would read it.
+    Hostfile {
+        path: OsString,
+        ssh: String,
+    },
+}
+
+impl Search {
+    /// `None` if there is no allocation.
+    pub fn run(self) -> Result<Option<Venue>> {
+        match agent::Agent::connect()? {
+            Some(agent) => agent.find(self),
+            None => self.here(),
+        }
+    }
+
+    fn here(self) -> Result<Option<Venue>> {
+        match self {
+            Search::Slurm => slurm::allocation(),
+            Search::Hostfile { path, ssh } => ssh::venue(path.as_ref(), &ssh).map(Some),
+        }
+    }
+}
 
 /// Machines on which the launcher may start daemons.
 #[derive(Clone, Debug, Serialize, Deserialize)]

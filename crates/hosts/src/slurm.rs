@@ -36,7 +36,7 @@ pub fn has_several_nodes() -> bool {
 }
 
 /// `None` outside Slurm.
-pub fn allocation() -> Result<Option<Venue>> {
+pub(crate) fn allocation() -> Result<Option<Venue>> {
     if !is_in_allocation() {
         return Ok(None);
     }

@@ -14,7 +14,6 @@ use crate::{Access, Host, Venue, hostlist};
 const OPTIONS: [&str; 4] =
     ["BatchMode=yes", "ConnectTimeout=20", "ServerAliveInterval=30", "ServerAliveCountMax=10"];
 
-/// `ssh` is a command, as a shell would read it.
 pub fn venue(hostfile: &Path, ssh: &str) -> Result<Venue> {
     let ssh = shlex::split(ssh).filter(|words| !words.is_empty());
     let access = Access::Ssh(ssh.context("--ssh needs a command, like \"ssh -p 2222\"")?);

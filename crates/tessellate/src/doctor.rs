@@ -60,7 +60,7 @@ fn examine_hired(venue: &Venue, job_dir: &Path) -> Result<Chart> {
         Some(disk) => (host, Shelf::own(disk.as_ref(), host)),
         None => (host, Shelf::Shared(scratch.path().join(number.to_string()).into())),
     });
-    let mut crew = Crew::new(venue.access.clone(), credentials.clone(), Vec::new());
+    let mut crew = Crew::new(venue.access.clone(), credentials.clone(), Vec::new())?;
     let answers = crew.hire(&Vec::from_iter(posts))?.into_iter().map(|answer| {
         answer.map_err(|failure| match failure {
             Failure::Absent(why) => format!("bring it up, or leave it out ({why})"),

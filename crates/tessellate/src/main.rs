@@ -1,6 +1,7 @@
 //! The one executable: the command line, and nothing that the other crates could do.
 
 mod cli;
+mod container;
 mod doctor;
 mod jobs;
 mod key_file;
@@ -79,6 +80,9 @@ fn execute(command: Command) -> Result<u8> {
         Command::Keygen { file } => key_file::create(&file)?,
         Command::LocalNode => match tessellate_node::serve_local()? {},
         Command::HiredNode => match tessellate_hosts::serve_hired()? {},
+        Command::Agent { launcher, detach } => {
+            match tessellate_hosts::serve_agent(launcher, detach)? {}
+        }
         Command::AwaitTracer { script } => match tessellate_wrap::await_tracer(&script)? {},
         Command::ForkedChild => tessellate_worker::serve_child()?,
         Command::Worker => {

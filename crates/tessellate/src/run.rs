@@ -18,6 +18,7 @@ use crate::{credentials, jobs, key_file, venue, wrapper};
 
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
+    arguments.launching.enter_container()?;
     let binary = wrapper::enter(&mut arguments);
     if binary.is_none() {
         usage::warn_of_late_options(&arguments.command);
@@ -61,6 +62,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
 
 pub fn resume(arguments: ResumeArguments) -> Result<u8> {
     report_panics();
+    arguments.launching.enter_container()?;
     let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
     let job_dir = match arguments.job_dir {
         Some(job_dir) if may_be_new => job_dir,

@@ -8,7 +8,7 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
-use tessellate_hosts::{slurm, ssh};
+use tessellate_hosts::{Search, slurm};
 use tessellate_launcher::{Nodes, Recipe, tell_user};
 use tessellate_origin::ignored_signals;
 
@@ -20,8 +20,10 @@ impl Launching {
     /// Those of the host file, or else of the Slurm allocation. `named` is from the other options.
     pub fn nodes(&self, named: Option<Nodes>) -> Result<Option<Nodes>> {
         let venue = match &self.hostfile {
-            Some(hostfile) => Some(ssh::venue(hostfile, &self.ssh)?),
-            None if named.is_none() => slurm::allocation()?,
+            Some(hostfile) => {
+                Search::Hostfile { path: hostfile.into(), ssh: self.ssh.clone() }.run()?
+            }
+            None if named.is_none() => Search::Slurm.run()?,
             None => None,
         };
         let Some(mut venue) = venue else {

@@ -32,7 +32,7 @@ impl Hired {
         site: &Site,
         needs_stores: bool,
     ) -> Result<(Hired, Vec<Name>)> {
-        let mut crew = Crew::new(venue.access.clone(), credentials, site.stop_signals.clone());
+        let mut crew = Crew::new(venue.access.clone(), credentials, site.stop_signals.clone())?;
         let job_dir = site.job_dir.clone().filter(|_| needs_stores);
         let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
             (None, Some(job_dir)) => (local::name_of(number), shared(job_dir, number)),

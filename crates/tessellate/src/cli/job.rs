@@ -250,6 +250,15 @@ pub struct Launching {
     /// How to reach those hosts
     #[arg(long, value_name = "COMMAND", env = "TESSELLATE_SSH", default_value = "ssh")]
     pub ssh: String,
+    /// The program is in an image, which this command enters
+    ///
+    /// For example "apptainer exec image.sif". Only the launching machine enters it. Tessellate's own
+    /// binary and the job's directory must have the same paths inside.
+    #[arg(long, value_name = "COMMAND")]
+    pub container: Option<String>,
+    /// This is inside that container, and this process outside starts the nodes
+    #[arg(long, hide = true)]
+    pub agent: Option<String>,
     /// Use this network, such as ib0 or 10.1.0.0/16
     ///
     /// This is for Slurm and ssh. By default the nodes reach each other as those reach them.

@@ -116,6 +116,12 @@ The exit status is the program's, or 125 if Tessellate itself fails. After 143
     #[command(hide = true)]
     HiredNode,
     #[command(hide = true)]
+    Agent {
+        launcher: u32,
+        #[arg(long)]
+        detach: bool,
+    },
+    #[command(hide = true)]
     TryKernel,
     #[command(hide = true)]
     AwaitTracer {

@@ -1,0 +1,28 @@
+//! `--container`: the same command again, inside an image.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use crate::cli::Launching;
+
+impl Launching {
+    /// Returns only once this process is where the program's files are.
+    pub fn enter_container(&self) -> Result<()> {
+        if let Some(agent) = &self.agent {
+            tessellate_hosts::use_agent(agent);
+            return Ok(());
+        }
+        let Some(container) = &self.container else { return Ok(()) };
+        let words = shlex::split(container).filter(|words| !words.is_empty());
+        let words =
+            words.context("--container needs a command, like \"apptainer exec image.sif\"")?;
+        let mut own = env::args_os().skip(1);
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).arg(env::current_exe()?).args(own.next());
+        let error = command.args(["--agent", &tessellate_hosts::start_agent()?]).args(own).exec();
+        Err(error).with_context(|| format!("cannot run {} (put it on the PATH)", words[0]))
+    }
+}
