@@ -3,7 +3,7 @@
 //! The job's threads may store to it at any time, so the runner may not keep it. Instead it is lent a
 //! copy for one instruction. If that only loads, it took place when the copy was made. If it stores,
 //! it takes place when a compare-and-swap puts the result in the job's memory, and if that finds the
-//! word changed, the instruction is run again. So locks work, at tens of microseconds an access.
+//! word changed, the instruction is run again. So locks work, at a fraction of a millisecond an access.
 
 use iced_x86::{Decoder, DecoderOptions, Mnemonic};
 use serde_bytes::ByteBuf;
