@@ -3,7 +3,8 @@
 #include "children.h"
 #include <spawn.h>
 #include <sys/resource.h>
-#include <sys/timerfd.h>
+#include <sys/sem.h>
+#include <sys/signalfd.h>
 
 static char *map_shared(int fd, int protection) {
     return MUST(mmap(NULL, PAGE, protection, MAP_SHARED | (fd < 0 ? MAP_ANONYMOUS : 0), fd, 0));
@@ -68,7 +69,12 @@ static void harmless_limits(void) {
 
 static void leave_child(void) { start_sleeper(); }
 static void kill_group(void) { CHECK_EQ(kill(0, SIGCONT), -1); }
-static void event_descriptors(void) { CHECK_FAILS(timerfd_create(CLOCK_MONOTONIC, 0), ENOSYS); }
+static void event_descriptors(void) { CHECK_FAILS(signalfd(-1, &(sigset_t){0}, 0), ENOSYS); }
+static void keyed_semaphores(void) { MUST(semget(0x7e55, 1, IPC_CREAT | 0600)); }
+
+static void leave_forked_child(void) {
+    if (MUST(fork()) == 0) pause();
+}
 
 #define CASE(name)                                                                                 \
     if (!strcmp(argv[1], #name)) return name(), 0
@@ -84,5 +90,7 @@ int main(int argc, char **argv) {
     CASE(leave_child);
     CASE(kill_group);
     CASE(event_descriptors);
+    CASE(keyed_semaphores);
+    CASE(leave_forked_child);
     FAIL("unknown case %s", argv[1]);
 }

@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use tessellate_types::{Addr, FileId, FileVersion, JobTime, Region, Span, Usage};
 
 use super::{Accepted, Incoming, SocketCall};
+use super::{TimerReading, TimerSetting};
 use crate::Errno;
 
 /// The most file data in one message.
@@ -75,6 +76,9 @@ pub enum FileCall {
     NewSocket { family: i32, kind: u32, protocol: i32 },
     SocketPair { kind: u32 },
     EventCounter { initial: u32, flags: u32 },
+    Timer { is_realtime: bool, flags: u32 },
+    /// Gets the old `TimerReading`.
+    SwapTimer { fd: Fd, new: Option<TimerSetting> },
     MemoryFile { name: ByteBuf, flags: u32 },
     Epoll { close_on_exec: bool },
     /// To the lowest free number from `lowest` up.
@@ -206,6 +210,9 @@ pub enum FileReply {
     /// It was cancelled, with no effect, while a socket's time-out ran. That ends at this time.
     Paused(JobTime),
     Lock(RangeLock),
+    TimerReading(TimerReading),
+    /// The file is the caller's own memory, which it must read at this address.
+    InMemory(Addr),
     Events(Vec<u16>),
     EpollEvents(Vec<EpollEvent>),
     Status(Box<Status>),

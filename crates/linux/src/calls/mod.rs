@@ -3,12 +3,14 @@
 mod file;
 mod layout;
 mod process;
+mod semaphore;
 mod signal;
 mod socket;
 
 pub use file::*;
 pub use layout::*;
 pub use process::*;
+pub use semaphore::*;
 use serde::{Deserialize, Serialize};
 pub use signal::*;
 pub use socket::*;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Span, Tid};
+use tessellate_types::{JobTime, Span, Tid};
 
-use super::{ChildEvent, Ending, Layout, SigAction, SigInfo, SigSet};
-use crate::Errno;
+use super::{ChildEvent, Ending, Layout, SemaphoreCall, SemaphoreSet, SigAction, SigInfo, SigSet};
+use crate::{Cluster, Errno};
 
 /// The length of a thread's name.
 pub const MAX_NAME_BYTES: usize = 15;
@@ -77,6 +77,8 @@ pub enum ProcessCall {
     /// What [`Errand::ReadClocks`] asked for.
     TellClocks(CpuClocks),
 
+    Semaphores(SemaphoreCall),
+
     /// Makes a child for the calling thread to play. Answers its [`Tid`].
     Fork {
         clear_handlers: bool,
@@ -142,6 +144,7 @@ macro_rules! replies {
 replies! {
     Done(()),
     Truth(bool),
+    SemaphoreSet(SemaphoreSet),
     Layout(Layout),
     Spans(Vec<Span>),
     NewThread(NewThread),
@@ -295,6 +298,17 @@ pub struct TimerSetting {
     /// Whether `first` is a reading of the timer's clock, and not a delay.
     pub is_absolute: bool,
     pub interval: Duration,
+}
+
+impl TimerSetting {
+    /// When it first expires, if it is set `now`.
+    pub fn expiry(self, is_realtime: bool, now: JobTime, cluster: &Cluster) -> Option<JobTime> {
+        (!self.first.is_zero()).then(|| match self.is_absolute {
+            true if is_realtime => cluster.job_time_at(self.first),
+            true => JobTime(0) + self.first,
+            false => now + self.first,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

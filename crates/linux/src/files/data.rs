@@ -1,9 +1,10 @@
 //! Reading, writing and copying.
 
-use tessellate_types::Addr;
+use tessellate_types::{Access, Addr};
 
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
+use super::own_memory;
 use crate::Errno;
 use crate::calls::{CHUNK, Fd, FileCall, FileReply, Located, Position};
 use crate::context::{Context, Stop, SysResult};
@@ -100,6 +101,9 @@ fn receive(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers) -> SysResu
     }
     loop {
         let (bytes, more) = match reply {
+            Ok(FileReply::InMemory(start)) => {
+                return own_memory::transfer(cx, (fd, at), start, buffers, 0, Access::Read);
+            }
             Ok(reply) => answer!(reply, FileReply::Data { bytes, more } => (bytes, more)),
             Err(stop) => return partial_or(done, stop),
         };
@@ -167,6 +171,9 @@ fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u6
     }
     let at = if let Position::At(offset) = at { Position::At(offset + skip) } else { at };
     let mut reply = cx.ask_blocking(FileCall::Write { fd, at, bytes: bytes.into(), total })?;
+    if let FileReply::InMemory(start) = reply {
+        return own_memory::transfer(cx, (fd, at), start, buffers, skip, Access::Write);
+    }
     loop {
         let (count, more) = answer!(reply, FileReply::Written { count, more } => (count, more));
         if !more {

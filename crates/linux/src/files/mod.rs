@@ -13,9 +13,11 @@ mod descriptors;
 mod look;
 mod mapped;
 mod messages;
+mod own_memory;
 mod own_use;
 mod paths;
 mod socket;
+mod timer;
 mod wait;
 
 pub use mapped::{
@@ -37,6 +39,9 @@ crate::table::syscall_table! {
     full pipe2 => descriptors::pipe2, "No checkpoint is taken while a packet (`O_DIRECT`) waits.";
     full eventfd => descriptors::eventfd;
     full eventfd2 => descriptors::eventfd2;
+    partial timerfd_create => timer::create, "Not on the clocks that wake a machine. Like every timer, it stands still while the job is stopped.";
+    full timerfd_settime => timer::settime;
+    full timerfd_gettime => timer::gettime;
     full memfd_create => descriptors::memfd_create;
 
     partial socket => socket::socket, "Unix, IPv4 and IPv6, and netlink for asking about routes and interfaces. It is made on the launching machine. Its traffic [cannot be rolled back](sockets.md).";

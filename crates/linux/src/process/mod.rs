@@ -8,6 +8,7 @@ mod identity;
 mod inheritance;
 mod resources;
 mod schedule;
+mod semaphore;
 mod separate;
 mod settings;
 mod stand_in;
@@ -31,6 +32,11 @@ crate::table::syscall_table! {
     full set_robust_list => exit::set_robust_list;
     partial get_robust_list => exit::get_robust_list, "Only the caller's.";
     partial futex => futex::futex, "Priority-inheritance locks work, though all threads have one priority; requeueing to them is refused. Futexes are shared only with children that have not called `execve`.";
+
+    partial semget => semaphore::semget, "The sets belong to the job and to children that have not called `execve`. Other programs cannot see them, which is named if a key is used, and they end with the job. Their modes are not enforced.";
+    full semop => semaphore::semop;
+    full semtimedop => semaphore::semtimedop;
+    partial semctl => semaphore::semctl, "Not the commands that list the machine's sets.";
 
     full getpid => identity::getpid;
     full gettid => identity::gettid;

@@ -8,7 +8,7 @@ mod timer;
 
 pub(crate) use clock::Clock;
 pub(crate) use format::TimeFormat;
-pub(crate) use timer::tell_clocks;
+pub(crate) use timer::{decode_timer, encode_timer, tell_clocks};
 
 crate::table::syscall_table! {
     partial clock_gettime => clock::gettime, "Not the CPU clock of another thread or process. `CLOCK_REALTIME` is read once, when the job starts, and then follows the job's own clock.";

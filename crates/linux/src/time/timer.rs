@@ -28,12 +28,15 @@ struct SigEvent {
     padding: u32,
 }
 
-fn decode(format: TimeFormat, [interval, first]: TimerRecord) -> Result<TimerSetting, Errno> {
+pub fn decode_timer(
+    format: TimeFormat,
+    [interval, first]: TimerRecord,
+) -> Result<TimerSetting, Errno> {
     let (first, interval) = (format.decode(first)?, format.decode(interval)?);
     Ok(TimerSetting { first, is_absolute: false, interval })
 }
 
-fn encode(format: TimeFormat, reading: TimerReading) -> TimerRecord {
+pub fn encode_timer(format: TimeFormat, reading: TimerReading) -> TimerRecord {
     [reading.interval, reading.left].map(|time| format.encode(time))
 }
 
@@ -57,14 +60,14 @@ pub fn tell_clocks(cx: &mut Context) {
 }
 
 pub fn alarm(cx: &mut Context, seconds: u32) -> SysResult {
-    let setting = decode(Timeval, [[0, 0], [seconds.into(), 0]])?;
+    let setting = decode_timer(Timeval, [[0, 0], [seconds.into(), 0]])?;
     let left = swap(cx, TimerId::Alarm, Some(setting))?.left;
     // To the nearest second, but zero would mean that there was no alarm.
     Ok((left + Duration::from_millis(500)).as_secs().max(u64::from(!left.is_zero())))
 }
 
 pub fn setitimer(cx: &mut Context, which: i32, new: Option<Addr>, old: Option<Addr>) -> SysResult {
-    let setting = decode(Timeval, cx.machine.read_optional(new)?.unwrap_or_default())?;
+    let setting = decode_timer(Timeval, cx.machine.read_optional(new)?.unwrap_or_default())?;
     swap_itimer(cx, which, Some(setting), old)
 }
 
@@ -84,7 +87,7 @@ fn swap_itimer(
         libc::ITIMER_PROF => TimerId::Profile,
         _ => return Err(Errno::EINVAL.into()),
     };
-    let previous = encode(Timeval, swap(cx, timer, new)?);
+    let previous = encode_timer(Timeval, swap(cx, timer, new)?);
     cx.machine.write_optional(old, &previous)?;
     Ok(0)
 }
@@ -119,16 +122,16 @@ fn notice(event: SigEvent) -> Result<TimerNotice, Errno> {
 }
 
 pub fn settime(cx: &mut Context, id: i32, flags: i32, new: Addr, old: Option<Addr>) -> SysResult {
-    let mut setting = decode(Timespec, cx.machine.read_value(new)?)?;
+    let mut setting = decode_timer(Timespec, cx.machine.read_value(new)?)?;
     setting.is_absolute = flags & libc::TIMER_ABSTIME != 0;
     let previous = swap(cx, TimerId::Posix(id), Some(setting))?;
-    cx.machine.write_optional(old, &encode(Timespec, previous))?;
+    cx.machine.write_optional(old, &encode_timer(Timespec, previous))?;
     Ok(0)
 }
 
 pub fn gettime(cx: &mut Context, id: i32, to: Addr) -> SysResult {
     let reading = swap(cx, TimerId::Posix(id), None)?;
-    cx.machine.write_value(to, &encode(Timespec, reading))?;
+    cx.machine.write_value(to, &encode_timer(Timespec, reading))?;
     Ok(0)
 }
 

@@ -19,6 +19,7 @@ use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
 use super::sockets::{Endpoint, Options};
+use super::timer::Schedule;
 use crate::undo::Held;
 
 /// The major number of `/dev/null`, `/dev/zero` and their like.
@@ -73,6 +74,7 @@ pub enum Made {
         is_semaphore: bool,
     },
     Epoll(Disarmed),
+    Timer(Mutex<Schedule>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

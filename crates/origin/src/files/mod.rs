@@ -23,6 +23,7 @@ mod resolve;
 mod saved;
 mod sockets;
 mod table;
+mod timer;
 mod unreadable;
 mod wait;
 mod write;

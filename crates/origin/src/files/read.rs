@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustix::buffer::spare_capacity;
-use rustix::fs::{SeekFrom, seek, tell};
+use rustix::fs::{OFlags, SeekFrom, seek, tell};
 use rustix::io::{ReadWriteFlags, pread, preadv2};
 use tessellate_linux::calls::{CHUNK, Fd, FileReply, Position};
 
 use super::Description;
-use super::description::Kind;
+use super::description::{Kind, Made};
 use super::request::{DONE, Outcome, Request};
 
 /// The part of a file that one long transfer has set aside and not yet used.
@@ -61,6 +61,12 @@ impl Request<'_> {
             return Ok(FileReply::Data { bytes, more: false });
         }
         self.files.will_read(&file);
+        if let (Some(Made::Timer(schedule)), Position::Current) = (&file.made, at) {
+            return self.read_timer(&file, schedule, len);
+        }
+        if let Some(addr) = self.address_in_memory(&file, at, OFlags::WRONLY)? {
+            return Ok(FileReply::InMemory(addr));
+        }
         self.refresh_made_up(&file, at)?;
         self.settle(file.kind, false, || span(&file, at, len))?;
         if let Some(located) = self.locate(&file, at, len) {

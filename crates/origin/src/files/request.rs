@@ -84,6 +84,7 @@ impl Request<'_> {
         | NewSocket { .. }
         | SocketPair { .. }
         | EventCounter { .. }
+        | Timer { .. }
         | MemoryFile { .. }
         | Epoll { .. } = call
         {
@@ -95,6 +96,8 @@ impl Request<'_> {
             NewSocket { family, kind, protocol } => self.new_socket(family, kind as i32, protocol),
             SocketPair { kind } => self.socket_pair(kind),
             EventCounter { initial, flags } => self.event_counter(initial, flags),
+            Timer { is_realtime, flags } => self.timer(is_realtime, flags),
+            SwapTimer { fd, new } => self.swap_timer(fd, new),
             MemoryFile { ref name, flags } => self.memory_file(name, flags),
             Epoll { close_on_exec } => self.epoll(close_on_exec),
             Duplicate { fd, lowest, close_on_exec } => self.duplicate(fd, lowest, close_on_exec),

@@ -98,10 +98,10 @@ impl Request<'_> {
                 }
                 Some(Node::Descriptor(file)) => walk.follow(&file.path()?)?,
                 Some(Node::Link(target)) => walk.follow(&target)?,
-                Some(Node::Text(_) | Node::Name(_)) if !walk.ahead.is_empty() => {
+                Some(Node::Text(_) | Node::Name(_) | Node::Memory) if !walk.ahead.is_empty() => {
                     return Err(Errno::ENOTDIR.into());
                 }
-                Some(Node::Text(_) | Node::Name(_) | Node::Directory(_)) => {}
+                Some(Node::Text(_) | Node::Name(_) | Node::Memory | Node::Directory(_)) => {}
                 None => {
                     if let Ok(target) = readlink(&walk.at, Vec::new()) {
                         walk.follow(target.as_bytes())?;

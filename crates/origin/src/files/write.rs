@@ -24,6 +24,9 @@ pub enum LongWrite {
 impl Request<'_> {
     pub fn write(&self, fd: Fd, at: Position, bytes: &[u8], total: u64) -> Outcome {
         let file = self.file(fd)?;
+        if let Some(addr) = self.address_in_memory(&file, at, OFlags::RDONLY)? {
+            return Ok(FileReply::InMemory(addr));
+        }
         if file.made_up.is_some() {
             return self.write_made_up(&file, bytes);
         }

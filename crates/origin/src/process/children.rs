@@ -142,6 +142,7 @@ impl Table {
 
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
         self.children.get_mut(&id).expect("a child ends once").cpu = cpu;
+        self.semaphores.undo(id);
         self.report(id, ChildEvent::Ended(ending));
     }
 

@@ -36,6 +36,10 @@ fn relatives() -> [Tid; 3] {
     [(); 3].map(|()| Tid(ids.next().and_then(Result::ok).unwrap_or(0)))
 }
 
+pub fn effective_ids() -> [u32; 2] {
+    [process::geteuid().as_raw(), process::getegid().as_raw()]
+}
+
 pub fn process_group() -> Tid {
     relatives()[1]
 }

@@ -8,6 +8,7 @@ mod children;
 mod exec;
 mod host;
 mod names;
+mod semaphores;
 mod send;
 mod separate;
 mod signals;
@@ -26,7 +27,7 @@ pub(crate) use host::{first_table, process_group};
 use signals::Pending;
 use table::Notice;
 pub(crate) use table::Table;
-use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SigInfo, TimerId};
+use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, SigInfo, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_types::Tid;
@@ -51,6 +52,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
             | Spawn { .. }
             | Exec(_)
             | ProcessGone(_)
+            | Semaphores(SemaphoreCall::Operate { .. })
     ) || matches!(call, Wait { options, .. } if options & libc::WNOHANG == 0)
 }
 
@@ -96,6 +98,7 @@ pub(crate) fn serve(
             job.update(|table| table.exit_process(caller, ending));
             DONE
         }
+        ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(cpu_time) => {
             job.release(own);
             job.update(|table| table.bury(own, cpu_time));
@@ -165,6 +168,44 @@ fn serve_from_table(
         Wait { children, options } => reply(table.try_wait(caller, children, options)),
         call => unreachable!("`serve` answers {call:?}"),
     }
+}
+
+fn serve_semaphores(
+    job: &Job,
+    caller: Caller,
+    call: SemaphoreCall,
+    cancel: &Cancel,
+) -> Result<ProcessReply, Interrupted> {
+    let (mut table, now) = (job.table.lock(), job.events.now());
+    let semaphores = &mut table.semaphores;
+    let answer = match call {
+        SemaphoreCall::Get { key, count, flags } => {
+            reply(semaphores.get((key, count, flags), host::effective_ids(), now))
+        }
+        SemaphoreCall::Describe(set) => reply(semaphores.describe(set)),
+        SemaphoreCall::SetValues { set, first, values } => {
+            reply(semaphores.set_values(caller.process, set, (first, &values), now))
+        }
+        SemaphoreCall::SetPermissions(set, new) => reply(semaphores.set_permissions(set, new, now)),
+        SemaphoreCall::Remove(set) => reply(semaphores.remove(set)),
+        SemaphoreCall::Operate { set, operations, deadline } => {
+            semaphores.operate(caller, set, operations, now);
+            job.publish(&mut table);
+            loop {
+                if let Some(outcome) = table.semaphores.outcome(caller.thread) {
+                    return Ok(reply(outcome));
+                }
+                let left = deadline.map(|deadline| deadline.since(job.events.now()));
+                if cancel.check().is_err() || left.is_some_and(|left| left.is_zero()) {
+                    table.semaphores.withdraw(caller.thread);
+                    return cancel.check().and(Ok(ProcessReply::Failed(Errno::EAGAIN)));
+                }
+                job.table_changed.wait_for(&mut table, left.unwrap_or(Duration::MAX));
+            }
+        }
+    };
+    job.publish(&mut table);
+    Ok(answer)
 }
 
 fn reply(result: Result<impl Into<ProcessReply>, Errno>) -> ProcessReply {

@@ -13,6 +13,7 @@ use tessellate_linux::calls::{
 use tessellate_types::{Addr, JobTime, Tid};
 
 use super::children::Child;
+use super::semaphores::Semaphores;
 use super::signals::{Actions, Queue};
 use super::timers::Timer;
 
@@ -43,6 +44,7 @@ pub struct Table {
     pub children: BTreeMap<Tid, Child>,
     /// Mappings that the job keeps only because children share them.
     pub abandoned: Vec<Range<Addr>>,
+    pub semaphores: Semaphores,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
@@ -158,6 +160,7 @@ impl Table {
             processes: BTreeMap::from([(job, process)]),
             children: BTreeMap::new(),
             abandoned: Vec::new(),
+            semaphores: Semaphores::default(),
             is_finished: false,
             outbox: Vec::new(),
             turns: Vec::new(),

@@ -87,11 +87,7 @@ impl Timer {
     }
 
     fn set(&mut self, setting: TimerSetting, now: JobTime, cluster: &Cluster) {
-        self.expiry = (!setting.first.is_zero()).then(|| match setting.is_absolute {
-            true if self.clock == TimerClock::Realtime => cluster.job_time_at(setting.first),
-            true => JobTime(0) + setting.first,
-            false => now + setting.first,
-        });
+        self.expiry = setting.expiry(self.clock == TimerClock::Realtime, now, cluster);
         self.interval = if self.expiry.is_some() { setting.interval } else { Duration::ZERO };
         (self.missed, self.overrun) = (0, 0);
     }

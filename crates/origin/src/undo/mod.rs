@@ -33,6 +33,7 @@ pub use restore::{Plan, Restored};
 use rustix::fs::fstat;
 pub use saved::{Attributes, Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
+use tessellate_types::JobTime;
 
 use self::inputs::Identity;
 use self::log::Record;
@@ -60,6 +61,10 @@ impl Tracker {
             }
             Errno(libc::EIO)
         })
+    }
+
+    pub fn now(&self) -> JobTime {
+        self.events.now()
     }
 
     pub fn check(&self) -> Result<()> {

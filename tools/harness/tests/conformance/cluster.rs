@@ -46,7 +46,7 @@ const RACES: [(&str, &str, &str); 3] = [
 ];
 
 /// The cases of `warned.c`, and what each must be told, if anything.
-const WARNINGS: [(&str, Option<&str>); 9] = [
+const WARNINGS: [(&str, Option<&str>); 11] = [
     ("map_then_child", Some("sharing a mapped file with a child")),
     ("child_then_map", Some("sharing a mapped file with a child")),
     ("harmless_mappings", None),
@@ -55,7 +55,9 @@ const WARNINGS: [(&str, Option<&str>); 9] = [
     ("harmless_limits", None),
     ("leave_child", Some("children that outlive the program")),
     ("kill_group", Some("kill")),
-    ("event_descriptors", Some("timerfd_create")),
+    ("event_descriptors", Some("signalfd")),
+    ("keyed_semaphores", Some("sharing semaphores with other programs")),
+    ("leave_forked_child", Some("children that outlive the program")),
 ];
 
 fn small_blocks_are_set_apart() -> Result<()> {

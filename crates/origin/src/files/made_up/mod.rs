@@ -18,6 +18,7 @@ use process::Task;
 use rustix::fs::{MemfdFlags, OFlags, SeekFrom, fcntl_getfl, memfd_create, seek, tell};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Entry, FileReply, Position};
+use tessellate_types::Addr;
 
 use super::Description;
 use super::description::reopen;
@@ -28,8 +29,10 @@ use super::request::{Outcome, Request, Stop};
 pub enum Node {
     /// Its text is made only when it is wanted.
     Text(Compose),
-    /// A thread's `comm`, the only file that can be written.
+    /// A thread's `comm`, which can be written.
     Name(Task),
+    /// The caller's own `mem`, which it reads and writes itself.
+    Memory,
     Directory(Vec<String>),
     Link(Vec<u8>),
     /// A link that leads to an open file, even one with no name.
@@ -55,7 +58,7 @@ impl Node {
     /// A real file to answer `stat`, `statfs` and `access` for it.
     pub fn lookalike(&self) -> &'static str {
         match self {
-            Node::Text(_) | Node::Name(_) => "/proc/version",
+            Node::Text(_) | Node::Name(_) | Node::Memory => "/proc/version",
             Node::Directory(_) => "/proc/sys",
             Node::Link(_) | Node::Descriptor(_) => "/proc/self",
         }
@@ -99,6 +102,7 @@ impl Request<'_> {
     ) -> Outcome<Arc<Description>> {
         let text = match node {
             Node::Name(task) => (task.name(self) + "\n").into(),
+            Node::Memory => Vec::new(),
             _ if how.intersects(OFlags::ACCMODE) => {
                 // Not by its whole path, or each thread's would be reported.
                 let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
@@ -111,6 +115,23 @@ impl Request<'_> {
             Node::Directory(_) => Vec::new(),
         };
         Ok(MadeUpFile::open(path, how, &text, false)?)
+    }
+
+    /// Where a transfer starts, if the file is memory. It must not be open in the `wrong_way`.
+    pub fn address_in_memory(
+        &self,
+        file: &Description,
+        at: Position,
+        wrong_way: OFlags,
+    ) -> Outcome<Option<Addr>> {
+        let Some(made_up) = &file.made_up else { return Ok(None) };
+        if !matches!(self.look_up(&made_up.path)?, Some(Node::Memory)) {
+            return Ok(None);
+        }
+        if fcntl_getfl(file)? & OFlags::ACCMODE == wrong_way {
+            return Err(Errno::EBADF.into());
+        }
+        Ok(Some(Addr(span(file, at, 0)?.start)))
     }
 
     /// Programs keep these files open, and read them again from the start for fresh figures.

@@ -12,9 +12,9 @@ use super::process::Task;
 use super::{Node, cpu, machine};
 use crate::files::request::{Outcome, Request, Stop};
 
-const OF_A_TASK: [&str; 12] = [
-    "cgroup", "cmdline", "comm", "cpuset", "cwd", "environ", "exe", "fd", "maps", "stat", "statm",
-    "status",
+const OF_A_TASK: [&str; 13] = [
+    "cgroup", "cmdline", "comm", "cpuset", "cwd", "environ", "exe", "fd", "maps", "mem", "stat",
+    "statm", "status",
 ];
 /// These describe the launching machine's namespaces, which really are the guest's.
 const OF_THE_MACHINE: [&str; 7] =
@@ -103,6 +103,8 @@ impl Request<'_> {
             ["cmdline"] => Node::text(|request| Ok(terminated(&request.files.image.lock().args))),
             ["environ"] => Node::text(|request| Ok(terminated(&request.files.image.lock().env))),
             ["maps"] => Node::text(move |request| task.maps(request)),
+            ["mem"] if task.process == self.caller.process => Node::Memory,
+            ["mem"] => return Err(Stop::Refused("another process's `mem`".into(), Errno::EACCES)),
             ["stat"] => Node::text(move |request| task.stat(request)),
             ["statm"] => Node::text(move |request| task.statm(request)),
             ["status"] => Node::text(move |request| task.status(request)),

@@ -150,6 +150,7 @@ impl Capture<'_> {
             Some(Made::Counter { is_semaphore }) => {
                 return Info::of(file)?.counter(is_semaphore).context("an eventfd is unreadable");
             }
+            Some(Made::Timer(ref schedule)) => return Ok(Object::Timer(*schedule.lock())),
             Some(Made::Epoll(_)) => return self.epoll(file),
             None => {}
         }

@@ -16,6 +16,7 @@ use tessellate_types::{FileId, Tid};
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
 use super::sockets::SavedEndpoint;
+use super::timer::Schedule;
 use crate::undo::{Attributes, Key, Location};
 
 /// A place in [`SavedDescriptors::descriptions`].
@@ -72,6 +73,7 @@ enum Object {
     Socket(u64),
     Endpoint(Box<SavedEndpoint>),
     Counter { count: u64, is_semaphore: bool },
+    Timer(Schedule),
     Epoll(Vec<(Index, EpollEvent)>),
     MadeUp { path: ByteBuf, text: ByteBuf, has_been_read: bool },
 }

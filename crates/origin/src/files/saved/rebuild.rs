@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::fs::{self, FlockOperation, Mode, OFlags, SeekFrom};
+use rustix::time::TimerfdFlags;
 use tessellate_linux::calls::Fd;
 use tessellate_sys::descriptor::lock_range;
 use tessellate_types::Tid;
@@ -158,6 +159,9 @@ impl Builder<'_> {
                 rustix::io::write(&real, &count.to_ne_bytes())?;
                 (real, Some(Made::Counter { is_semaphore }))
             }
+            Object::Timer(schedule) => {
+                schedule.make(TimerfdFlags::empty(), self.restored.tracker.now())?
+            }
             Object::Epoll(_) => {
                 (epoll::create(epoll::CreateFlags::CLOEXEC)?, Some(Made::Epoll(Default::default())))
             }
@@ -235,7 +239,10 @@ impl SavedDescription {
             Object::Epoll(ref watched) => {
                 watched.iter().try_for_each(|&(it, event)| file.restore_watch(&all[it], event))?;
             }
-            Object::File { .. } | Object::Counter { .. } | Object::MadeUp { .. } => {}
+            Object::File { .. }
+            | Object::Counter { .. }
+            | Object::Timer(_)
+            | Object::MadeUp { .. } => {}
         }
         let _ = file.former.set(self.former.clone());
         let flags = OFlags::from_bits_retain(self.former.flags);
