@@ -3,7 +3,7 @@
 //! There is one rule. **A page stays for its minimum residence after a thread here resumes with it,
 //! and after that only while a thread here has a mutex in it locked.**
 //!
-//! The residence doubles whenever the page is missed as soon as it has left, and halves otherwise.
+//! The residence doubles whenever the page is missed or slept on as it leaves, and halves otherwise.
 //! So most pages stay for an instruction or two, and one in constant use gets work done on each visit.
 //!
 //! A page that left with its mutex locked would send every thread that fetched it to sleep, while
@@ -51,6 +51,8 @@ pub struct Contention {
 struct Record {
     page: Page,
     missed_at: JobTime,
+    /// When a thread here last went to sleep on a mutex in it, unless it had long gone by then.
+    slept_at: JobTime,
     /// How many times in a row it has been taken and then missed.
     returns: u8,
     residence: Duration,
@@ -81,7 +83,9 @@ impl Contention {
         if let Visit::Left(left_at) = record.visit {
             let away = now.since(left_at);
             record.returns = if away < COOLED { record.returns.saturating_add(1) } else { 0 };
-            record.residence = match wanted_since.is_some_and(|it| it.since(left_at) < AT_ONCE) {
+            let is_at_once = wanted_since.is_some_and(|it| it.since(left_at) < AT_ONCE);
+            // Threads that sleep on its mutex want it too, but miss it only when they are woken.
+            record.residence = match is_at_once || left_at.since(record.slept_at) < AT_ONCE {
                 true => LONGEST_RESIDENCE.min(record.residence * 2),
                 false => SHORTEST_RESIDENCE.max(record.residence / 2),
             };
@@ -121,11 +125,12 @@ impl Contention {
 
     /// A thread is about to wait for `word` to change from `value`.
     pub fn on_wait(&mut self, word: Addr, value: u32, now: JobTime) {
-        if let Some(record) = self.find(word.page())
-            && value == CONTENDED
-            && now >= record.distrusted_until
-            && record.mutex(word).is_none()
-        {
+        let is_trusted = |it: &&mut Record| value == CONTENDED && now >= it.distrusted_until;
+        let Some(record) = self.find(word.page()).filter(is_trusted) else { return };
+        if !matches!(record.visit, Visit::Left(at) if now.since(at) >= AT_ONCE) {
+            record.slept_at = now;
+        }
+        if record.mutex(word).is_none() {
             record.mutexes = [Some(Mutex { word, is_ours: false }), record.mutexes[0]];
         }
     }
@@ -209,6 +214,7 @@ impl Record {
         Record {
             page,
             missed_at: JobTime(0),
+            slept_at: JobTime(0),
             returns: 0,
             residence: SHORTEST_RESIDENCE,
             visit: Visit::Awaited,

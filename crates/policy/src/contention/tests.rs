@@ -33,6 +33,22 @@ fn only_a_page_in_constant_use_stays_long() {
     assert_eq!(residence(MS / 50, true), SHORTEST_RESIDENCE);
 }
 
+#[test]
+fn threads_that_sleep_on_its_mutex_as_it_leaves_are_using_it() {
+    let residence = |slept_before: Duration| {
+        let (mut it, page, mut now) = (Contention::default(), WORD.page(), JobTime(0));
+        for _ in 0..20 {
+            it.on_wait(WORD, CONTENDED, now + (45 * MS - slept_before));
+            it.on_taken(page.extent(), page.as_set(), now + 45 * MS);
+            now = now + 50 * MS;
+            it.on_miss(page, Some(now), now);
+            it.on_resume(page, Access::Write, now);
+        }
+        hold(&mut it, now, FREE)
+    };
+    assert_eq!([MS / 50, MS].map(residence), [LONGEST_RESIDENCE, SHORTEST_RESIDENCE]);
+}
+
 /// A thread uses four pages in turn, with `work` between them. Each takes 2 ms to come, and leaves
 /// while it waits for the next.
 fn residence_in_a_loop(work: Duration) -> Duration {
