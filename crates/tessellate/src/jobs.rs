@@ -37,18 +37,15 @@ struct Job {
 
 /// Returns the exit status.
 pub fn run(arguments: &JobsArguments) -> Result<u8> {
-    let jobs = examine(match &arguments.directory {
-        Some(directory) => in_or_under(directory),
-        None => [in_or_under(".".as_ref()), known_jobs()].concat(),
-    });
+    let jobs = arguments.directory.as_deref().map(in_or_under).map_or_else(all, examine);
     if let Some(age) = arguments.remove_older_than {
         return remove_older(&jobs, age);
     }
     if arguments.json {
         let describe = |job: &Job| {
-            let mut all = serde_json::json!(job.status);
-            all["directory"] = job.directory.to_string_lossy().into();
-            all
+            let mut fields = serde_json::json!(job.status);
+            fields["directory"] = job.directory.to_string_lossy().into();
+            fields
         };
         show(serde_json::to_string_pretty(&Vec::from_iter(jobs.iter().map(describe)))?)?;
     } else if jobs.is_empty() {
@@ -136,49 +133,73 @@ fn examine(directories: Vec<PathBuf>) -> Vec<Job> {
     jobs
 }
 
-pub fn find_running(name: Option<PathBuf>) -> Result<PathBuf> {
-    find(name, State::is_active)
+/// The kind of job that a command is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    Running,
+    Stopped,
+    /// But a finished one only if there is no other.
+    Any,
+    /// Whatever its state, since the choice is not to be made for the user.
+    Sole,
+}
+
+impl Wanted {
+    fn suits(self, job: &Job) -> bool {
+        match (self, job.status.state) {
+            (Wanted::Running, state) => state.is_active(),
+            (Wanted::Stopped, state) => matches!(state, State::Stopped | State::Halted),
+            (Wanted::Any, state) => state != State::Finished,
+            (Wanted::Sole, _) => true,
+        }
+    }
 }
 
 /// The directory of the job that `name` stands for: its own, one above it, or its Slurm id. Without
-/// a name it is the only job here, or else the only one anywhere. `suits` chooses among several.
+/// a name it is the only job here, or else the only one anywhere.
 ///
 /// A name that stands for no job is returned as it is, and the command says what is wrong with it.
-pub fn find(name: Option<PathBuf>, suits: fn(State) -> bool) -> Result<PathBuf> {
-    let suitable = |jobs: &[Job]| jobs.iter().any(|job| suits(job.status.state));
-    let everywhere = || examine([in_or_under(".".as_ref()), known_jobs()].concat());
+pub fn find(name: Option<PathBuf>, wanted: Wanted) -> Result<PathBuf> {
+    let any_suits = |jobs: &Vec<Job>| jobs.iter().any(|job| wanted.suits(job));
     let mut jobs = match &name {
         Some(name) if is_job(name) => return Ok(name.clone()),
-        Some(name) => {
-            match name.to_str().filter(|it| it.parse::<u64>().is_ok() && !name.exists()) {
-                Some(id) => {
-                    let mut jobs = everywhere();
-                    jobs.retain(|job| job.status.slurm_job.as_deref() == Some(id));
-                    ensure!(
-                        !jobs.is_empty(),
-                        "no job has the Slurm id {id}: `tessellate jobs` lists yours"
-                    );
-                    jobs
-                }
-                None => examine(in_or_under(name)),
-            }
-        }
-        None => Some(examine(in_or_under(".".as_ref())))
-            .filter(|it| !it.is_empty())
-            .unwrap_or_else(everywhere),
+        Some(name) if name.exists() => examine(in_or_under(name)),
+        Some(name) => with_slurm_id(&name.to_string_lossy())?,
+        None => Some(examine(in_or_under(".".as_ref()))).filter(any_suits).unwrap_or_else(all),
     };
-    if suitable(&jobs) {
-        jobs.retain(|job| suits(job.status.state));
+    if any_suits(&jobs) || name.is_none() && wanted != Wanted::Any {
+        jobs.retain(|job| wanted.suits(job));
     }
     match (&jobs[..], name) {
         ([job], _) => Ok(job.directory.clone()),
         ([], Some(name)) => Ok(name),
-        ([], None) => bail!("there is no running or stopped job: name one by its --job-dir"),
-        _ => bail!(
-            "that could be any of {} jobs: name one, as `tessellate jobs` lists them",
-            jobs.len()
-        ),
+        ([], None) if wanted == Wanted::Running => {
+            bail!("no job is running: under Slurm, wait until `squeue` shows that it has started")
+        }
+        ([], None) => bail!("no job was found: name one by its --job-dir"),
+        (jobs, _) => {
+            bail!(
+                "that could be any of {} jobs: name one, as `tessellate jobs` lists them",
+                jobs.len()
+            )
+        }
     }
+}
+
+fn all() -> Vec<Job> {
+    examine([in_or_under(".".as_ref()), known_jobs()].concat())
+}
+
+/// None if it is not a number.
+fn with_slurm_id(id: &str) -> Result<Vec<Job>> {
+    let Ok(_) = id.parse::<u64>() else { return Ok(Vec::new()) };
+    let mut jobs = all();
+    jobs.retain(|job| job.status.slurm_job.as_deref() == Some(id));
+    ensure!(
+        !jobs.is_empty(),
+        "no unfinished job has the Slurm id {id}: `tessellate jobs` lists yours"
+    );
+    Ok(jobs)
 }
 
 /// For a new directory whose name was made from its command. A command that differs by one argument
@@ -187,11 +208,10 @@ pub fn warn_of_stopped_siblings(job_dir: &Path, command: &[OsString]) {
     let program = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
     let mut siblings = job_dir.parent().map(in_or_under).unwrap_or_default();
     siblings.retain(|other| program(other) == program(job_dir));
-    let is_unfinished = |it: &Status| {
-        matches!(it.state, State::Stopped | State::Halted) && it.checkpoints_committed > 0
-    };
+    let is_unfinished =
+        |job: &&Job| Wanted::Stopped.suits(job) && job.status.checkpoints_committed > 0;
     let jobs = examine(siblings);
-    let Some(Job { directory, status }) = jobs.iter().rfind(|it| is_unfinished(&it.status)) else {
+    let Some(Job { directory, status }) = jobs.iter().rfind(is_unfinished) else {
         return;
     };
     let command = Vec::from_iter(command.iter().map(|it| it.to_string_lossy().into_owned()));

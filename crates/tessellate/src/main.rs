@@ -21,14 +21,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_launcher::{OWN_FAILURE, State, Stopped, tell_user};
+use tessellate_launcher::{OWN_FAILURE, Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
 use tessellate_types::{NodeId, Tid};
 
 use crate::cli::{Command, usage};
-use crate::jobs::{find, find_running};
+use crate::jobs::{Wanted, find};
 
 const VERSION: &str = tessellate_launcher::VERSION;
 
@@ -55,23 +55,29 @@ fn execute(command: Command) -> Result<u8> {
         Command::Run(arguments) => return run::run(*arguments),
         Command::Resume(arguments) => return run::resume(*arguments),
         Command::Jobs(arguments) => return jobs::run(&arguments),
-        Command::Remove { job } => run::remove(&find(Some(job), |_| true)?)?,
+        Command::Remove { job } => run::remove(&find(Some(job), Wanted::Sole)?)?,
         Command::Node { listen, key, store, machine } => {
             serve(&listen, &key, store.as_deref(), machine)?
         }
         Command::Status { job, json } => show_status(job, json)?,
-        Command::Top { job, once } => top::run(&find_running(job)?, once)?,
+        Command::Top { job, once } => top::run(&find(job, Wanted::Running)?, once)?,
         Command::Report(arguments) => watching::report(&arguments)?,
         Command::Trace(arguments) => trace::run(arguments)?,
         Command::Migrate { job, tid, node } => {
-            tessellate_launcher::migrate(&find_running(Some(job))?, Tid(tid), NodeId(node))?;
+            tessellate_launcher::migrate(
+                &find(Some(job), Wanted::Running)?,
+                Tid(tid),
+                NodeId(node),
+            )?;
         }
-        Command::Checkpoint { job } => show(tessellate_launcher::checkpoint(&find_running(job)?)?)?,
+        Command::Checkpoint { job } => {
+            show(tessellate_launcher::checkpoint(&find(job, Wanted::Running)?)?)?
+        }
         Command::Drain { job, node } => {
-            show(tessellate_launcher::drain(&find_running(Some(job))?, NodeId(node))?)?
+            show(tessellate_launcher::drain(&find(Some(job), Wanted::Running)?, NodeId(node))?)?
         }
         Command::Join { job, host } => {
-            show(tessellate_launcher::join(&find_running(Some(job))?, host)?)?
+            show(tessellate_launcher::join(&find(Some(job), Wanted::Running)?, host)?)?
         }
         Command::Doctor(arguments) => return doctor::run(*arguments),
         Command::Completions { shell } => manual::print_completions(shell),
@@ -109,7 +115,7 @@ fn serve(address: &str, key: &Path, store: Option<&Path>, machine: Option<String
 }
 
 fn show_status(job: Option<PathBuf>, json: bool) -> Result<()> {
-    let status = tessellate_launcher::status(&find(job, |state| state != State::Finished)?)?;
+    let status = tessellate_launcher::status(&find(job, Wanted::Any)?)?;
     show(if json { serde_json::to_string_pretty(&status)? } else { status.to_string() })
 }
 

@@ -6,9 +6,7 @@ use std::path::{self, Path, PathBuf};
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_launcher::{
-    Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, State, tell_user,
-};
+use tessellate_launcher::{Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
@@ -66,7 +64,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
     let may_be_new = arguments.from_copies || arguments.standby || arguments.record.is_some();
     let job_dir = match arguments.job_dir {
         Some(job_dir) if may_be_new => job_dir,
-        name => jobs::find(name, |it| matches!(it, State::Stopped | State::Halted))?,
+        name => jobs::find(name, jobs::Wanted::Stopped)?,
     };
     ensure!(
         job_dir.exists() || may_be_new,

@@ -11,6 +11,7 @@ use tessellate_launcher::Watching;
 use tessellate_report::{Machines, Run, estimate};
 
 use crate::cli::values;
+use crate::jobs::{Wanted, find};
 use crate::show;
 
 #[derive(Args)]
@@ -97,7 +98,7 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
 
 fn load(source: Option<&Path>) -> Result<Run> {
     let Some(page) = source.filter(|it| it.is_file()) else {
-        return tessellate_launcher::report(&crate::jobs::find_running(source.map(Into::into))?);
+        return tessellate_launcher::report(&find(source.map(Into::into), Wanted::Running)?);
     };
     let read = || tessellate_report::read(&fs::read_to_string(page)?);
     read().with_context(|| format!("cannot read {}", page.display()))

@@ -2,7 +2,7 @@ use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use tessellate_report::counted;
+use tessellate_report::{counted, host_list};
 use tessellate_types::{Epoch, Size, Tid};
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
@@ -94,13 +94,16 @@ impl fmt::Display for Status {
             write!(f, ", exit status {status}")?;
         }
         if let Some(error) = &self.error {
-            write!(f, ": {error}")?;
+            write!(f, "\n{error}")?;
         }
         if let Some(stall) = &self.stall {
             write!(f, "\nstalled: {stall}")?;
         }
         let checkpoints = counted(self.checkpoints_committed as usize, "checkpoint");
         write!(f, "\n{checkpoints}, {}", counted(self.recoveries as usize, "recovery"))?;
+        if !self.state.is_active() {
+            return write!(f, ", last on {}", host_list(self.nodes.iter().map(|it| &*it.host)));
+        }
         write!(
             f,
             "\nnode  {:<21} {:>8} {:>10} {:>11}  threads",
