@@ -97,7 +97,8 @@ pub fn report(arguments: &ReportArguments) -> Result<()> {
 }
 
 fn load(source: Option<&Path>) -> Result<Run> {
-    let Some(page) = source.filter(|it| it.is_file()) else {
+    let is_job = |it: &Path| it.is_dir() || it.to_string_lossy().parse::<u64>().is_ok();
+    let Some(page) = source.filter(|it| !is_job(it)) else {
         return tessellate_launcher::report(&find(source.map(Into::into), Wanted::Running)?);
     };
     let read = || tessellate_report::read(&fs::read_to_string(page)?);

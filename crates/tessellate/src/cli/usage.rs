@@ -20,6 +20,9 @@ pub fn explain(error: &Error) {
     let text = error.to_string();
     let complaint = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
     let complaint = Vec::from_iter(complaint.split_whitespace()).join(" ");
+    if let Some(habit) = habit_of_mpi(&complaint) {
+        return tell_user(habit);
+    }
     let commands = Command::command();
     let command = env::args_os().nth(1).and_then(|word| commands.find_subcommand(word));
     let command = command.map(clap::Command::get_name);
@@ -28,10 +31,7 @@ pub fn explain(error: &Error) {
     let likeness = tips.find(|tip| tip.contains("similar"));
     let is_misplaced =
         command.is_none() || command == Some("run") && error.kind() == ErrorKind::UnknownArgument;
-    let advice = habit_of_mpi(&complaint)
-        .or(likeness)
-        .or(is_misplaced.then_some(FORM))
-        .map(|advice| format!("; {advice}"));
+    let advice = likeness.or(is_misplaced.then_some(FORM)).map(|advice| format!("; {advice}"));
     let help = command.map_or("--help".into(), |name| format!("{name} --help"));
     tell_user(format_args!("{complaint}{} (see `tessellate {help}`)", advice.unwrap_or_default()));
 }

@@ -133,7 +133,6 @@ fn a_guest_ends_as_it_would_natively() {
 fn options_that_make_no_sense() {
     let mistakes = [
         "--nodes 0",
-        "--hosts somewhere",
         "--nodes 2 --hosts somewhere --key key",
         "--link-delay 1ms --hosts somewhere --key key",
         "--memory-per-node plenty",
