@@ -96,6 +96,8 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [launching](launching.md): Slurm, ssh, time limits, and scripts around a binary
 - [installing](installing.md): one binary for old systems, and the doctor
 - [reports](reports.md): finding out what threads wait for, and estimating a speed-up
+- [following-jobs](following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
+- [a-new-user](a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
 
 ## Proof
 
