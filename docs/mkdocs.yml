@@ -41,6 +41,7 @@ nav:
       - docs/compatibility.md
       - docs/relinking.md
       - docs/security.md
+      - CHANGELOG.md
   - Evidence:
       - docs/speed.md
       - docs/scale.md
