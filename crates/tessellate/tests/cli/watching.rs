@@ -259,6 +259,24 @@ fn the_progress_line_says_when_threads_are_kept_on_one_node() {
 }
 
 #[test]
+fn top_takes_keys_and_gives_the_terminal_back() {
+    let (job, scratch) = (LiveJob::on_three_nodes(), TempDir::new().unwrap());
+    let screen = path(&scratch, "screen");
+    let mut script = Command::new("script");
+    let top = format!("stty cols 80 rows 24; {TESSELLATE} top {}", job.job_dir);
+    script.args(["--quiet", "--return", "--flush", "--command", &top, &screen]);
+    let mut script = Owned(script.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap());
+    let shows = |text| fs::read_to_string(&screen).ok().filter(|it| it.contains(text)).map(drop);
+    eventually("the table", || shows("Queued"));
+    let mut keys = script.0.stdin.take().unwrap();
+    keys.write_all(b"c").unwrap();
+    eventually("a checkpoint", || (job.status()["checkpoints_committed"] == 1).then_some(()));
+    keys.write_all(b"q").unwrap();
+    assert!(eventually("top to end", || script.0.try_wait().unwrap()).success());
+    assert!(shows("\x1b[?1049l").is_some() && job.status()["state"] == "running");
+}
+
+#[test]
 fn a_job_on_another_machine_is_followed_through_its_notes() {
     let job = LiveJob::on_three_nodes();
     let (scratch, notes) = (TempDir::new().unwrap(), ["status.json", "live.json"]);
