@@ -104,10 +104,11 @@ pub fn estimate(run: &Run, machines: Machines) -> Option<Estimate> {
         return None;
     }
     let (trial, share_of_host) = (Machines::of(run), run.share_of_host());
-    let mut estimate = Estimate::default();
+    let (hub_share, mut estimate) = (run.traffic.hub_share(), Estimate::default());
     for totals in run.timeline.iter().filter(|it| it.watched_micros > 0) {
         let span_s = totals.watched_micros as f64 / 1e6 / f64::from(trial.count);
-        Slice { run, trial, totals, span_s, share_of_host }.add_to(&mut estimate, machines);
+        Slice { run, trial, totals, span_s, share_of_host, hub_share }
+            .add_to(&mut estimate, machines);
     }
     Some(estimate)
 }
@@ -118,6 +119,7 @@ struct Slice<'a> {
     totals: &'a Totals,
     span_s: f64,
     share_of_host: f64,
+    hub_share: f64,
 }
 
 impl Slice<'_> {
@@ -182,10 +184,11 @@ impl Slice<'_> {
         self.bound_s(machines) + unexplained_s * (cores(self.trial) / cores(machines)).min(1.0)
     }
 
+    /// By the busiest link.
     fn sending_s(&self, machines: Machines) -> f64 {
         let bytes = self.totals.pages_sent as f64 * PAGE_BYTES * self.growth(machines);
         let senders = self.threads(&BUSY).clamp(1.0, machines.count.into());
-        bytes / (senders * machines.bytes_per_s)
+        bytes * (self.hub_share + (1.0 - self.hub_share) / senders) / machines.bytes_per_s
     }
 
     /// To misses, against one node. A real run would lose that too, in finding out that it should gather.
@@ -257,6 +260,13 @@ mod tests {
         check(&[second(&wide, 40_000, 0)], 3.28, "waits");
         check(&[second(&wide, 0, 300_000)], 2.23, "bandwidth");
         check(&[second(&wide, 0, 0), second(&[(Doing::Computing, 1)], 0, 0)], 3.33, "serial");
+    }
+
+    #[test]
+    fn more_machines_do_not_widen_the_link_of_one_that_feeds_the_rest() {
+        let mut run = trial(&[second(&[(Doing::Computing, 8), (Doing::Core, 56)], 0, 40_000)]);
+        run.traffic.bytes = [vec![0, 1, 1, 1], vec![0; 4], vec![0; 4], vec![0; 4]].into();
+        assert!((estimate(&run, MACHINES).unwrap().speed_up() - 2.09).abs() < 0.01);
     }
 
     #[test]

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tessellate_figures::{Doing, Totals};
 
+use crate::words::ratio;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Run {
@@ -155,6 +157,16 @@ impl Children {
 impl Traffic {
     pub fn total(&self) -> u64 {
         self.bytes.iter().flatten().sum()
+    }
+
+    /// How much of it is sent or received by one node beyond an even share, from 0 to 1.
+    pub fn hub_share(&self) -> f64 {
+        let sent = self.bytes.iter().map(|row| row.iter().sum::<u64>());
+        let received =
+            (0..self.bytes.len()).map(|to| self.bytes.iter().flat_map(|row| row.get(to)).sum());
+        let most = sent.chain(received).max().unwrap_or(0);
+        let even = ratio(1.0, self.bytes.len() as f64);
+        ratio(ratio(most as f64, self.total() as f64) - even, 1.0 - even).max(0.0)
     }
 }
 
