@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use tessellate_types::{Access, EXTENT_PAGES, JobTime, PageSet};
 
+use crate::contention::TOO_SOON;
 use crate::prefetch::{RECENT, Visit};
 
 /// A page counts as in use for this long after a fault in its extent.
 const WARM: Duration = Duration::from_millis(2);
-/// Needing a page back this soon shows that it should not have been lent.
-const TOO_SOON: Duration = Duration::from_millis(20);
 /// Faults this many pages apart may belong to one object.
 const ADJACENT: u32 = 4;
 

@@ -23,6 +23,8 @@ pub enum Cause {
     Parts { len: u16 },
     /// The page is split, and this instruction can use it only when it has been joined again.
     NeedsWholePage,
+    /// The page is split, and the store lies partly in a neighbour that is not. They must be alike.
+    Straddles,
 }
 
 /// A copy that stopped at a fault.

@@ -83,9 +83,11 @@ impl Extent {
         (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
     }
 
-    /// The node whose directory records who holds these pages.
+    /// The node whose directory records who holds these pages. All parts of a page have one, so that
+    /// their messages can travel together.
     pub fn home(self, nodes: u16) -> NodeId {
-        NodeId((((self.hash() >> 32) * u64::from(nodes)) >> 32) as u16)
+        let first = self.split_page().map_or(self, |page| page.part_extents()[0]);
+        NodeId((((first.hash() >> 32) * u64::from(nodes)) >> 32) as u16)
     }
 }
 

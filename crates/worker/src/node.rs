@@ -154,7 +154,7 @@ impl Node {
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         if link.plan.shortcuts.split_pages {
-            link.spawn("splitter", || splitter.serve(mailboxes.open()));
+            link.spawn("splitter", || splitter.serve(mailboxes.open(), || placer.is_spread()));
         }
         link.spawn("placement", || placement::watch(placer, directory, sampler));
         link.spawn("sampler", || sampler::watch(sampler, memory, threads));

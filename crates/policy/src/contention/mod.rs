@@ -30,6 +30,8 @@ const SHORTEST_RESIDENCE: Duration = Duration::from_micros(75);
 const AT_ONCE: Duration = SHORTEST_RESIDENCE.saturating_mul(2);
 /// However often it is renewed, so that a page gets round dozens of nodes within a second.
 const LONGEST_RESIDENCE: Duration = Duration::from_millis(30);
+/// A page or a part that is needed back this soon was in use, and should not go on a guess.
+pub(crate) const TOO_SOON: Duration = Duration::from_millis(20);
 /// A page that is not missed for this long was only passing through.
 const COOLED: Duration = Duration::from_secs(2);
 /// A few misses on a slow network. After such a wait in vain, the page's words are not taken for
@@ -55,6 +57,8 @@ struct Record {
     slept_at: JobTime,
     /// How many times in a row it has been taken and then missed.
     returns: u8,
+    /// How long it was last away before it was missed.
+    away: Duration,
     residence: Duration,
     visit: Visit,
     mutexes: [Option<Mutex>; 2],
@@ -89,7 +93,7 @@ impl Contention {
                 true => LONGEST_RESIDENCE.min(record.residence * 2),
                 false => SHORTEST_RESIDENCE.max(record.residence / 2),
             };
-            record.visit = Visit::Awaited;
+            (record.visit, record.away) = (Visit::Awaited, away);
         }
         record.missed_at = now;
     }
@@ -171,8 +175,17 @@ impl Contention {
 
     /// The pages of the extent that keep coming back.
     pub fn hot_pages(&self, extent: Extent) -> PageSet {
-        let hot = self.records.iter().filter(|it| it.page.extent() == extent && it.is_hot());
-        hot.map(|record| record.page.as_set()).collect()
+        self.pages_of(extent, Record::is_hot)
+    }
+
+    /// Those of them that nodes queue for. The others only pass to and fro, as a task's buffers do.
+    pub fn bouncing_pages(&self, extent: Extent) -> PageSet {
+        self.pages_of(extent, |record| record.is_hot() && record.away < TOO_SOON)
+    }
+
+    fn pages_of(&self, extent: Extent, pick: impl Fn(&Record) -> bool) -> PageSet {
+        let picked = self.records.iter().filter(|it| it.page.extent() == extent && pick(it));
+        picked.map(|record| record.page.as_set()).collect()
     }
 
     /// A copy of such a page would be of use only to look at the mutex before locking it.
@@ -216,6 +229,7 @@ impl Record {
             missed_at: JobTime(0),
             slept_at: JobTime(0),
             returns: 0,
+            away: Duration::ZERO,
             residence: SHORTEST_RESIDENCE,
             visit: Visit::Awaited,
             mutexes: [None; 2],

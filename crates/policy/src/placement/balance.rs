@@ -1,7 +1,9 @@
 //! Sharing threads among nodes in proportion to their cores.
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Capacity, NodeId};
+use tessellate_types::{Capacity, JobTime, NodeId};
+
+use super::WINDOW;
 
 /// A node with this many threads for each core hides their misses, so more would gain nothing.
 const SATURATED: f64 = 1.5;
@@ -11,12 +13,35 @@ pub fn spread(ordinal: u64, nodes: u16) -> NodeId {
     NodeId((ordinal % u64::from(nodes)) as u16)
 }
 
-/// The same, but a node drops out of the deal once each of its cores has had a thread.
+/// Gives each node in turn a thread for each of its cores. Threads that are made one after another
+/// tend to use neighbouring bytes.
 pub fn deal(ordinal: u64, nodes: &[Capacity]) -> NodeId {
     let seats: u64 = nodes.iter().map(|node| u64::from(node.cores)).sum();
-    let round = |round| (0..).zip(nodes).filter(move |(_, node)| node.cores > round);
-    let seat = (0..).flat_map(round).nth((ordinal % seats) as usize);
-    NodeId(seat.expect("there are that many seats").0)
+    let mut all = (0..).zip(nodes).flat_map(|(id, node)| (0..node.cores).map(move |_| NodeId(id)));
+    all.nth((ordinal % seats) as usize).expect("there are that many seats")
+}
+
+/// One parent's threads, as they are dealt.
+#[derive(Default)]
+pub struct Team {
+    /// Of its latest thread.
+    ordinal: u64,
+    seat: u64,
+    at: JobTime,
+}
+
+impl Team {
+    /// Threads that are made in one loop start at a node's first core. So if they take turns at an
+    /// array, each node's share of it is aligned as the array is.
+    pub fn deal(&mut self, ordinal: u64, nodes: &[Capacity], now: JobTime) -> NodeId {
+        let goes_on =
+            self.ordinal > 0 && ordinal == self.ordinal + 1 && now.since(self.at) < WINDOW;
+        let before = &nodes[..deal(ordinal, nodes).index()];
+        let seat =
+            if goes_on { self.seat + 1 } else { before.iter().map(|it| u64::from(it.cores)).sum() };
+        *self = Team { ordinal, seat, at: now };
+        deal(seat, nodes)
+    }
 }
 
 /// Some busy threads should change nodes.

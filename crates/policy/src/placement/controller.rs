@@ -122,6 +122,8 @@ impl Controller {
         }
         let window = std::mem::take(&mut self.window);
         let (threads, cores) = (window.demand / window.seconds, self.cores(self.width));
+        // Once they are spread, threads that wait for pages will want cores too.
+        let threads = if self.width > 1 { threads.max(all.busy.into()) } else { threads };
         if threads < WORTHWHILE * cores {
             return None;
         }

@@ -23,7 +23,7 @@ mod tests;
 
 use std::time::Duration;
 
-pub use balance::{Move, balance, deal, spread};
+pub use balance::{Move, Team, balance, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;
 pub use sample::{Reading, Sample, Spot};

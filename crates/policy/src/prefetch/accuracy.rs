@@ -24,6 +24,8 @@ const CAPACITY: usize = 4096;
 pub enum Kind {
     /// This load's page is about to be stored to.
     Store,
+    /// So is some part near the one that this load misses for the first time.
+    Record,
     /// The access goes on for at least two to this power more pages.
     Slice(u8),
     /// Running ahead will see this instruction stride through an array.
@@ -184,7 +186,9 @@ impl Accuracy {
 
 impl Watch {
     fn is_of(&self, page: Page, now: JobTime) -> bool {
-        self.page == page && now.since(self.began) < RECENT
+        // The page after a slice may be for another of the node's threads, which are seconds apart.
+        let is_slice = matches!(self.source.1, Kind::Slice(_));
+        self.page == page && now.since(self.began) < RECENT * if is_slice { 8 } else { 1 }
     }
 }
 

@@ -13,6 +13,8 @@ pub struct History {
     streams: [Stream; STREAMS],
     /// The last fault, if it was served as a load.
     pub(super) last_load: Option<(Addr, Page)>,
+    /// The latest first misses of parts that were served as loads: the instruction, and the part.
+    pub(super) part_loads: [Option<(Addr, Page)>; STREAMS],
     last_first_touch: u64,
     claims: u64,
 }

@@ -17,6 +17,8 @@ use accuracy::{Accuracy, Kind};
 pub use history::History;
 use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
 
+use crate::splitting::REACH;
+
 /// What happened longer ago than this belongs to another phase of the program.
 pub(crate) const RECENT: Duration = Duration::from_millis(250);
 /// With this many pages on their way to a node, they queue on any link: 2 MiB is 10 ms on a slow
@@ -178,6 +180,21 @@ impl Predictor {
         }
         history.last_load = Some((fault.instruction, fault.page));
         Access::Read
+    }
+
+    /// The same for a part that this node has not missed before. A task reads its record, and some
+    /// time later stores beside what it read.
+    pub fn foresee_record(&mut self, history: &mut History, fault: Touch) -> Access {
+        let is_near = |load: &mut (Addr, Page)| load.1.0.abs_diff(fault.page.0) <= REACH.into();
+        if fault.access == Access::Write {
+            let loads = history.part_loads.iter_mut().filter_map(|load| load.take_if(is_near));
+            loads.for_each(|(load, _)| self.accuracy.confirm((load, Kind::Record)));
+        } else if !self.accuracy.trusts((fault.instruction, Kind::Record), TO_WRITE) {
+            history.part_loads.rotate_right(1);
+            history.part_loads[0] = Some((fault.instruction, fault.page));
+            return Access::Read;
+        }
+        Access::Write
     }
 
     /// How far this instruction's streams can be trusted to go, by powers of two.

@@ -15,13 +15,16 @@
 //! split as soon as it is costly, and stays so while its parts move.
 
 mod parts;
+mod stride;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-pub use parts::PartUse;
+pub(crate) use parts::REACH;
+pub use parts::{PartUse, neighbours};
+pub use stride::{Stride, Strides, Walkers};
 use tessellate_types::{Addr, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, PageSet};
 
 /// A split, a join, and some dozens of misses in between.
@@ -172,7 +175,9 @@ impl Splitting {
             None => record.evidence,
         };
         record.evidence = evidence.min(level);
-        record.evidence >= limit || record.has_jump_slots && level >= TRIAL_COST
+        // Its last split lasted, and the fight began again when that ended.
+        let is_renewal = record.renewals > 0 && is_bystander != Some(false) && waited > usual;
+        record.evidence >= limit || is_renewal || record.has_jump_slots && level >= TRIAL_COST
     }
 
     /// A thread has missed a word that it jumps through.
@@ -198,9 +203,18 @@ impl Splitting {
         }
     }
 
-    /// For a page that this node has just split.
-    pub fn term(&self, page: Page) -> Duration {
-        FIRST_TERM * (1 << self.records.get(&page).map_or(0, |record| record.renewals))
+    /// For a page that this node has just split. Threads that stride through one drift seconds apart.
+    pub fn term(&self, page: Page, is_strided: bool) -> Duration {
+        let renewals = self.records.get(&page).map_or(0, |record| record.renewals);
+        FIRST_TERM * (1 << if is_strided { MOST_RENEWALS - 1 } else { renewals })
+    }
+
+    /// Whether the page was soon joined after its last split, so that a stride is not evidence enough.
+    pub fn has_failed(&self, page: Page, now: JobTime) -> bool {
+        self.records.get(&page).is_some_and(|record| match record.split_at {
+            Some(split_at) => now.since(split_at) < FIRST_TERM / 2,
+            None => record.failures > 0,
+        })
     }
 
     /// A thread has waited for parts. Returns whether to join their page.

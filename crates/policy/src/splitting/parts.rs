@@ -1,64 +1,68 @@
 //! Which parts of a split page to ask for together, and which to keep.
 //!
-//! Hits cannot be seen, so a node knows that it uses a part only by having missed it. A part that it
-//! has missed for a store is its own, and is given to nobody who merely guesses at it. Parts that
-//! keep being missed, such as a mutex and what it guards, travel together.
-
-use std::time::Duration;
+//! Most words are written by one task and then read by another thread, with their neighbours. So a
+//! first miss asks for its neighbours too, and their holder gives them up. If it then soon misses one of
+//! them, it takes them back and gives them to no guess again. Parts that keep being missed, such as
+//! a mutex and what it guards, travel together.
 
 use tessellate_types::{Access, JobTime, PageSet};
 
-/// A part that is missed twice counts as moving for between one and two of these.
-const PERIOD: Duration = Duration::from_millis(200);
-/// A store asks for up to this many parts on either side, as being of the same record.
-const REACH: u32 = 8;
+use crate::contention::TOO_SOON;
+
+/// A miss asks for up to this many parts on either side, as being of the same record.
+pub(crate) const REACH: u32 = 8;
 
 /// What this node has done with one extent of parts since their page was split.
 #[derive(Clone, Copy, Default)]
 pub struct PartUse {
-    seen: PageSet,
-    /// By [`Access`], as are those that were missed again in this period and in the last.
+    /// By [`Access`].
     missed: [PageSet; 2],
-    moving: [[PageSet; 2]; 2],
-    period: u64,
+    /// Missed again after another node had needed them.
+    shared: PageSet,
+    /// Given up to another node's guess.
+    lent: PageSet,
+    lent_at: JobTime,
+    regretted: PageSet,
+    /// Those that a thread here is striding towards, and has not reached.
+    pub expected: PageSet,
 }
 
 impl PartUse {
-    pub fn on_installed(&mut self, parts: PageSet) {
-        self.seen |= parts;
-    }
-
-    /// Returns what else to ask for, and whether the parts have been missed before.
+    /// Returns what else to ask for, and whether the parts keep being missed.
     pub fn on_miss(&mut self, parts: PageSet, access: Access, now: JobTime) -> (PageSet, bool) {
-        let moving = self.moving(access, now);
-        let again = parts & self.missed[access as usize];
-        self.moving[0][access as usize] |= again;
+        let (before, near) = (self.missed[access as usize], neighbours(parts, REACH));
         self.missed[access as usize] |= parts;
+        if self.lent.overlaps(parts) && now.since(self.lent_at) < TOO_SOON {
+            let regretted = std::mem::take(&mut self.lent) & (before | near);
+            self.regretted |= regretted;
+            return (regretted, false);
+        }
+        let again = parts & before;
+        self.shared |= again;
         let want = match access {
-            Access::Read => moving | (PageSet::ALL - self.seen),
-            Access::Write if again.is_empty() => neighbours(parts) - self.missed[access as usize],
-            Access::Write => moving & neighbours(parts),
+            Access::Read if again.is_empty() => PageSet::ALL,
+            Access::Read => before & (self.shared | near),
+            Access::Write if again.is_empty() => near,
+            Access::Write => before & near,
         };
         (want, !again.is_empty())
     }
 
-    /// The parts not to give to a node that would like them for `access`, and does not need them.
-    pub fn withheld(&mut self, access: Access, now: JobTime) -> PageSet {
-        let [read, written] = self.missed;
-        let used = if access == Access::Write { read | written } else { written };
-        used - self.moving(Access::Write, now)
+    pub fn has_missed(&self, parts: PageSet) -> bool {
+        self.missed.iter().any(|missed| missed.overlaps(parts))
     }
 
-    fn moving(&mut self, access: Access, now: JobTime) -> PageSet {
-        let period = now.0 / PERIOD.as_nanos() as u64;
-        for _ in (self.period..period).take(2) {
-            self.moving = [Default::default(), self.moving[0]];
+    /// Of the parts that another node would like and does not need, those that should stay.
+    pub fn withhold(&mut self, wanted: PageSet, now: JobTime) -> PageSet {
+        let kept = (wanted - self.shared) & (self.regretted | self.expected);
+        if now.since(self.lent_at) >= TOO_SOON {
+            self.lent = PageSet::EMPTY;
         }
-        self.period = self.period.max(period);
-        self.moving[0][access as usize] | self.moving[1][access as usize]
+        (self.lent, self.lent_at) = (self.lent | (wanted - self.shared - kept), now);
+        kept
     }
 }
 
-fn neighbours(parts: PageSet) -> PageSet {
-    parts.runs().map(|run| PageSet::run(run.start.saturating_sub(REACH)..run.end + REACH)).collect()
+pub fn neighbours(parts: PageSet, reach: u32) -> PageSet {
+    parts.runs().map(|run| PageSet::run(run.start.saturating_sub(reach)..run.end + reach)).collect()
 }

@@ -32,7 +32,7 @@ impl Node {
     fn fight_and_split(&mut self) -> (u32, Duration) {
         let fought = self.wait(FALSE, MS).expect("it should be split");
         self.policy.on_found_split(PAGE, self.now);
-        (fought, self.policy.term(PAGE))
+        (fought, self.policy.term(PAGE, false))
     }
 }
 
@@ -78,25 +78,25 @@ fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
 }
 
 #[test]
-fn parts_that_move_travel_together_and_a_private_one_stays() {
+fn parts_that_keep_moving_travel_together() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
-    let [mutex, data, private] = [3, 9, 11].map(PageSet::single);
-    for parts in [mutex, data, private, mutex, data] {
-        used.on_miss(parts, Access::Write, now);
-    }
+    let [mutex, data, far] = [3, 9, 40].map(PageSet::single);
+    assert_eq!(used.on_miss(mutex, Access::Write, now), (PageSet::run(0..12), false));
+    used.on_miss(data, Access::Write, now);
+    used.on_miss(far, Access::Write, now);
     assert_eq!(used.on_miss(mutex, Access::Write, now), (mutex | data, true));
-    assert_eq!(used.withheld(Access::Read, now), private);
-    assert_eq!(used.withheld(Access::Read, now + 1000 * MS), mutex | data | private);
 }
 
 #[test]
-fn first_uses_ask_for_more_and_readers_keep_what_they_missed() {
-    let (mut used, now) = (PartUse::default(), JobTime(0));
-    let store = used.on_miss(PageSet::single(3), Access::Write, now);
-    assert_eq!(store, (PageSet::run(0..12) - PageSet::single(3), false));
-    used.on_installed(PageSet::run(0..60));
-    assert_eq!(used.on_miss(PageSet::single(0), Access::Read, now).0, PageSet::run(60..64));
-    assert_eq!(used.withheld(Access::Write, now), PageSet(0b1001));
+fn a_part_goes_to_a_guess_unless_that_was_regretted_or_it_is_expected() {
+    let (mut used, at) = (PartUse::default(), |ms| JobTime(0) + ms * MS);
+    let [counter, result, next] = [3, 30, 50].map(PageSet::single);
+    used.expected = next;
+    assert_eq!(used.withhold(counter | next, at(100)), next);
+    assert_eq!(used.on_miss(counter, Access::Write, at(101)), (counter, false));
+    assert_eq!(used.withhold(counter | result, at(200)), counter);
+    used.on_miss(result, Access::Write, at(300));
+    assert_eq!(used.withhold(counter | result, at(400)), counter);
 }
 
 #[test]

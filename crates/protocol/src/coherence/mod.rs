@@ -161,8 +161,13 @@ impl<C> Shard<C> {
         goal: Goal,
         pages: PageSet,
     ) -> PageSet {
-        assert_ne!(goal, Goal::Discard);
-        self.with_extent(host, extent, |state, cx| state.prefetch(cx, goal, pages))
+        self.prefetch_need(host, Need { extent, goal, pages: PageSet::EMPTY, want: pages })
+    }
+
+    /// The same, for all that the need names. A holder can keep back only those that it wants.
+    pub fn prefetch_need(&mut self, host: &mut impl Host<Content = C>, need: Need) -> PageSet {
+        assert_ne!(need.goal, Goal::Discard);
+        self.with_extent(host, need.extent, |state, cx| state.prefetch(cx, need))
     }
 
     /// Gives unpopulated pages their first content: those in `need`, and those in `want` for which there

@@ -73,18 +73,14 @@ impl<C> ExtentState<C> {
         self.waiting = waiting;
     }
 
-    pub fn prefetch<H: Host>(
-        &mut self,
-        cx: &mut Context<H>,
-        goal: Goal,
-        pages: PageSet,
-    ) -> PageSet {
+    pub fn prefetch<H: Host>(&mut self, cx: &mut Context<H>, need: Need) -> PageSet {
         let awaited = self.waiting.iter().map(|(_, need)| need.pages).collect();
-        let pages = pages - self.has.meeting(goal) - self.asked() - awaited;
-        if pages.is_empty() {
-            return pages;
+        let pages = (need.pages | need.want) - self.has.meeting(need.goal) - self.asked() - awaited;
+        let needed = if need.pages.is_empty() { pages.take(1) } else { pages & need.pages };
+        if needed.is_empty() {
+            return needed;
         }
-        self.request(cx, goal, pages.take(1), pages).unwrap_or_default()
+        self.request(cx, need.goal, needed, pages).unwrap_or_default()
     }
 
     /// Returns the pages that it asked for.

@@ -9,6 +9,7 @@ pub(crate) mod runners;
 mod shadows;
 mod translation;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -107,12 +108,20 @@ impl SplitPages {
     }
 
     /// Lowers permissions to at most `keep`. When this returns, every access that they no longer
-    /// allow is complete or will fault. That interrupts other cores, so revoke in batches.
+    /// allow is complete or will fault. That interrupts other cores, so revoke in batches. Two threads
+    /// must not revoke one part at once.
     pub fn revoke(&self, spans: &[Span], keep: Option<Access>) {
         let mut table = self.table.write();
-        spans.iter().for_each(|&span| table.change(span, |old| old.min(keep)));
+        let has_changed = Cell::new(false);
+        let lower = |old: Option<Access>| {
+            has_changed.set(has_changed.get() || old > keep);
+            old.min(keep)
+        };
+        spans.iter().for_each(|&span| table.change(span, lower));
         drop(table);
-        runners::stop_accesses(spans);
+        if has_changed.get() {
+            runners::stop_accesses(spans);
+        }
     }
 
     /// Notes what the window's protection is about to be.

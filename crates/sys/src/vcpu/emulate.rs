@@ -10,7 +10,7 @@ use tessellate_types::{Access, Addr, PAGE_SIZE, Registers};
 
 use super::translated::Stay;
 use super::{RESUME_FLAG, Trap, Vcpu};
-use crate::{PageFault, Window, rest_of_page};
+use crate::{Cause, PageFault, Window, rest_of_page};
 
 impl Vcpu {
     /// Runs an instruction on a copy of its operand, which lies in two pages. The CPU does not make
@@ -46,8 +46,9 @@ impl Vcpu {
         for (slot, word) in self.frame.runner().slots.bounce.iter().zip(copy.as_chunks_mut().0) {
             *word = slot.load(Relaxed).to_le_bytes();
         }
+        let straddles = Err(PageFault { cause: Cause::Straddles, ..whole });
         let stored =
-            window.split().write_whole(touch.span.start, &copy[..len]).unwrap_or(Err(whole));
+            window.split().write_whole(touch.span.start, &copy[..len]).unwrap_or(straddles);
         if stored.is_err() {
             *registers = before.0;
             self.set_vector_state(&before.1).expect("it was this CPU's");
@@ -110,7 +111,6 @@ mod tests {
     use tessellate_types::{Prot, Span};
 
     use super::*;
-    use crate::Cause;
 
     /// The page was split when the instruction faulted, but has been joined since.
     #[test]

@@ -32,6 +32,12 @@ fn a_page_of_counters_is_split_and_then_hardly_missed() {
 }
 
 #[test]
+fn arrays_of_results_survive_cuts_and_migrations() {
+    let stats = spread("--checkpoint-every 200ms --migrate-every 20ms", "results 16 8000 1000");
+    assert!(stats.checkpoints_committed > 0 && stats.split_pages > 0, "{stats:?}");
+}
+
+#[test]
 fn a_mutex_excludes_while_its_page_is_split_and_joined() {
     let stats = spread("--split-at-random --checkpoint-every 300ms", "hot-page mutex 8 2");
     assert!(stats.part_misses > 0, "{stats:?}");

@@ -59,3 +59,13 @@ fn a_killed_job_leaves_its_trace() {
 fn another_file_is_refused() {
     assert_refused(&tessellate(["trace", "/etc/passwd"]), 125, &["not a trace"]);
 }
+
+#[test]
+fn an_array_that_threads_stride_through_is_split_ahead_of_them() {
+    let program = Build::new(repository().join("workloads/results.c")).compile().unwrap();
+    let run = Run::tessellate("--nodes 4 --placement spread --trace events".split(' '), program);
+    let run = run.args(["16", "4000", "2000"]).finish().unwrap();
+    assert!(run.succeeded(), "{run}");
+    let summary = look(&run, &[]);
+    assert!(summary.contains("split for a stride"), "{summary}");
+}

@@ -21,7 +21,7 @@ use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
 use tessellate_policy::spin::has_pause;
-use tessellate_policy::splitting::jumps_through_slot;
+use tessellate_policy::splitting::{Strides, jumps_through_slot};
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
 use tessellate_types::{Access, Addr, Prot, Region, Registers, Sharing, Span};
@@ -66,6 +66,7 @@ pub struct Faults {
     pinner: Pinner,
     pub prefetcher: Prefetcher,
     stall: Stall,
+    strides: Strides,
     undo: UndoLog,
 }
 
@@ -86,6 +87,7 @@ impl Faults {
             ),
             mailbox,
             stall: Stall::default(),
+            strides: Strides::default(),
             undo: UndoLog::default(),
         }
     }
@@ -109,25 +111,27 @@ impl Faults {
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
         if let Some(span) = self.missing_parts(fault) {
-            // A load that a store to its page follows need not have one to its part follow it.
-            let instruction = Addr(registers.rip).in_parts();
-            let in_parts = PageFault { addr: fault.addr.in_parts(), ..fault };
-            let access = match region.mapping.prot.allows(Access::Write) {
-                true => self.prefetcher.foresee_store(instruction, in_parts),
-                false => fault.access,
-            };
-            if let Some(pins) = pin_parts(self, span, access, Patience::UntilWanted)? {
-                pins.resume(&[(fault.addr.part(), access)]);
+            if split::serve(self, registers, fault, span, region)? {
                 return Ok(());
             }
-        } else if self.is_overtaken(fault) {
+        } else if self.is_overtaken(fault) || split::split_neighbour(self, registers, fault)? {
             return Ok(());
         }
         self.speculate_on_block(fault, region);
         let plan = self.prefetcher.plan_fault(registers, fault, region);
         let access = if plan.need.goal == Goal::Read { Access::Read } else { Access::Write };
         let pins = self.fault_in(fault, region, &plan, Patience::UntilWanted)?;
+        let (has_waited, is_fought) = (!pins.waited.is_zero(), pins.are_fought);
         pins.resume(&[(fault.addr.page(), access)]);
+        if has_waited {
+            split::after_page_wait(
+                self,
+                registers,
+                PageFault { access, ..fault },
+                region,
+                is_fought,
+            );
+        }
         Ok(())
     }
 
@@ -142,9 +146,9 @@ impl Faults {
         let (Parts { memory, splitter, .. }, page) = (self.parts, fault.addr.page());
         let pins = match self.needs_whole_page(fault) {
             true => self.pinner.pin_whole(&[plan.need], patience)?,
-            false => self
-                .pinner
-                .pin_filled_while(plan.need, patience, &|| self.prefetcher.while_waiting(plan))?,
+            false => self.pinner.pin_filled_while(&[plan.need], patience, &|| {
+                self.prefetcher.while_waiting(plan)
+            })?,
         };
         if !pins.waited.is_zero() && !memory.window.split().contains(page) {
             splitter.on_page_wait(fault.addr, pins.waited, pins.are_fought);
@@ -179,7 +183,7 @@ impl Faults {
         span: Span,
     ) -> Result<Option<Pins>, Miss> {
         if let Some(missing) = self.missing_parts(fault) {
-            if let Some(pins) = pin_parts(self, missing, fault.access, Patience::UntilDone)? {
+            if let Some(pins) = pin_parts(self, missing, fault.access, None, Patience::UntilDone)? {
                 return Ok(Some(pins));
             }
         } else if self.is_overtaken(fault) {
@@ -192,7 +196,7 @@ impl Faults {
 
     /// A forked child's undo log keeps whole pages.
     fn needs_whole_page(&self, fault: PageFault) -> bool {
-        fault.cause == Cause::NeedsWholePage
+        matches!(fault.cause, Cause::NeedsWholePage | Cause::Straddles)
             || fault.fetch
             || fault.access == Access::Write && self.is_forked_child()
     }

@@ -138,11 +138,11 @@ impl Pinner {
     /// The same, and calls `meanwhile` if it has to wait, once the request has gone.
     pub fn pin_filled_while(
         &mut self,
-        need: Need,
+        needs: &[Need],
         patience: Patience,
         meanwhile: &dyn Fn(),
     ) -> Result<Pins, Miss> {
-        self.pin(&[need], patience, true, meanwhile)
+        self.pin(needs, patience, true, meanwhile)
     }
 
     /// The same, and joins those that are split.
@@ -260,6 +260,9 @@ impl Pinner {
                 mail
             }
         };
+        if need.extent.is_parts() {
+            memory.shard(need.extent).allow_parts(need.extent, need.pages);
+        }
         match unpack!(mail, Mail::Pages(outcome) => outcome) {
             Outcome::NoRoom => Err(Setback::NoRoom),
             outcome => unpack!(outcome, Outcome::Pinned { is_populated } => Ok(!is_populated)),

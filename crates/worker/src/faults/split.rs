@@ -1,17 +1,93 @@
-//! A miss on parts of a split page.
+//! A miss on parts of a split page, and the misses on whole pages that lead to a split.
 
 use smallvec::SmallVec;
+use tessellate_policy::splitting::{Stride, neighbours};
 use tessellate_protocol::coherence::{Goal, Need};
-use tessellate_types::{Access, Extent, PageSet, Span};
+use tessellate_sys::{Cause, PageFault};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Region, Registers, Span};
 
 use super::{Faults, Miss, Parts, Pins};
 use crate::mailbox::Patience;
+use crate::splitter::Ahead;
+
+/// For a fault of the guest's own code. Returns false if the page has been joined or discarded.
+pub fn serve(
+    faults: &mut Faults,
+    registers: &Registers,
+    fault: PageFault,
+    span: Span,
+    region: Region,
+) -> Result<bool, Miss> {
+    let access = match region.mapping.prot.allows(Access::Write) {
+        true => faults.prefetcher.foresee_store(Addr(registers.rip), fault),
+        false => fault.access,
+    };
+    let part = fault.addr.part();
+    let has = faults.parts.memory.holdings(part.extent());
+    let is_here = has.meeting(access.into()).contains(part.slot());
+    let (len, is_shared) = (span.len(), has.writable != PageSet::ALL);
+    let ahead = stride(faults, registers, fault, is_here).map(|stride| Ahead {
+        stride,
+        len,
+        access,
+        region,
+        is_shared,
+    });
+    let pins = pin_parts(faults, span, access, ahead, Patience::UntilWanted)?;
+    Ok(pins.map(|pins| pins.resume(&[(part, access)])).is_some())
+}
+
+/// The thread has waited for a whole page, or for its marker.
+pub fn after_page_wait(
+    faults: &mut Faults,
+    registers: &Registers,
+    fault: PageFault,
+    region: Region,
+    is_fought: bool,
+) {
+    let Some(stride) = stride(faults, registers, fault, false) else { return };
+    let is_shared = is_fought || stride.is_in_same_page;
+    let ahead = Ahead { stride, len: 1, access: fault.access, region, is_shared };
+    if ahead.may_split() {
+        faults.parts.splitter.fetch_ahead(ahead);
+    }
+}
+
+fn stride(
+    faults: &mut Faults,
+    registers: &Registers,
+    fault: PageFault,
+    is_here: bool,
+) -> Option<Stride> {
+    let (Parts { link, splitter, .. }, instruction) = (faults.parts, Addr(registers.rip));
+    let on_step = |step| splitter.walkers.lock().on_step(step);
+    faults.strides.on_fault(instruction, fault.addr, is_here, link.now(), on_step)
+}
+
+/// A store may lie in a split page and a whole one. Joining the first would undo what it was split
+/// for, so that is left for when this has not helped. Returns whether it split the second.
+pub fn split_neighbour(
+    faults: &Faults,
+    registers: &Registers,
+    fault: PageFault,
+) -> Result<bool, Miss> {
+    let has_tried = faults.stall.is_repeat(registers) && faults.stall.has_straddled();
+    if fault.cause != Cause::Straddles || faults.is_forked_child() || has_tried {
+        return Ok(false);
+    }
+    let (page, is_near_end) = (fault.addr.page(), fault.addr.offset_in_page() >= PAGE_SIZE / 2);
+    let other = if is_near_end { page.span().end } else { page.addr() - 1 };
+    let may_store = faults.pinner.region_allowing(other, Access::Write, false).is_ok();
+    Ok(may_store
+        && faults.parts.splitter.split(&faults.mailbox, other.page(), Patience::UntilWanted)?)
+}
 
 /// `span` lies in one page. Returns `None` if that has been joined or discarded.
 pub fn pin_parts(
     faults: &mut Faults,
     span: Span,
     access: Access,
+    ahead: Option<Ahead>,
     patience: Patience,
 ) -> Result<Option<Pins>, Miss> {
     let (Parts { memory, splitter, .. }, page) = (faults.parts, span.start.page());
@@ -23,6 +99,7 @@ pub fn pin_parts(
         let (want, again) =
             used.map(|it| it.on_miss(missing, access, memory.now())).unwrap_or_default();
         is_repeat |= again;
+        let want = ahead.map_or(want, |it| want & neighbours(pages, it.stride.reach()));
         Need { extent, goal: access.into(), pages, want }
     };
     let needs: SmallVec<[Need; 2]> = span.parts().map(need).collect();
@@ -34,10 +111,13 @@ pub fn pin_parts(
     }
     // An instruction that keeps missing them stalls, and is then given pins of its own.
     faults.pinner.shares_pins = patience == Patience::UntilWanted && needs.len() == 1;
-    let pins = faults.pinner.pin_filled(&needs, patience);
+    let fetch_ahead = || ahead.into_iter().for_each(|ahead| splitter.fetch_ahead(ahead));
+    let pins = faults.pinner.pin_filled_while(&needs, patience, &fetch_ahead);
     faults.pinner.shares_pins = false;
     let pins = pins?;
-    if !pins.waited.is_zero() {
+    if pins.waited.is_zero() {
+        fetch_ahead();
+    } else if ahead.is_none() {
         splitter.on_part_wait(page, pins.waited, is_repeat);
     }
     Ok((!pins.were_unpopulated).then_some(pins))

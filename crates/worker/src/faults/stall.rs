@@ -19,6 +19,7 @@ const MOST_PAGES: usize = 8;
 pub struct Stall {
     registers: Registers,
     faults: u32,
+    has_straddled: bool,
     /// Oldest first.
     pages: Vec<(Page, Access)>,
     /// Of split pages.
@@ -32,6 +33,7 @@ impl Stall {
             self.reset();
         }
         self.faults += 1;
+        self.has_straddled |= fault.cause == Cause::Straddles;
         let entry = (fault.addr.page(), fault.access);
         // A page may be split or joined meanwhile, and only the latest news of it counts.
         if let Cause::Parts { len } = fault.cause {
@@ -60,6 +62,10 @@ impl Stall {
         self.registers == *registers
     }
 
+    pub fn has_straddled(&self) -> bool {
+        self.has_straddled
+    }
+
     pub fn needs(&self) -> SmallVec<[Need; 2]> {
         PinSet::needs(self.pages().into_iter().map(|(page, access)| (page, access.into())))
     }
@@ -69,7 +75,7 @@ impl Stall {
     }
 
     pub fn reset(&mut self) {
-        self.faults = 0;
+        (self.faults, self.has_straddled) = (0, false);
         self.pages.clear();
         self.parts.clear();
     }

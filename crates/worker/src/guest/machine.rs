@@ -178,7 +178,7 @@ impl Machine for Guest {
         };
         let to = match image.thread.separate_child {
             Some(_) => child::NODE,
-            None => self.services.placer.place(ordinal),
+            None => self.services.placer.place_in(&mut self.team, ordinal),
         };
         self.origin.on_spawn(image.thread.tid, to);
         self.services.threads.note_sent(to);

@@ -24,6 +24,7 @@ use hosts::{Arrival, HostThread};
 use spin::SpinDetector;
 use tessellate_linux::calls::Caller;
 use tessellate_linux::{Flow, Machine, Program, Thread};
+use tessellate_policy::placement::Team;
 use tessellate_sys::{self as sys, Trap};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{NodeId, Registers, Tid, Usage};
@@ -68,6 +69,7 @@ struct Guest {
     /// The separate child that it belongs to, once it has run on this node.
     child: Option<Arc<Child>>,
     spin: SpinDetector,
+    team: Team,
     profile: Profile,
     cpu_time_elsewhere: Duration,
     /// The CPU time of all other threads is known to be no less.
@@ -100,6 +102,7 @@ impl Guest {
             origin: OriginClient::new(faults.origin, mailbox.clone()),
             child: None,
             spin: SpinDetector::default(),
+            team: Team::default(),
             profile: Profile::start(services.placer, faults.stats, handle.clone(), mailbox.clone()),
             mailbox,
             handle,

@@ -67,8 +67,13 @@ impl<'a> Driver<'a> {
     fn install_parts(&mut self, extent: Extent, parts: PageSet, content: &Content, access: Access) {
         let (split, shadows) = (self.memory.window.split(), &mut self.notes.shadows);
         shadows.add_users(split, extent.split_page().expect("they are parts"), parts.count());
-        shadows.part_use(extent).expect("it has a shadow").on_installed(parts);
-        content.install_parts(split, extent, parts, access);
+        let expected = shadows.part_use(extent).expect("it has a shadow").expected;
+        content.install_parts(split, extent, parts);
+        // A part that no thread has been allowed to use can leave without interrupting any core, as
+        // most do after a split. And the first use of one that was expected is worth seeing.
+        if (parts, access) != (PageSet::ALL, Access::Write) {
+            extent.guest_spans(parts - expected).for_each(|span| split.allow(span, access));
+        }
     }
 }
 
@@ -209,15 +214,13 @@ impl Host for Driver<'_> {
         saving(extent, pages, self.copy(extent, pages));
     }
 
-    fn withhold(&mut self, extent: Extent, wanted: PageSet, goal: Goal) -> PageSet {
+    fn withhold(&mut self, extent: Extent, wanted: PageSet, _: Goal) -> PageSet {
         if extent.is_parts() {
-            let access = if goal == Goal::Read { Access::Read } else { Access::Write };
             let used = self.notes.shadows.part_use(extent);
-            return used
-                .map_or(PageSet::EMPTY, |it| wanted & it.withheld(access, self.memory.now()));
+            return used.map_or(PageSet::EMPTY, |it| it.withhold(wanted, self.memory.now()));
         }
         self.notes.heat.entry(extent).or_default().withhold(wanted, self.memory.link.now())
-            | wanted & self.notes.contention.hot_pages(extent)
+            | wanted & self.notes.contention.bouncing_pages(extent)
     }
 
     fn hold(&mut self, extent: Extent, needed: PageSet, _: Goal) -> Duration {

@@ -9,7 +9,7 @@ use tessellate_policy::splitting::{PartUse, Splitting};
 use tessellate_policy::{Heat, Worth};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::coherence::{Holdings, Need, Shard};
-use tessellate_types::{Addr, EXTENT_PAGES, Extent, PageSet};
+use tessellate_types::{Access, Addr, EXTENT_PAGES, Extent, PageSet};
 
 use super::driver::Driver;
 use super::shadows::Shadows;
@@ -125,6 +125,17 @@ impl Locked {
 
     pub fn part_use(&mut self, extent: Extent) -> Option<&mut PartUse> {
         self.state.notes.shadows.part_use(extent)
+    }
+
+    /// Lets threads use those of these parts that are here. They may have come with no permission.
+    pub fn allow_parts(&mut self, extent: Extent, parts: PageSet) {
+        let (has, split) = (self.holdings(extent), self.memory.window.split());
+        self.part_use(extent).into_iter().for_each(|used| used.expected -= parts & has.held);
+        for (held, access) in
+            [(has.held - has.writable, Access::Read), (has.writable, Access::Write)]
+        {
+            extent.guest_spans(parts & has.resident & held).for_each(|it| split.allow(it, access));
+        }
     }
 
     /// The word's name in its part if its page seems to be split, and otherwise the word.

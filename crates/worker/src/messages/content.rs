@@ -73,17 +73,10 @@ impl Content {
         Content { stored: parts, bytes: bytes.into() }
     }
 
-    pub fn install_parts(
-        &self,
-        split: &SplitPages,
-        extent: Extent,
-        parts: PageSet,
-        access: Access,
-    ) {
+    pub fn install_parts(&self, split: &SplitPages, extent: Extent, parts: PageSet) {
         assert!(self.stored.covers(parts));
         for (run, span) in parts.runs().zip(extent.guest_spans(parts)) {
             split.write(span.start, self.run(run, PART));
-            split.allow(span, access);
         }
     }
 

@@ -19,7 +19,7 @@ use director::Director;
 pub use meter::Meter;
 use parking_lot::Mutex;
 pub use profile::Profile;
-use tessellate_policy::placement::{self as policy, Move, Sample, TICK};
+use tessellate_policy::placement::{self as policy, Move, Sample, TICK, Team};
 use tessellate_types::{NodeId, PAGE_SIZE};
 use tessellate_wire::{Decision, Placement};
 
@@ -82,10 +82,20 @@ impl Placer {
 
     /// Where the process's `ordinal`-th thread starts.
     pub fn place(&self, ordinal: u64) -> NodeId {
-        let width = self.width.load(SeqCst).into();
+        let width: usize = self.width.load(SeqCst).into();
         match self.link.plan.placement {
             Placement::Spread => policy::spread(ordinal, self.link.plan.nodes),
+            Placement::Restless => policy::spread(ordinal, width as u16),
             _ => policy::deal(ordinal, &self.link.plan.capacities[..width]),
+        }
+    }
+
+    /// The same, for a thread that is being made.
+    pub fn place_in(&self, team: &mut Team, ordinal: u64) -> NodeId {
+        let nodes = &self.link.plan.capacities[..self.width.load(SeqCst).into()];
+        match self.link.plan.placement {
+            Placement::Auto => team.deal(ordinal, nodes, self.link.now()),
+            _ => self.place(ordinal),
         }
     }
 

@@ -98,7 +98,7 @@ impl Prefetcher {
 
         let (extent, now) = (page.extent(), self.link.now());
         let mut shard = self.memory.shard(extent);
-        let hot = shard.contention().hot_pages(extent);
+        let hot = shard.contention().bouncing_pages(extent);
         let access =
             if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
         let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
@@ -160,16 +160,23 @@ impl Prefetcher {
         None
     }
 
-    /// A load may be served as the store that is about to follow it.
+    /// A load from a part may be served as the store that is about to follow it.
     pub fn foresee_store(&mut self, instruction: Addr, fault: PageFault) -> Access {
-        let (page, access) = (fault.addr.page(), fault.access);
-        if self.memory.shard(page.extent()).contention().has_hot_mutex(page) {
+        let (page, mut shard) = (fault.addr.part(), self.memory.shard(fault.addr.page().extent()));
+        if shard.contention().has_hot_mutex(page) {
             return Access::Write;
         }
-        self.shared
-            .predictor
-            .lock()
-            .foresee_store(&mut self.history, Touch { instruction, page, access })
+        let is_first =
+            !shard.part_use(page.extent()).is_some_and(|it| it.has_missed(page.as_set()));
+        drop(shard);
+        // A load that a store to its page follows need not have one to its part follow it.
+        let touch = Touch { instruction: instruction.in_parts(), page, access: fault.access };
+        let mut predictor = self.shared.predictor.lock();
+        let access = predictor.foresee_store(&mut self.history, touch);
+        match is_first || fault.access == Access::Write {
+            true => predictor.foresee_record(&mut self.history, Touch { access, ..touch }),
+            false => access,
+        }
     }
 
     /// For an access that is known, or guessed, to go on to the end of `span`.

@@ -120,7 +120,7 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
                 assert!(data.allow(Span::at(fault.addr, len.into()), fault.access), "a false miss");
                 outcome = "missed";
             }
-            Cause::NeedsWholePage => {
+            Cause::NeedsWholePage | Cause::Straddles => {
                 data.join(fault.addr.page());
                 outcome = "joined";
             }

@@ -1,0 +1,137 @@
+//! Getting a page and all of its parts, to split it or to join it.
+
+use tessellate_linux::Interrupted;
+use tessellate_protocol::coherence::{Need, Outcome, PinSet, conversion_needs};
+use tessellate_types::{Backing, Page, PageSet};
+
+use crate::mailbox::{Mail, Mailbox, Patience};
+use crate::memory::{Driver, Memory, ROOM_RETRY};
+use crate::messages::{Content, unpack};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Conversion {
+    Join(Page),
+    Split(Page),
+}
+
+impl Conversion {
+    pub fn page(self) -> Page {
+        let (Conversion::Join(page) | Conversion::Split(page)) = self;
+        page
+    }
+
+    fn needs(self) -> impl Iterator<Item = Need> {
+        conversion_needs::<Driver>(self.page())
+    }
+}
+
+/// Works for one thread, which must have no pins.
+pub struct Converter<'a> {
+    pub memory: &'static Memory,
+    pub mailbox: &'a Mailbox,
+    pub patience: Patience,
+}
+
+impl Converter<'_> {
+    /// Returns whether the page has changed.
+    pub fn convert(&self, conversion: Conversion) -> Result<bool, Interrupted> {
+        loop {
+            match self.with_pins(|pins| self.try_convert(conversion, pins))? {
+                Some(has_changed) => return Ok(has_changed),
+                None => self.mailbox.sleep(self.patience, Some(self.memory.now() + ROOM_RETRY))?,
+            }
+        }
+    }
+
+    /// Sends for all that these conversions need, so that their round trips overlap. Leaves out those
+    /// that another node has made already.
+    pub fn prepare(&self, all: &mut Vec<Conversion>) {
+        self.fetch(all.iter().flat_map(|conversion| conversion.needs().take(1)));
+        all.retain(|&it| self.with_pins(|pins| self.begin(it, pins)) != Ok(Some(false)));
+    }
+
+    /// `None` if there is no room.
+    fn try_convert(
+        &self,
+        conversion: Conversion,
+        pins: &mut PinSet,
+    ) -> Result<Option<bool>, Interrupted> {
+        let is_due = self.begin(conversion, pins)?;
+        if is_due != Some(true) {
+            return Ok(is_due);
+        }
+        for need in conversion.needs().skip(1) {
+            if !self.pin(need, pins)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(self.memory.step(conversion.page().extent(), |shard, host| match conversion {
+            Conversion::Split(page) => shard.split(host, page),
+            Conversion::Join(page) => shard.join(host, page),
+        })))
+    }
+
+    /// Pins the page and sends for its parts. If another node has been quicker, those must be left
+    /// where they are. Returns whether it is still to be converted, or `None` if there is no room.
+    fn begin(
+        &self,
+        conversion: Conversion,
+        pins: &mut PinSet,
+    ) -> Result<Option<bool>, Interrupted> {
+        let mut needs = conversion.needs();
+        if !self.pin(needs.next().expect("the page is first"), pins)? {
+            return Ok(None);
+        }
+        let is_due = match conversion {
+            Conversion::Join(page) => self.memory.holdings(page.extent()).split,
+            Conversion::Split(page) => {
+                self.populate(page);
+                self.memory.holdings(page.extent()).framed()
+            }
+        }
+        .contains(conversion.page().slot());
+        self.fetch(needs.filter(|_| is_due));
+        Ok(Some(is_due))
+    }
+
+    /// An array of results is often untouched until its tasks run, and only content can be split.
+    fn populate(&self, page: Page) {
+        let (extent, cached) = (page.extent(), &self.memory.cached_mappings);
+        let region = cached.region(page.addr()).filter(|it| it.mapping.backing == Backing::Zeroes);
+        let Some(region) = region.map(|region| region.clip(page.span())) else { return };
+        self.memory.step(extent, |shard, host| {
+            let zeroes = Content::default();
+            cached.while_mapped(region, || {
+                shard.fill(host, extent, page.as_set(), PageSet::EMPTY, &zeroes)
+            });
+        });
+    }
+
+    /// Returns whether there was room.
+    fn pin(&self, need: Need, pins: &mut PinSet) -> Result<bool, Interrupted> {
+        let ticket = self.mailbox.ticket();
+        pins.add(need.extent, ticket);
+        self.memory.step(need.extent, |shard, host| shard.acquire(host, ticket, need));
+        let outcome = unpack!(self.mailbox.wait_with(self.patience)?, Mail::Pages(it) => it);
+        Ok(outcome != Outcome::NoRoom)
+    }
+
+    fn with_pins<T>(&self, work: impl FnOnce(&mut PinSet) -> T) -> T {
+        let mut pins = PinSet::default();
+        let result = work(&mut pins);
+        while let Some((extent, ticket)) = pins.pop() {
+            self.memory.step(extent, |shard, host| shard.release(host, extent, ticket));
+        }
+        result
+    }
+
+    /// Sends requests together, and waits for none.
+    fn fetch(&self, needs: impl Iterator<Item = Need>) {
+        self.memory.with_actions(|actions| {
+            for need in needs {
+                let mut shard = self.memory.shard(need.extent);
+                shard.step(actions, |shard, host| shard.prefetch_need(host, need));
+            }
+        });
+    }
+}
