@@ -118,6 +118,7 @@ fn counters(nodes: &[&[NodeStats]]) -> Value {
         "page_transfers": total(|node| node.page_transfers),
         "split_pages": total(|node| node.split_pages),
         "part_misses": total(|node| node.part_misses),
+        "remote_additions": total(|node| node.remote_additions),
         "origin_calls": total(|node| node.origin_calls),
         "huge_first_touches": total(|node| node.huge_first_touches),
         "input_bytes_read_directly": total(|node| node.input_bytes_read_directly),

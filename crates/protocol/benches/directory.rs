@@ -24,6 +24,9 @@ impl Host for Post {
     fn unprotect(&mut self, _: Extent, _: PageSet) {}
     fn copy(&mut self, _: Extent, _: PageSet) {}
     fn remove(&mut self, _: Extent, _: PageSet) {}
+    fn add(&mut self, _: Addr, _: u8, _: u64) -> Option<u64> {
+        None
+    }
     fn load(&mut self, _: Addr) -> u32 { 0 }
     fn mark_split(&mut self, _: Extent, _: PageSet, _: bool) {}
     fn parts_from_page(_: &(), _: Extent) {}

@@ -47,6 +47,7 @@ pub use file_version::file_version;
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
+pub use tessellate_translate::Addition;
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, leave_room_for_window};
 

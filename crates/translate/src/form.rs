@@ -171,11 +171,7 @@ pub fn remedy(code: &[u8], registers: &Registers) -> Remedy {
     if let Form::Native | Form::Other = form {
         return string_move(&instruction, registers).map_or(Remedy::WholePage, Remedy::Emulate);
     }
-    let value = |register: Register, _, _| match register {
-        Register::FS => Some(registers.fs_base),
-        _ if register.is_segment_register() => Some(0),
-        _ => Some(registers.general()[register.full_register().number()]),
-    };
+    let value = |register, _, _| address_part(registers, register);
     let used = info.info(&instruction).used_memory();
     let touches = used.iter().filter_map(|used| {
         let span =
@@ -200,6 +196,15 @@ fn can_bounce(instruction: &Instruction, access: OpAccess) -> bool {
     matches!(access, OpAccess::Read | OpAccess::CondRead | OpAccess::Write)
         && !instruction.has_op_mask()
         && !matches!(instruction.mnemonic(), Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq)
+}
+
+/// The whole of a general register, or a segment's base.
+pub fn address_part(registers: &Registers, register: Register) -> Option<u64> {
+    match register {
+        Register::FS => Some(registers.fs_base),
+        _ if register.is_segment_register() => Some(0),
+        _ => Some(registers.general()[register.full_register().number()]),
+    }
 }
 
 fn string_move(instruction: &Instruction, registers: &Registers) -> Option<StringMove> {

@@ -17,9 +17,11 @@
 //! - `check` is the inline check, and `branch` the look-up of an indirect branch's target.
 //! - `instruction` translates one instruction with those.
 //! - [`Cache`] holds translations and links them together.
+//! - An [`Addition`] is not translated, but finished here once another node has made it.
 //!
 //! This crate only computes bytes. `tessellate-sys` provides the memory, and runs them.
 
+mod addition;
 mod assembler;
 mod branch;
 mod cache;
@@ -28,6 +30,7 @@ mod form;
 mod instruction;
 mod layout;
 
+pub use addition::Addition;
 pub use assembler::Point;
 pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};
 pub use form::{Remedy, StringMove, Touch, remedy};

@@ -132,6 +132,7 @@ pub struct NodeStats {
     pub split_pages: u64,
     /// Those of the remote faults that were for parts of split pages.
     pub part_misses: u64,
+    pub remote_additions: u64,
     /// First touches that were answered with a huge frame.
     pub huge_first_touches: u64,
     /// Calls that waited for the origin, and those that a file on loan served instead.

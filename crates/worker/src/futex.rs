@@ -41,7 +41,11 @@ impl Futexes<'_> {
             let shown = self.mailbox.status.show(doing, word);
             let span =
                 trace::span(|| Event::FutexWait { thread: self.tid, word, ticket: ticket.0 });
+            let began = self.link.now();
             let outcome = self.sleep_in_queue(ticket, deadline);
+            if expected == CONTENDED {
+                self.faults.on_lock_wait(word, self.link.now().since(began));
+            }
             drop((shown, span));
             match outcome {
                 (End::Woken, _) => return Ok(WaitEnd::Woken),

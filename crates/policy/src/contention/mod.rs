@@ -10,12 +10,14 @@
 //! the one that could unlock it queued behind them all. Nearly all mutexes are a futex word that is
 //! 0 when free, 1 when locked and 2 when also wanted, and that is how they are recognised.
 
+mod remote;
 mod streak;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+pub use remote::{Counter, Pace};
 pub use streak::Streak;
 use tessellate_types::{Access, Addr, Extent, JobTime, Page, PageSet, Span};
 
@@ -63,6 +65,7 @@ struct Record {
     visit: Visit,
     mutexes: [Option<Mutex>; 2],
     distrusted_until: JobTime,
+    counter: Counter,
 }
 
 #[derive(Clone, Copy)]
@@ -188,6 +191,18 @@ impl Contention {
         picked.map(|record| record.page.as_set()).collect()
     }
 
+    /// Whether to send an atomic addition, or a load, to the owner of its word's page or part, which
+    /// is `place`. A mutex is to be fetched.
+    pub fn sends(&mut self, place: Page, word: Addr, is_load: bool, now: JobTime) -> bool {
+        let Some(record) = self.find(place) else { return false };
+        record.missed_at = now;
+        record.is_hot() && record.mutexes[0].is_none() && record.counter.sends(word, is_load)
+    }
+
+    pub fn counter(&mut self, page: Page) -> Option<&mut Counter> {
+        self.find(page).map(|record| &mut record.counter)
+    }
+
     /// A copy of such a page would be of use only to look at the mutex before locking it.
     pub fn has_hot_mutex(&self, page: Page) -> bool {
         self.records.iter().any(|it| it.page == page && it.is_hot() && it.mutexes[0].is_some())
@@ -234,6 +249,7 @@ impl Record {
             visit: Visit::Awaited,
             mutexes: [None; 2],
             distrusted_until: JobTime(0),
+            counter: Counter::default(),
         }
     }
 

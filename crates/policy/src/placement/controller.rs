@@ -146,7 +146,7 @@ impl Controller {
         let was_just_gathered = std::mem::take(&mut self.shortfall) > 0.0;
         let is_due = match phase.tried_at {
             None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
-            Some(_) if phase.gain > 0.0 => {
+            Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
                 phase.age = 0.0;
                 true
             }
@@ -158,6 +158,7 @@ impl Controller {
             Some(then) => phase.age - then >= then.max(BACK_OFF * -phase.gain),
         };
         if is_due {
+            phase.savings = (phase.savings / 2.0 + phase.gain).max(0.0);
             (phase.tried_at, phase.gain, self.tried) = (Some(phase.age), 0.0, Some(index));
         }
         is_due

@@ -38,6 +38,8 @@ pub struct Phase {
     pub tried_at: Option<f64>,
     /// What that trial gained, or lost if negative, with the return of its pages.
     pub gain: f64,
+    /// What its earlier trials gained, halved at each. One that begins at a bad moment is paid from this.
+    pub savings: f64,
 }
 
 /// Returns the index of the phase in which threads were found at `spots`, which may be a new one.

@@ -29,14 +29,14 @@ use tessellate_types::{Addr, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, Pag
 
 /// A split, a join, and some dozens of misses in between.
 const TRIAL_COST: Duration = Duration::from_millis(8);
-/// About how long it takes to see that a split has gained nothing.
-const TRIAL_LENGTH: Duration = Duration::from_millis(30);
+/// About how many misses' time it takes for parts to settle, and to see that a split has gained nothing.
+const TRIAL_MISSES: u32 = 100;
 /// Waiting for this share of one thread's time is tolerated for ever.
 const TOLERATED: f64 = 0.05;
 /// Threads may wait this share of what they did. If they mostly waited, that is far more work done.
 const WORTHWHILE: f64 = 0.8;
-/// For a node that hardly waited for the whole page, or came only after it was split.
-const LEAST_ALLOWANCE: f64 = 0.25;
+/// Threads that may wait, on a node that mostly had the whole page, or came only after it was split.
+const LEAST_ALLOWANCE: f64 = 1.0;
 const FIRST_TERM: Duration = Duration::from_secs(1);
 const MOST_RENEWALS: u32 = 3;
 const MOST_FAILURES: u32 = 5;
@@ -221,7 +221,7 @@ impl Splitting {
     pub fn on_part_wait(
         &mut self,
         page: Page,
-        waited: Duration,
+        [waited, usual]: [Duration; 2],
         is_repeat: bool,
         now: JobTime,
     ) -> bool {
@@ -235,7 +235,7 @@ impl Splitting {
             record.first_misses += 1;
             return record.first_misses.is_multiple_of(MOST_FIRST_MISSES);
         }
-        let limit = TRIAL_COST + TRIAL_LENGTH.mul_f64(record.allowance);
+        let limit = TRIAL_COST + (usual * TRIAL_MISSES).mul_f64(record.allowance);
         record.waits.add(waited, limit, record.allowance, now) >= limit
     }
 }

@@ -28,16 +28,22 @@ pub struct PartUse {
 }
 
 impl PartUse {
-    /// Returns what else to ask for, and whether the parts keep being missed.
-    pub fn on_miss(&mut self, parts: PageSet, access: Access, now: JobTime) -> (PageSet, bool) {
+    /// Returns what else to ask for, and whether the parts keep being missed. A load that was
+    /// `made` may be served as a store, which does not make its part one that this node writes.
+    pub fn on_miss(
+        &mut self,
+        parts: PageSet,
+        [made, access]: [Access; 2],
+        now: JobTime,
+    ) -> (PageSet, bool) {
         let (before, near) = (self.missed[access as usize], neighbours(parts, REACH));
-        self.missed[access as usize] |= parts;
+        let again = parts & self.missed[made as usize];
+        self.missed[made as usize] |= parts;
         if self.lent.overlaps(parts) && now.since(self.lent_at) < TOO_SOON {
             let regretted = std::mem::take(&mut self.lent) & (before | near);
             self.regretted |= regretted;
             return (regretted, false);
         }
-        let again = parts & before;
         self.shared |= again;
         let want = match access {
             Access::Read if again.is_empty() => PageSet::ALL,

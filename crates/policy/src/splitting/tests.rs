@@ -81,10 +81,10 @@ fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
 fn parts_that_keep_moving_travel_together() {
     let (mut used, now) = (PartUse::default(), JobTime(0));
     let [mutex, data, far] = [3, 9, 40].map(PageSet::single);
-    assert_eq!(used.on_miss(mutex, Access::Write, now), (PageSet::run(0..12), false));
-    used.on_miss(data, Access::Write, now);
-    used.on_miss(far, Access::Write, now);
-    assert_eq!(used.on_miss(mutex, Access::Write, now), (mutex | data, true));
+    assert_eq!(used.on_miss(mutex, [Access::Write; 2], now), (PageSet::run(0..12), false));
+    used.on_miss(data, [Access::Write; 2], now);
+    used.on_miss(far, [Access::Write; 2], now);
+    assert_eq!(used.on_miss(mutex, [Access::Write; 2], now), (mutex | data, true));
 }
 
 #[test]
@@ -93,9 +93,9 @@ fn a_part_goes_to_a_guess_unless_that_was_regretted_or_it_is_expected() {
     let [counter, result, next] = [3, 30, 50].map(PageSet::single);
     used.expected = next;
     assert_eq!(used.withhold(counter | next, at(100)), next);
-    assert_eq!(used.on_miss(counter, Access::Write, at(101)), (counter, false));
+    assert_eq!(used.on_miss(counter, [Access::Write; 2], at(101)), (counter, false));
     assert_eq!(used.withhold(counter | result, at(200)), counter);
-    used.on_miss(result, Access::Write, at(300));
+    used.on_miss(result, [Access::Write; 2], at(300));
     assert_eq!(used.withhold(counter | result, at(400)), counter);
 }
 

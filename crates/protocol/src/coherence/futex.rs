@@ -20,6 +20,20 @@ impl<C> Shard<C> {
         self.with_extent(host, word.page().extent(), |state, cx| state.run_futex(cx, request));
     }
 
+    /// The same, for a word that is named by its page or by its part. It goes first to the node that
+    /// is thought to be the owner. If that is wrong, it goes on by the home.
+    pub fn send_to_owner(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        ticket: Ticket,
+        word: Addr,
+        op: Op,
+        guess: Option<NodeId>,
+    ) {
+        let request = FutexRequest { node: self.me, ticket, word, op };
+        self.cx(host, word.page().extent()).send(guess.unwrap_or(self.me), Body::Futex(request));
+    }
+
     /// The first half of a requeue: wakes some waiters and takes others out. Returns how many it
     /// woke and whom it took, or `None` if the word differs from what was expected.
     ///
@@ -75,6 +89,20 @@ impl<C> ExtentState<C> {
                 let woken = cx.wake(self.queue.take(word, bitset, count, first));
                 cx.answer(node, ticket, Answer::Woke(woken));
             }
+            Op::Add { amount: 0, len: 4 } if resident => {
+                let old = cx.host.load(word).into();
+                cx.answer(node, ticket, Answer::Added { old, owner: cx.me });
+            }
+            Op::Add { amount, len } => {
+                // Any other copy would go stale.
+                let is_sole = (self.has.writable & self.has.framed()).contains(request.slot());
+                let old = is_sole.then(|| {
+                    self.stop_tracking(cx);
+                    cx.host.add(word, len, amount)
+                });
+                let added = old.flatten().map(|old| Answer::Added { old, owner: cx.me });
+                cx.answer(node, ticket, added.unwrap_or(Answer::Declined));
+            }
             // If it is not here, news of a wake or a requeue is already on its way.
             Op::Cancel => {
                 if let Some(hops) = self.queue.remove(node, ticket).map(|waiter| waiter.hops) {
@@ -119,6 +147,7 @@ impl FutexRequest {
             _ if cx.extent.is_parts() => cx.pass_across(self),
             Op::Wait { .. } => cx.answer(self.node, self.ticket, Answer::Unpopulated),
             Op::Wake { .. } => cx.answer(self.node, self.ticket, Answer::Woke(0)),
+            Op::Add { .. } => cx.answer(self.node, self.ticket, Answer::Declined),
             Op::Cancel => {}
         }
     }

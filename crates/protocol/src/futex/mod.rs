@@ -26,6 +26,8 @@ pub enum Op {
     Wake { count: u32, bitset: u32, neighbours_first: bool },
     /// Takes back the wait with the same ticket. Answered only if it was still queued.
     Cancel,
+    /// The program's own atomic addition to `len` bytes, which takes the same way to the owner.
+    Add { amount: u64, len: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +48,12 @@ pub enum Answer {
     },
     /// How many waiters a wake found.
     Woke(u32),
+    Added {
+        old: u64,
+        owner: NodeId,
+    },
+    /// Nothing was added, since the owner cannot write the word itself.
+    Declined,
 }
 
 /// An operation on its way to the page's owner.

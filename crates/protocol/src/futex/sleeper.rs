@@ -46,7 +46,9 @@ impl Sleeper {
             Answer::Cancelled { .. } => Step::End(End::Cancelled),
             Answer::Mismatch => Step::End(End::Mismatch),
             Answer::Unpopulated => Step::End(End::Unpopulated),
-            Answer::Woke(_) => panic!("a wait was answered as if it were a wake"),
+            Answer::Woke(_) | Answer::Added { .. } | Answer::Declined => {
+                panic!("a wait was answered with {answer:?}")
+            }
         }
     }
 

@@ -129,6 +129,12 @@ impl Shadows {
         unsafe { AtomicU32::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 4)), 4).cast()) }
     }
 
+    pub fn long_word(&self, addr: Addr) -> &AtomicU64 {
+        assert!(addr.0.is_multiple_of(8), "{addr:?} is not aligned");
+        // SAFETY: as for `word`.
+        unsafe { AtomicU64::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 8)), 8).cast()) }
+    }
+
     /// Cuts bytes of a shadow into aligned pieces of up to 8, which live as long as we do.
     fn units(
         &self,

@@ -38,6 +38,12 @@ fn arrays_of_results_survive_cuts_and_migrations() {
 }
 
 #[test]
+fn additions_at_a_counters_owner_are_made_once_through_cuts_and_migrations() {
+    let stats = spread("--checkpoint-every 200ms --migrate-every 20ms", "tasks 16 3 1000");
+    assert!(stats.remote_additions > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+}
+
+#[test]
 fn a_mutex_excludes_while_its_page_is_split_and_joined() {
     let stats = spread("--split-at-random --checkpoint-every 300ms", "hot-page mutex 8 2");
     assert!(stats.part_misses > 0, "{stats:?}");

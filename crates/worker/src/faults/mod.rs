@@ -6,11 +6,13 @@
 mod copy;
 mod miss;
 mod pins;
+mod remote;
 mod split;
 mod stall;
 mod undo;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use copy::{Originals, copy_in, copy_to, copy_touched_pages};
 pub use miss::{Miss, Refusal};
@@ -20,6 +22,7 @@ use split::pin_parts;
 use stall::Stall;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Caller;
+use tessellate_policy::contention::Pace;
 use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{Strides, jumps_through_slot};
 use tessellate_protocol::coherence::{Goal, PinSet};
@@ -67,6 +70,7 @@ pub struct Faults {
     pub prefetcher: Prefetcher,
     stall: Stall,
     strides: Strides,
+    pace: Pace,
     undo: UndoLog,
 }
 
@@ -88,16 +92,22 @@ impl Faults {
             mailbox,
             stall: Stall::default(),
             strides: Strides::default(),
+            pace: Pace::default(),
             undo: UndoLog::default(),
         }
     }
 
     /// Serves a fault of the guest's own code.
-    pub fn on_fault(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
+    pub fn on_fault(&mut self, registers: &mut Registers, fault: PageFault) -> Result<(), Miss> {
         self.pinner.last_fault = fault.addr;
         let mut code = [0; 2 * CODE_REACH];
         let around = Addr(registers.rip) - CODE_REACH as u64;
-        let _ = self.parts.memory.window.try_read(around, &mut code);
+        if self.parts.memory.window.try_read(around, &mut code).is_ok()
+            && remote::try_add(self, registers, fault, &code[CODE_REACH..])
+        {
+            self.stall.reset();
+            return Ok(());
+        }
         // Nothing has changed since the thread's last fault, or it is next to a `pause`.
         self.pinner.is_spinning = self.stall.is_repeat(registers) || has_pause(&code);
         let served = self.serve(registers, fault);
@@ -183,7 +193,9 @@ impl Faults {
         span: Span,
     ) -> Result<Option<Pins>, Miss> {
         if let Some(missing) = self.missing_parts(fault) {
-            if let Some(pins) = pin_parts(self, missing, fault.access, None, Patience::UntilDone)? {
+            if let Some(pins) =
+                pin_parts(self, missing, [fault.access; 2], None, Patience::UntilDone)?
+            {
                 return Ok(Some(pins));
             }
         } else if self.is_overtaken(fault) {
@@ -247,6 +259,13 @@ impl Faults {
     pub fn on_protect(&mut self, span: Span, prot: Prot) {
         if let Some(need) = self.prefetcher.foresee_growth(span, prot) {
             let _ = self.pinner.pin_filled(&[need], Patience::UntilWanted);
+        }
+    }
+
+    /// Threads that queue for a mutex in a split page would be served sooner if it were whole.
+    pub fn on_lock_wait(&self, word: Addr, waited: Duration) {
+        if self.parts.memory.window.split().contains(word.page()) {
+            self.parts.splitter.on_part_wait(word.page(), waited, true);
         }
     }
 

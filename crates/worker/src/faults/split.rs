@@ -33,7 +33,7 @@ pub fn serve(
         region,
         is_shared,
     });
-    let pins = pin_parts(faults, span, access, ahead, Patience::UntilWanted)?;
+    let pins = pin_parts(faults, span, [fault.access, access], ahead, Patience::UntilWanted)?;
     Ok(pins.map(|pins| pins.resume(&[(part, access)])).is_some())
 }
 
@@ -82,11 +82,12 @@ pub fn split_neighbour(
         && faults.parts.splitter.split(&faults.mailbox, other.page(), Patience::UntilWanted)?)
 }
 
-/// `span` lies in one page. Returns `None` if that has been joined or discarded.
+/// The access that was `made` may be served as another. `span` lies in one page.
+/// Returns `None` if that has been joined or discarded.
 pub fn pin_parts(
     faults: &mut Faults,
     span: Span,
-    access: Access,
+    [made, access]: [Access; 2],
     ahead: Option<Ahead>,
     patience: Patience,
 ) -> Result<Option<Pins>, Miss> {
@@ -97,7 +98,7 @@ pub fn pin_parts(
         let missing = pages - shard.holdings(extent).meeting(access.into());
         let used = shard.part_use(extent).filter(|_| !missing.is_empty());
         let (want, again) =
-            used.map(|it| it.on_miss(missing, access, memory.now())).unwrap_or_default();
+            used.map(|it| it.on_miss(missing, [made, access], memory.now())).unwrap_or_default();
         is_repeat |= again;
         let want = ahead.map_or(want, |it| want & neighbours(pages, it.stride.reach()));
         Need { extent, goal: access.into(), pages, want }

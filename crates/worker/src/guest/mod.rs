@@ -207,7 +207,7 @@ impl Guest {
             }
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
-                match self.faults.on_fault(&thread.registers, fault) {
+                match self.faults.on_fault(&mut thread.registers, fault) {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
                     Err(Miss::Refused(refusal)) => {

@@ -187,6 +187,14 @@ impl Host for Driver<'_> {
         })
     }
 
+    fn add(&mut self, word: Addr, len: u8, amount: u64) -> Option<u64> {
+        let (window, span) = (self.memory.window, Span::at(word.in_guest(), len.into()));
+        if word.page().is_part() {
+            window.split().allow(span, Access::Write);
+        }
+        window.try_add(span, amount).ok()
+    }
+
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
         let (Memory { frames, window, .. }, now) = (self.memory, self.memory.now());
         for page in pages.slots().map(|slot| extent.page(slot)) {

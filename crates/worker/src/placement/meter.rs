@@ -48,6 +48,11 @@ impl Meter {
         if is_repeat { &self.repeat_waits } else { &self.cold_waits }.add(ended.since(began));
     }
 
+    /// A thread waited for something that it will wait for again.
+    pub fn on_repeat(&self, waited: Duration) {
+        self.repeat_waits.add(waited);
+    }
+
     /// Pages that a change of layout takes away say nothing about the program.
     pub fn forget_fetches(&self) {
         self.fetches.forget();

@@ -103,8 +103,8 @@ impl Splitter {
 
     /// `is_repeat` says that this node has missed these parts before.
     pub fn on_part_wait(&self, page: Page, waited: Duration, is_repeat: bool) {
-        let now = self.link.now();
-        if self.memory.shard(page.extent()).splitting().on_part_wait(page, waited, is_repeat, now) {
+        let (now, usual) = (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
+        if self.memory.shard(page.extent()).splitting().on_part_wait(page, [waited, usual], is_repeat, now) {
             self.suggest(Join(page));
         }
     }

@@ -262,6 +262,10 @@ impl Host for ModelHost<'_> {
         frame.map_or(0, |frame| frame.words[index_of(word.in_guest())])
     }
 
+    fn add(&mut self, _: Addr, _: u8, _: u64) -> Option<u64> {
+        None
+    }
+
     fn mark_split(&mut self, extent: Extent, pages: PageSet, is_marked: bool) {
         for page in pages_of(extent, pages) {
             let markers = &mut self.memory.markers;

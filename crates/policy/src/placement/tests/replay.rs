@@ -122,7 +122,7 @@ fn check(name: &str, most: f64, most_trials: u32) {
 fn programs_that_gain_get_most_of_it() {
     check("racon", 1.05, 1);
     check("minimap2", 1.1, 1);
-    check("hifiasm", 1.3, 4);
+    check("hifiasm", 1.2, 6);
     // Its rounds are so short that the replay pairs some with the indexing beside them.
     check("hifiasm-whole", 1.55, 6);
 }

@@ -1,0 +1,116 @@
+//! When an atomic addition is sent to its word's owner, in place of fetching the word.
+//!
+//! A counter that all nodes add to has to visit each of them in turn, so every addition waits for a
+//! whole tour. One that is sent to the counter takes one round trip, however many nodes there are.
+//! That is wrong for a counter that only one node uses, and for a thread that is back at once.
+
+use std::time::Duration;
+
+use tessellate_types::{Addr, JobTime, NodeId};
+
+/// A barrier makes about this many accesses in a row, most of them loads beside its counter.
+const BURST: u32 = 8;
+/// A cache line, which is what programs keep such a counter and its companions in.
+const NEAR: u64 = 64;
+/// Misses that are served as usual after a counter has turned out to be private.
+const PAUSE: u32 = 32;
+
+/// What a node knows of a page that keeps leaving it, if it has a counter.
+#[derive(Clone, Copy, Default)]
+pub struct Counter {
+    /// Where it was last found.
+    pub owner: Option<NodeId>,
+    /// The word that this node last added to, and what that made it, if that is known.
+    last: Option<(Addr, Option<u64>)>,
+    /// Rises when no other node has added to it meanwhile, or other nodes have had copies.
+    doubt: u32,
+    /// How many more misses to serve as usual.
+    pause: u32,
+}
+
+impl Counter {
+    /// A copy for a load beside the counter would have to be taken back for the next addition.
+    pub(super) fn sends(&mut self, word: Addr, is_load: bool) -> bool {
+        if !is_load && self.last.is_none_or(|(last, _)| last != word) {
+            self.last = Some((word, None));
+        }
+        let is_near = self.last.is_some_and(|(counter, _)| counter.0.abs_diff(word.0) < NEAR);
+        self.pause = self.pause.saturating_sub(u32::from(!is_load));
+        is_near && self.pause == 0
+    }
+
+    pub fn on_added(&mut self, word: Addr, [old, new]: [u64; 2]) {
+        match self.last.replace((word, Some(new))) == Some((word, Some(old))) {
+            true => self.on_doubt(),
+            false => self.doubt = self.doubt.saturating_sub(1),
+        }
+    }
+
+    pub fn on_doubt(&mut self) {
+        self.doubt += 2;
+        if self.doubt >= BURST {
+            *self = Counter { pause: PAUSE, ..Counter::default() };
+        }
+    }
+}
+
+/// One thread's latest remote accesses.
+#[derive(Default)]
+pub struct Pace {
+    ended: JobTime,
+    /// How much longer it would have had to work between them, for all nodes together to outrun one.
+    haste: Duration,
+    most_haste: Duration,
+}
+
+impl Pace {
+    pub fn is_hasty(&self, now: JobTime) -> bool {
+        self.haste.saturating_sub(now.since(self.ended)) > self.most_haste
+    }
+
+    pub fn on_access(&mut self, [began, ended]: [JobTime; 2], nodes: u16) {
+        let share = ended.since(began) / u32::from(nodes);
+        self.haste = self.haste.saturating_sub(began.since(self.ended)) + share;
+        (self.most_haste, self.ended) = (share * BURST, ended);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORD: Addr = Addr(0x1000);
+
+    fn additions_sent(others_add: u64) -> usize {
+        let (mut counter, mut value) = (Counter::default(), 0);
+        let is_sent = |_: &u32| {
+            let is_sent = counter.sends(WORD, false);
+            value += others_add + 1;
+            if is_sent {
+                counter.on_added(WORD, [value - 1, value]);
+            }
+            is_sent
+        };
+        (0..360).filter(is_sent).count()
+    }
+
+    #[test]
+    fn a_private_counter_is_fetched() {
+        assert_eq!([additions_sent(3), additions_sent(0)], [360, 50]);
+    }
+
+    #[test]
+    fn a_thread_that_is_back_at_once_fetches_the_counter() {
+        let sent_with_work = |micros| {
+            let (mut pace, mut now) = (Pace::default(), JobTime(0));
+            let is_sent = |_: &u32| {
+                let (is_sent, ended) = (!pace.is_hasty(now), now + Duration::from_millis(2));
+                pace.on_access([now, ended], 8);
+                now = ended + Duration::from_micros(micros);
+                is_sent
+            };
+            (0..100).take_while(is_sent).count()
+        };
+        assert_eq!([sent_with_work(1), sent_with_work(300)], [9, 100]);
+    }
+}

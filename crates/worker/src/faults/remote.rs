@@ -1,0 +1,81 @@
+//! Carrying out an atomic addition at its word's owner. The thread goes on only once that is done.
+
+use tessellate_figures::Doing;
+use tessellate_protocol::futex::{Answer, Op};
+use tessellate_sys::{Addition, Cause, PageFault};
+use tessellate_types::{Access, Registers};
+
+use super::{Faults, Parts};
+use crate::mailbox::Mail;
+use crate::messages::unpack;
+
+/// `code` starts at the instruction that faulted. Returns whether that has been carried out.
+pub fn try_add(
+    faults: &mut Faults,
+    registers: &mut Registers,
+    fault: PageFault,
+    code: &[u8],
+) -> bool {
+    let Parts { link, memory, stats, meter, .. } = *faults.parts;
+    let (began, is_load) = (link.now(), fault.access == Access::Read);
+    let place = match fault.cause {
+        _ if fault.fetch || faults.is_forked_child() => return false,
+        Cause::Absent => fault.addr,
+        Cause::Parts { .. } => fault.addr.in_parts(),
+        _ => return false,
+    };
+    let (page, extent) = (place.page(), place.page().extent());
+    // Most faults get no further than this.
+    if faults.pace.is_hasty(began)
+        || !memory.shard(extent).contention().hot_pages(extent).contains(page.slot())
+    {
+        return false;
+    }
+    let is_it = |it: &Addition| it.word.start == fault.addr && it.is_load() == is_load;
+    let Some(addition) = Addition::decode(code, registers).filter(is_it) else { return false };
+    if faults.pinner.region_allowing(fault.addr, Access::Write, false).is_err() {
+        return false;
+    }
+
+    let ticket = faults.mailbox.ticket();
+    let is_sent = memory.with_actions(|actions| {
+        let mut shard = memory.shard(extent);
+        // With a copy here the owner would decline, and one that is on its way saves the trouble.
+        let is_near = (shard.holdings(extent).held | shard.asked(extent)).contains(page.slot());
+        if !shard.contention().sends(page, fault.addr, is_load, began) || is_near {
+            return false;
+        }
+        let owner = shard.contention().counter(page).and_then(|counter| counter.owner);
+        let add = Op::Add { amount: addition.amount(), len: addition.word.len() as u8 };
+        shard.step(actions, |shard, host| shard.send_to_owner(host, ticket, place, add, owner));
+        true
+    });
+    if !is_sent {
+        return false;
+    }
+    let stalled =
+        (faults.mailbox.status.stall(), faults.mailbox.status.show(Doing::FoughtPage, fault.addr));
+    // Giving up could leave it done and not finished.
+    let answer = unpack!(faults.mailbox.wait(), Mail::Futex(answer) => answer);
+    drop(stalled);
+    let ended = link.now();
+    stats.remote_fault(ended.since(began));
+    meter.iter().for_each(|meter| meter.on_repeat(ended.since(began)));
+
+    let mut shard = memory.shard(extent);
+    let counter = shard.contention().counter(page);
+    let Answer::Added { old, owner } = answer else {
+        counter.into_iter().for_each(|counter| counter.on_doubt());
+        return false;
+    };
+    if let Some(counter) = counter {
+        counter.owner = Some(owner);
+        if !is_load {
+            counter.on_added(fault.addr, [old, addition.result(old)]);
+        }
+    }
+    stats.remote_additions.add(1);
+    faults.pace.on_access([began, ended], link.plan.nodes);
+    addition.finish(old, registers);
+    true
+}
