@@ -49,18 +49,16 @@ fn registers_and_flags_are_the_cpus() {
     // add -1 and sub -128, as immediates that are extended.
     compare!(0xf0, 0x83, 0x07, 0xff);
     compare!(0xf0, 0x48, 0x83, 0x2f, 0x80);
-    // inc, dec and mov.
+    // inc and dec.
     compare!(0xf0, 0xff, 0x07);
     compare!(0xf0, 0x48, 0xff, 0x0f);
-    compare!(0x8b, 0x37);
-    compare!(0x48, 0x8b, 0x37);
 }
 
 #[test]
 fn other_instructions_are_left_to_the_cpu() {
     let at = |rdi| Registers { rdi, ..Registers::default() };
-    // Unlocked, of 16 bits, a store, and a load of a segment register.
-    for code in [&[0x01, 0x37][..], &[0x66, 0xf0, 0x01, 0x37], &[0x89, 0x37], &[0x8e, 0x07]] {
+    // Unlocked, of 16 bits, a store, and a load.
+    for code in [&[0x01, 0x37][..], &[0x66, 0xf0, 0x01, 0x37], &[0x89, 0x37], &[0x8b, 0x37]] {
         assert!(Addition::decode(code, &at(8)).is_none(), "{code:x?}");
     }
     assert!(Addition::decode(&[0xf0, 0x01, 0x37], &at(6)).is_none());

@@ -5,6 +5,7 @@ use tessellate_types::{Addr, Registers, Span};
 
 use crate::form::{address_part, decoder};
 
+const LOCK_PREFIX: u8 = 0xf0;
 const CARRY: u64 = 1;
 const PARITY: u64 = 1 << 2;
 const ADJUST: u64 = 1 << 4;
@@ -14,7 +15,7 @@ const TRAP: u64 = 1 << 8;
 const OVERFLOW: u64 = 1 << 11;
 const RESUME: u64 = 1 << 16;
 
-/// A locked addition or subtraction, or a load, which adds nothing.
+/// A locked addition or subtraction.
 #[derive(Clone, Copy, Debug)]
 pub struct Addition {
     /// Four or eight bytes, aligned.
@@ -27,14 +28,10 @@ pub struct Addition {
 impl Addition {
     /// `code` starts at `rip`.
     pub fn decode(code: &[u8], registers: &Registers) -> Option<Addition> {
+        // Most instructions that fault are turned away at the cost of this.
+        code.iter().take(3).find(|&&byte| byte == LOCK_PREFIX)?;
         let instruction = decoder(code, registers.rip).decode();
         let operand = match (instruction.mnemonic(), instruction.has_lock_prefix()) {
-            (Mnemonic::Mov, false)
-                if instruction.op1_kind() == OpKind::Memory
-                    && instruction.op0_register().is_gpr() =>
-            {
-                0
-            }
             (Mnemonic::Inc | Mnemonic::Dec, true) => 1,
             (Mnemonic::Add | Mnemonic::Sub | Mnemonic::Xadd, true) => {
                 match instruction.op1_kind() {
@@ -44,18 +41,13 @@ impl Addition {
             }
             _ => return None,
         };
-        let at = u32::from(instruction.mnemonic() == Mnemonic::Mov);
-        let start = instruction.virtual_address(at, 0, |it, _, _| address_part(registers, it))?;
+        let start = instruction.virtual_address(0, 0, |it, _, _| address_part(registers, it))?;
         let len = instruction.memory_size().size() as u64;
         let is_plain = matches!(len, 4 | 8)
             && start.is_multiple_of(len)
             && instruction.memory_segment() != Register::GS
             && registers.rflags & TRAP == 0;
         is_plain.then(|| Addition { word: Span::at(Addr(start), len), operand, instruction })
-    }
-
-    pub fn is_load(&self) -> bool {
-        self.instruction.mnemonic() == Mnemonic::Mov
     }
 
     /// What to add to the word.
@@ -71,12 +63,10 @@ impl Addition {
     /// Leaves the registers as the instruction would have, had it found `old` in the word.
     pub fn finish(&self, old: u64, registers: &mut Registers) {
         let (instruction, mnemonic) = (&self.instruction, self.instruction.mnemonic());
-        if let Mnemonic::Mov | Mnemonic::Xadd = mnemonic {
-            let to = instruction.op_register(u32::from(mnemonic == Mnemonic::Xadd));
-            *registers.general_mut()[to.full_register().number()] = old;
+        if mnemonic == Mnemonic::Xadd {
+            *registers.general_mut()[instruction.op1_register().full_register().number()] = old;
         }
         let changed = match mnemonic {
-            Mnemonic::Mov => 0,
             Mnemonic::Inc | Mnemonic::Dec => PARITY | ADJUST | ZERO | SIGN | OVERFLOW,
             _ => CARRY | PARITY | ADJUST | ZERO | SIGN | OVERFLOW,
         };

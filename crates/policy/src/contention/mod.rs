@@ -191,12 +191,11 @@ impl Contention {
         picked.map(|record| record.page.as_set()).collect()
     }
 
-    /// Whether to send an atomic addition, or a load, to the owner of its word's page or part, which
-    /// is `place`. A mutex is to be fetched.
-    pub fn sends(&mut self, place: Page, word: Addr, is_load: bool, now: JobTime) -> bool {
+    /// Whether to send an atomic addition to the owner of this page or part. A mutex is to be fetched.
+    pub fn sends(&mut self, place: Page, now: JobTime) -> bool {
         let Some(record) = self.find(place) else { return false };
         record.missed_at = now;
-        record.is_hot() && record.mutexes[0].is_none() && record.counter.sends(word, is_load)
+        record.is_hot() && record.mutexes[0].is_none() && record.counter.sends()
     }
 
     pub fn counter(&mut self, page: Page) -> Option<&mut Counter> {

@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use tessellate_types::{Addr, JobTime, NodeId};
 
-/// A barrier makes about this many accesses in a row, most of them loads beside its counter.
+/// So many additions may come in a row, or be in vain.
 const BURST: u32 = 8;
-/// A cache line, which is what programs keep such a counter and its companions in.
-const NEAR: u64 = 64;
 /// Misses that are served as usual after a counter has turned out to be private.
 const PAUSE: u32 = 32;
 
@@ -20,8 +18,8 @@ const PAUSE: u32 = 32;
 pub struct Counter {
     /// Where it was last found.
     pub owner: Option<NodeId>,
-    /// The word that this node last added to, and what that made it, if that is known.
-    last: Option<(Addr, Option<u64>)>,
+    /// The word that this node last added to, and what that made it.
+    last: Option<(Addr, u64)>,
     /// Rises when no other node has added to it meanwhile, or other nodes have had copies.
     doubt: u32,
     /// How many more misses to serve as usual.
@@ -29,18 +27,13 @@ pub struct Counter {
 }
 
 impl Counter {
-    /// A copy for a load beside the counter would have to be taken back for the next addition.
-    pub(super) fn sends(&mut self, word: Addr, is_load: bool) -> bool {
-        if !is_load && self.last.is_none_or(|(last, _)| last != word) {
-            self.last = Some((word, None));
-        }
-        let is_near = self.last.is_some_and(|(counter, _)| counter.0.abs_diff(word.0) < NEAR);
-        self.pause = self.pause.saturating_sub(u32::from(!is_load));
-        is_near && self.pause == 0
+    pub(super) fn sends(&mut self) -> bool {
+        self.pause = self.pause.saturating_sub(1);
+        self.pause == 0
     }
 
     pub fn on_added(&mut self, word: Addr, [old, new]: [u64; 2]) {
-        match self.last.replace((word, Some(new))) == Some((word, Some(old))) {
+        match self.last.replace((word, new)) == Some((word, old)) {
             true => self.on_doubt(),
             false => self.doubt = self.doubt.saturating_sub(1),
         }
@@ -60,18 +53,20 @@ pub struct Pace {
     ended: JobTime,
     /// How much longer it would have had to work between them, for all nodes together to outrun one.
     haste: Duration,
-    most_haste: Duration,
+    /// The work that breaks even, by the quickest round trip so far. A slow one chased the word.
+    share: Option<Duration>,
 }
 
 impl Pace {
     pub fn is_hasty(&self, now: JobTime) -> bool {
-        self.haste.saturating_sub(now.since(self.ended)) > self.most_haste
+        self.haste.saturating_sub(now.since(self.ended)) > self.share.unwrap_or_default() * BURST
     }
 
     pub fn on_access(&mut self, [began, ended]: [JobTime; 2], nodes: u16) {
         let share = ended.since(began) / u32::from(nodes);
+        let share = share.min(self.share.unwrap_or(share));
         self.haste = self.haste.saturating_sub(began.since(self.ended)) + share;
-        (self.most_haste, self.ended) = (share * BURST, ended);
+        (self.share, self.ended) = (Some(share), ended);
     }
 }
 
@@ -84,7 +79,7 @@ mod tests {
     fn additions_sent(others_add: u64) -> usize {
         let (mut counter, mut value) = (Counter::default(), 0);
         let is_sent = |_: &u32| {
-            let is_sent = counter.sends(WORD, false);
+            let is_sent = counter.sends();
             value += others_add + 1;
             if is_sent {
                 counter.on_added(WORD, [value - 1, value]);

@@ -8,7 +8,8 @@
 //! A page that is soon whole again must cost four times as much before its next trial. One that lasts its
 //! term and then needs splitting again gets twice the term. So both kinds of page lose only a small
 //! share of their time to trials. Terms are needed because a page that has gone calm cannot be told
-//! from one that is split well: neither causes any misses.
+//! from one that is split well: neither causes any misses. Arrays that threads [`stride`] through are split
+//! ahead of them, on that evidence alone.
 //!
 //! A page with *jump slots* needs no trial. Linkers put those beside the first global variables, and every
 //! call of a library reads one, so all of a node's threads stop whenever the whole page is away. It is
@@ -36,8 +37,8 @@ const TOLERATED: f64 = 0.05;
 /// Threads may wait this share of what they did. If they mostly waited, that is far more work done.
 const WORTHWHILE: f64 = 0.8;
 /// Threads that may wait, on a node that mostly had the whole page, or came only after it was split.
-const LEAST_ALLOWANCE: f64 = 1.0;
-const FIRST_TERM: Duration = Duration::from_secs(1);
+const LEAST_ALLOWANCE: f64 = 0.75;
+const FIRST_TERM: Duration = Duration::from_secs(2);
 const MOST_RENEWALS: u32 = 3;
 const MOST_FAILURES: u32 = 5;
 /// A node that misses this many parts for the first time is going through the whole page.
@@ -185,10 +186,12 @@ impl Splitting {
         self.records.entry(page).and_modify(|record| record.has_jump_slots = true);
     }
 
-    /// Whether a page whose term has ended should stay split.
+    /// Whether a page whose term has ended should stay split: its parts are still moving, or it has
+    /// been joined and split again since the term began.
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
-        let is_busy = |it: &Record| it.has_jump_slots && now.since(it.waits.last) < FIRST_TERM;
-        self.records.get(&page).is_some_and(is_busy)
+        self.records
+            .get(&page)
+            .is_some_and(|it| it.split_at.is_some() && now.since(it.waits.last) < FIRST_TERM / 2)
     }
 
     /// Some node has split the page. Every node that uses it judges the trial for itself.
@@ -206,13 +209,13 @@ impl Splitting {
     /// For a page that this node has just split. Threads that stride through one drift seconds apart.
     pub fn term(&self, page: Page, is_strided: bool) -> Duration {
         let renewals = self.records.get(&page).map_or(0, |record| record.renewals);
-        FIRST_TERM * (1 << if is_strided { MOST_RENEWALS - 1 } else { renewals })
+        FIRST_TERM * (1 << if is_strided { 1 } else { renewals })
     }
 
     /// Whether the page was soon joined after its last split, so that a stride is not evidence enough.
     pub fn has_failed(&self, page: Page, now: JobTime) -> bool {
         self.records.get(&page).is_some_and(|record| match record.split_at {
-            Some(split_at) => now.since(split_at) < FIRST_TERM / 2,
+            Some(split_at) => now.since(split_at) < FIRST_TERM / 4,
             None => record.failures > 0,
         })
     }
@@ -242,7 +245,7 @@ impl Splitting {
 
 impl Record {
     fn end_split(&mut self, lasted: Duration) {
-        (self.failures, self.renewals) = match lasted < FIRST_TERM / 2 {
+        (self.failures, self.renewals) = match lasted < FIRST_TERM / 4 {
             true => (MOST_FAILURES.min(self.failures + 1), 0),
             false => (0, MOST_RENEWALS.min(self.renewals + 1)),
         };

@@ -8,7 +8,7 @@ const MS: Duration = Duration::from_millis(1);
 type Judge = fn(&mut Splitting, Duration, JobTime) -> bool;
 const FALSE: Judge =
     |policy, waited, now| policy.on_page_wait(PAGE.addr(), [waited, MS], Some(true), now);
-const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, true, now);
+const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, [waited, MS / 4], true, now);
 
 struct Node {
     policy: Splitting,
@@ -61,7 +61,7 @@ fn a_page_that_is_better_split_gets_ever_longer_terms() {
         assert_eq!(node.wait(PARTS, MS / 3), None);
         term.as_secs()
     });
-    assert_eq!(terms, [1, 2, 4, 8, 8]);
+    assert_eq!(terms, [2, 4, 8, 16, 16]);
 }
 
 #[test]
@@ -127,7 +127,8 @@ fn a_page_that_nobody_wrote_is_not_falsely_shared() {
 
 #[test]
 fn a_node_that_goes_through_the_whole_page_has_it_joined() {
-    let first: Judge = |policy, waited, now| policy.on_part_wait(PAGE, waited, false, now);
+    let first: Judge =
+        |policy, waited, now| policy.on_part_wait(PAGE, [waited, MS / 4], false, now);
     assert_eq!(Node::new().wait(first, MS), Some(MOST_FIRST_MISSES));
 }
 

@@ -89,10 +89,6 @@ impl<C> ExtentState<C> {
                 let woken = cx.wake(self.queue.take(word, bitset, count, first));
                 cx.answer(node, ticket, Answer::Woke(woken));
             }
-            Op::Add { amount: 0, len: 4 } if resident => {
-                let old = cx.host.load(word).into();
-                cx.answer(node, ticket, Answer::Added { old, owner: cx.me });
-            }
             Op::Add { amount, len } => {
                 // Any other copy would go stale.
                 let is_sole = (self.has.writable & self.has.framed()).contains(request.slot());

@@ -17,23 +17,20 @@ pub fn try_add(
     code: &[u8],
 ) -> bool {
     let Parts { link, memory, stats, meter, .. } = *faults.parts;
-    let (began, is_load) = (link.now(), fault.access == Access::Read);
     let place = match fault.cause {
-        _ if fault.fetch || faults.is_forked_child() => return false,
+        _ if fault.access != Access::Write || faults.is_forked_child() => return false,
         Cause::Absent => fault.addr,
         Cause::Parts { .. } => fault.addr.in_parts(),
         _ => return false,
     };
-    let (page, extent) = (place.page(), place.page().extent());
-    // Most faults get no further than this.
-    if faults.pace.is_hasty(began)
-        || !memory.shard(extent).contention().hot_pages(extent).contains(page.slot())
-    {
+    let Some(addition) = Addition::decode(code, registers).filter(|it| it.word.start == fault.addr)
+    else {
         return false;
-    }
-    let is_it = |it: &Addition| it.word.start == fault.addr && it.is_load() == is_load;
-    let Some(addition) = Addition::decode(code, registers).filter(is_it) else { return false };
-    if faults.pinner.region_allowing(fault.addr, Access::Write, false).is_err() {
+    };
+    let (page, extent, began) = (place.page(), place.page().extent(), link.now());
+    if faults.pace.is_hasty(began)
+        || faults.pinner.region_allowing(fault.addr, Access::Write, false).is_err()
+    {
         return false;
     }
 
@@ -42,7 +39,7 @@ pub fn try_add(
         let mut shard = memory.shard(extent);
         // With a copy here the owner would decline, and one that is on its way saves the trouble.
         let is_near = (shard.holdings(extent).held | shard.asked(extent)).contains(page.slot());
-        if !shard.contention().sends(page, fault.addr, is_load, began) || is_near {
+        if !shard.contention().sends(page, began) || is_near {
             return false;
         }
         let owner = shard.contention().counter(page).and_then(|counter| counter.owner);
@@ -70,9 +67,7 @@ pub fn try_add(
     };
     if let Some(counter) = counter {
         counter.owner = Some(owner);
-        if !is_load {
-            counter.on_added(fault.addr, [old, addition.result(old)]);
-        }
+        counter.on_added(fault.addr, [old, addition.result(old)]);
     }
     stats.remote_additions.add(1);
     faults.pace.on_access([began, ended], link.plan.nodes);

@@ -103,8 +103,14 @@ impl Splitter {
 
     /// `is_repeat` says that this node has missed these parts before.
     pub fn on_part_wait(&self, page: Page, waited: Duration, is_repeat: bool) {
-        let (now, usual) = (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
-        if self.memory.shard(page.extent()).splitting().on_part_wait(page, [waited, usual], is_repeat, now) {
+        let (now, usual) =
+            (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
+        if self.memory.shard(page.extent()).splitting().on_part_wait(
+            page,
+            [waited, usual],
+            is_repeat,
+            now,
+        ) {
             self.suggest(Join(page));
         }
     }
