@@ -67,6 +67,12 @@ static void harmless_limits(void) {
     OK(status_of(child));
 }
 
+static void lower_in_child(void) {
+    pid_t child = MUST(fork());
+    if (child == 0) lower_memory(), sched_yield(), _exit(0);
+    OK(status_of(child));
+}
+
 static void leave_child(void) { start_sleeper(); }
 static void kill_group(void) { CHECK_EQ(kill(0, SIGCONT), -1); }
 static void event_descriptors(void) { CHECK_FAILS(signalfd(-1, &(sigset_t){0}, 0), ENOSYS); }
@@ -87,6 +93,7 @@ int main(int argc, char **argv) {
     CASE(lower_memory);
     CASE(lower_file_size);
     CASE(harmless_limits);
+    CASE(lower_in_child);
     CASE(leave_child);
     CASE(kill_group);
     CASE(event_descriptors);

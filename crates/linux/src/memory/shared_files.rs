@@ -109,7 +109,7 @@ pub fn refuse_alias(
     let regions = cx.machine.regions(WINDOW).into_iter();
     let mut staying = regions.flat_map(|old| sides.map(|side| old.clip(side)));
     if staying.any(conflicts) {
-        return cx.refuse("sharing the same bytes of a file twice, writably,", Errno::ENODEV);
+        return cx.refuse("sharing the same bytes of a file twice, writably,", Errno::ENOMEM);
     }
     Ok(())
 }

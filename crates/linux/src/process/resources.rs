@@ -71,12 +71,15 @@ pub fn prlimit(
     if let Some([limit, _]) = new.filter(|_| resource == libc::RLIMIT_STACK) {
         crate::memory::layout::extend_stack(cx.machine, limit);
     }
-    // A child's limits are the kernel's to enforce, once it has called `execve`.
     if new.is_some_and(|[limit, _]| limit < previous[0])
-        && cx.thread.child.is_none()
         && let Some(name) = unenforced(resource)
     {
-        cx.machine.warn(&format!("setrlimit: {name} is not enforced, except on child processes"));
+        let warning = format!("setrlimit: {name} is not enforced, except on other programs");
+        match &mut cx.thread.child {
+            // It is the kernel's to enforce, if the child goes on to call `execve`.
+            Some(stand_in) => stand_in.warnings.push(warning),
+            None => cx.machine.warn(&warning),
+        }
     }
     cx.machine.write_optional(old, &previous)?;
     Ok(0)

@@ -15,6 +15,7 @@ use crate::{Machine, Thread, files, memory};
 /// Lets the child that the thread is playing go on by itself, and so ends the play.
 pub(crate) fn separate<T>(cx: &mut Context) -> SysResult<T> {
     let stand_in = cx.thread.child.as_ref().expect("only a child that is played is separated");
+    stand_in.warnings.iter().for_each(|warning| cx.machine.warn(warning));
     let layout = cx.machine.snapshot(&stand_in.unmapped);
     start(cx.machine, cx.thread.clone(), layout);
     Err(Stop::Exit)

@@ -51,6 +51,8 @@ pub(crate) struct StandIn {
     pub(super) unmapped: Vec<Span>,
     /// The parent's, if the child has moved the break.
     parent_heap: Option<Span>,
+    /// Due only if it becomes separate.
+    pub(super) warnings: Vec<String>,
 }
 
 pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
@@ -73,6 +75,7 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
         reprotected: Vec::new(),
         unmapped: Vec::new(),
         parent_heap: None,
+        warnings: Vec::new(),
     };
     cx.thread.child = Some(Box::new(stand_in));
     cx.thread.pid = child;

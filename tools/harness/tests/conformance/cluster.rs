@@ -46,12 +46,13 @@ const RACES: [(&str, &str, &str); 3] = [
 ];
 
 /// The cases of `warned.c`, and what each must be told, if anything.
-const WARNINGS: [(&str, Option<&str>); 11] = [
+const WARNINGS: [(&str, Option<&str>); 12] = [
     ("map_then_child", Some("sharing a mapped file with a child")),
     ("child_then_map", Some("sharing a mapped file with a child")),
     ("harmless_mappings", None),
     ("lower_memory", Some("RLIMIT_AS is not enforced")),
     ("lower_file_size", Some("RLIMIT_FSIZE is not enforced")),
+    ("lower_in_child", Some("RLIMIT_AS is not enforced")),
     ("harmless_limits", None),
     ("leave_child", Some("children that outlive the program")),
     ("kill_group", Some("kill")),

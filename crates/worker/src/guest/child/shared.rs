@@ -127,7 +127,7 @@ pub fn find_in_job(guest: &mut Guest, wanted: Region) -> Result<(Addr, bool), Er
                 guest.warn(
                     "mmap: sharing more of a file in a child than in its parent is not supported",
                 );
-                return Err(Errno::ENODEV);
+                return Err(Errno::ENOMEM);
             }
         }
     }
