@@ -139,6 +139,15 @@ static void an_orphan_is_told(void) {
     hear(up[0], 'o');
 }
 
+static void a_child_cannot_release_its_parents_lock(void) {
+    int fd = create_file("locked");
+    struct flock wanted = {.l_type = F_WRLCK};
+    OK(fcntl(fd, F_SETLK, &wanted));
+    OK(status_of(IN_CHILD(OK(close(MUST(open("locked", O_RDONLY)))); open("locked", O_RDONLY))));
+    OK(fcntl(fd, F_OFD_GETLK, &wanted));
+    CHECK_EQ(wanted.l_type, F_WRLCK);
+}
+
 int main(void) {
     OK(pipe(down) | pipe(up));
     RUN(a_child_has_threads_and_children());
@@ -148,5 +157,6 @@ int main(void) {
     RUN(a_busy_child_is_stopped_and_killed());
     RUN(a_stopped_child_does_nothing());
     RUN(an_orphan_is_told());
+    RUN(a_child_cannot_release_its_parents_lock());
     RUN(bystanders_still_run());
 }

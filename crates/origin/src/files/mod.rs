@@ -36,7 +36,7 @@ use std::sync::atomic::AtomicBool;
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 pub(crate) use sockets::KeptSockets;
@@ -70,6 +70,8 @@ pub(crate) struct Files {
     launcher_umask: u32,
     /// Whether the guest has ever asked for a lock of any kind.
     has_locks: AtomicBool,
+    /// What children have closed, but cannot really be closed yet: see [`Files::spare_locks`].
+    kept_open: Mutex<Vec<Arc<Description>>>,
     pub rollback: Option<Rollback>,
 }
 
@@ -95,6 +97,7 @@ impl Files {
         Files {
             launcher_umask,
             has_locks: false.into(),
+            kept_open: Mutex::default(),
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
@@ -192,13 +195,34 @@ impl Files {
 
     /// Closes everything and forgets the process.
     pub fn exit(&self, process: Tid) {
-        let table = self.tables.write().remove(&process);
-        drop(table);
+        let Some(table) = self.tables.write().remove(&process) else { return };
+        let closed = table.lock().remove_range(Fd(0)..=Fd(i32::MAX));
+        closed.into_iter().for_each(|slot| drop(self.spare_locks(slot.file)));
+    }
+
+    /// Gives back a file that a child has closed, unless to close it would release a record lock of
+    /// its parent's. To the kernel they are one process.
+    fn spare_locks(&self, file: Arc<Description>) -> Option<Arc<Description>> {
+        let tables = self.tables.read();
+        let may_be_locked = |inode: Inode| {
+            tables.values().map(|table| table.lock()).any(|table| {
+                table.has_posix_locks && table.iter().any(|(_, slot)| slot.file.inode == inode)
+            })
+        };
+        let mut kept_open = self.kept_open.lock();
+        kept_open.retain(|kept| may_be_locked(kept.inode));
+        if Arc::strong_count(&file) > 1 || !file.file_type.is_file() || !may_be_locked(file.inode) {
+            return Some(file);
+        }
+        let _ = flock(&file, FlockOperation::Unlock);
+        kept_open.push(file);
+        None
     }
 
     pub fn close_all(&self) {
         self.keep_sockets();
         self.tables.write().clear();
+        self.kept_open.lock().clear();
         self.reads.lock().clear();
         self.writes.lock().clear();
         self.mapped.clear();

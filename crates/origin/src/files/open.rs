@@ -165,6 +165,10 @@ impl Request<'_> {
             let _ = fcntl_lock(&slot.file, FlockOperation::NonBlockingUnlock);
         }
         self.will_close_socket(&slot.file);
-        done(slot.file.close())
+        let file = match self.caller.process == self.job.pid {
+            true => Some(slot.file),
+            false => self.files.spare_locks(slot.file),
+        };
+        done(file.map_or(Ok(()), Description::close))
     }
 }
