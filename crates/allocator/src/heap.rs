@@ -52,7 +52,7 @@ impl HeapId {
     }
 }
 
-/// The runtime cannot undo a discard, so a forked child may make none.
+/// The runtime cannot undo a discard, and would have to copy all of a forked child's memory first.
 fn may_discard() -> bool {
     !layout::is_forked_child()
 }

@@ -1,7 +1,7 @@
 //! What the job's process must leave alone for its separate children: the copies that hold their
 //! private memory, and the mappings of its own that they share.
 
-use tessellate_types::{Region, Span, WINDOW};
+use tessellate_types::{Region, Sharing, Span, WINDOW};
 
 use super::{Contents, map};
 use crate::calls::ProcessCall;
@@ -34,7 +34,8 @@ pub fn must_stay(cx: &mut Context, region: Region) -> bool {
     let stays = region.mapping.sharing.is_shared()
         && cx.thread.separate_child.is_none()
         && cx.query(ProcessCall::Abandon(region.span)) == Ok(true);
-    if stays {
+    // Not for files that are only read, since the C library maps its caches so.
+    if stays && region.mapping.sharing == Sharing::Shared {
         cx.machine.warn("munmap: memory that a child shares stays mapped until the child lets go");
     }
     stays

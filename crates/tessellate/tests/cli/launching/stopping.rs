@@ -2,6 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
+use tessellate_harness::{Build, repository};
 
 use super::{ACCOUNTS, Desk};
 use crate::live::{DAEMON, WORKER, signal};
@@ -52,6 +53,27 @@ fn a_stopped_job_loses_no_work_and_a_finished_one_starts_afresh() {
 
     desk.assert_ends(desk.start(&format!("{RUN} -n 2 {ACCOUNTS} > out")), 1);
     assert_eq!(desk.read("out"), "wrong file\n");
+}
+
+#[test]
+fn a_forked_child_stops_and_goes_on_with_its_parent() {
+    let desk = Desk::new();
+    let watchdog = Build::new(repository().join("tests/guests/watchdog.c")).compile().unwrap();
+    desk.install(&watchdog, "watchdog");
+    desk.succeed("mkdir cues");
+    let line =
+        |nodes| format!("env CUES=cues {RUN} -n {nodes} --placement spread -- watchdog > out");
+
+    let launcher = desk.start(&line(3));
+    eventually("the first beats", || desk.path("cues/ready").exists().then_some(()));
+    desk.signal_every_process(Signal::TERM);
+    desk.assert_ends(launcher, 143);
+    desk.await_no_process();
+
+    desk.write("cues/done", "");
+    desk.assert_ends(desk.start(&line(2)), 0);
+    assert!(desk.read("stderr").contains("going on from checkpoint"), "{}", desk.read("stderr"));
+    desk.await_no_process();
 }
 
 #[test]
