@@ -32,6 +32,7 @@ nav:
       - docs/guide.md
       - docs/failures.md
       - docs/sockets.md
+      - docs/children.md
       - docs/troubleshooting.md
   - Reference:
       - docs/commands.md

@@ -41,6 +41,7 @@ file or a spin on shared memory, so we do not try to recognise the wait: after 2
 stand-in, the job halts and says why. That also halts a child that is merely slow. A child that
 read a pipe from its parent gave status 125 and the message; `dash` and `bash` ran short pipelines,
 command substitutions and background jobs correctly.
+([Later](a-child-beside-its-parent.md), such a child was given memory of its own.)
 
 **Grandchildren** were refused at first, on the guess that a child only rearranges descriptors. But
 `$(a | b)` and `$(cd "$(dirname "$0")"; pwd)` both fork from a child, and wrapper scripts are full of
