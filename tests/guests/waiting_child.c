@@ -1,5 +1,5 @@
 // A forked child waits in one of several ways, while its parent at once does what it waits for.
-// cases: poll epoll_wait futex sigtimedwait read spin program
+// cases: poll epoll_wait futex sigtimedwait read alarm spin program time_limit
 // children: yes
 #include "children.h"
 #include <poll.h>
@@ -23,6 +23,11 @@ static void wait_by(const char *way) {
     if (!strcmp(way, "futex")) OK(sem_timedwait(&shared->posted, &deadline));
     if (!strcmp(way, "sigtimedwait")) CHECK_EQ(sigtimedwait(&set, NULL, &patience), SIGUSR1);
     if (!strcmp(way, "read")) CHECK_EQ(read(ends[0], &byte, 1), 1);
+    if (!strcmp(way, "alarm")) alarm(PATIENCE_MS / 1000), RETRYING(read(ends[0], &byte, 1));
+    if (!strcmp(way, "time_limit")) {
+        ualarm(50000, 0);
+        MUST(execv("/bin/sh", SHELL("exec sleep 30")));
+    }
     while (!strcmp(way, "spin") && !shared->is_set) {
     }
     if (!strcmp(way, "epoll_wait")) {
@@ -49,5 +54,5 @@ int main(int argc, char **argv) {
     write_text(ends[1], "x");
     OK(kill(child, SIGUSR1) | sem_post(&shared->posted));
     shared->is_set = 1;
-    CHECK_EQ(status_of(child), 5);
+    CHECK_EQ(status_of(child), strcmp(argv[1], "time_limit") ? 5 : 128 + SIGALRM);
 }

@@ -22,11 +22,11 @@ use crate::{Errno, Thread};
 
 /// Calls that wait for another process or for the time, or that use the child's own clocks.
 #[rustfmt::skip]
-const NEED_SEPARATION: [Sysno; 28] = [
+const NEED_SEPARATION: [Sysno; 27] = [
     Sysno::nanosleep, Sysno::clock_nanosleep, Sysno::pause, Sysno::rt_sigsuspend,
     Sysno::rt_sigtimedwait, Sysno::poll, Sysno::ppoll, Sysno::select, Sysno::pselect6,
     Sysno::epoll_wait, Sysno::epoll_pwait, Sysno::epoll_pwait2, Sysno::semop, Sysno::semtimedop,
-    Sysno::alarm, Sysno::setitimer, Sysno::timer_create, Sysno::timerfd_settime,
+    Sysno::setitimer, Sysno::timer_create, Sysno::timerfd_settime,
     Sysno::clock_gettime, Sysno::getrusage, Sysno::times, Sysno::sched_yield,
     Sysno::recvfrom, Sysno::recvmsg, Sysno::recvmmsg, Sysno::accept, Sysno::accept4, Sysno::connect,
 ];
@@ -141,6 +141,8 @@ pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
         Sysno::madvise | Sysno::pkey_mprotect if !is_own => separate::and_call_again(cx),
         // Those who wait there are the parent's threads, which the child does not have.
         Sysno::futex if len as i32 == libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG => Ok(0),
+        // A time limit for the program that it is about to start, perhaps.
+        Sysno::setitimer if start as i32 == libc::ITIMER_REAL => table::dispatch(cx),
         Sysno::futex => separate::and_call_again(cx),
         _ if NEED_SEPARATION.contains(&call) => separate::and_call_again(cx),
         _ => table::dispatch(cx),

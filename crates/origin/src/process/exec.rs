@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use tessellate_linux::calls::{Caller, ChildEvent, Command, CpuTimes, Ending, SigSet};
+use tessellate_linux::calls::{Caller, ChildEvent, Command, CpuTimes, Ending, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{self, Event, Recipe, Reserved, Settings};
@@ -149,6 +149,9 @@ fn recipe(
         blocked_signals: blocked.0,
         ignored_signals: process.actions.ignored().0,
         limits: process.limits.clone(),
+        timers: [TimerId::Alarm, TimerId::Virtual, TimerId::Profile].map(|id| {
+            process.timers.get(&id).map(|it| it.setting(job.events.now())).unwrap_or_default()
+        }),
         leads_group: group == played,
         leads_session: session == played,
     };

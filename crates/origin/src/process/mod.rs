@@ -156,7 +156,7 @@ fn serve_from_table(
         }
         DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
         Detach(child, how) => reply(table.detach(own, child, how)),
-        Separate(layout) => table.separate(caller, layout).into(),
+        Separate(layout) => table.separate(caller, layout, job.events.now()).into(),
         LoadLayout(child) => table.layout(child).clone().into(),
         SaveLayout(child, layout) => {
             *table.layout(child) = layout;

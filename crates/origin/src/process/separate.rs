@@ -20,6 +20,10 @@ pub fn longest_play(resident_bytes: u64) -> Duration {
 }
 
 impl Process {
+    pub fn stops_job(&self) -> bool {
+        matches!(self.role, Role::Played { deadline: Some(_) })
+    }
+
     /// Whether it would go on, were it not for the end of the job.
     pub fn outlives_job(&self) -> bool {
         let is_told = self.death_signal != 0 || self.has_fatal_signal();
@@ -40,7 +44,7 @@ impl Table {
         deadlines.min()
     }
 
-    pub fn separate(&mut self, caller: Caller, layout: Layout) -> NewThread {
+    pub fn separate(&mut self, caller: Caller, layout: Layout, now: JobTime) -> NewThread {
         let tid = self.fresh_thread_id();
         let process = self.process(caller.process);
         let pending = process.threads.remove(&caller.thread).expect("the caller was playing it");
@@ -48,6 +52,8 @@ impl Table {
         process.threads.insert(tid, pending);
         process.names.insert(tid, name);
         process.errands.clear();
+        // Its parent must have all of that time in which to act.
+        process.timers.values_mut().for_each(|timer| timer.restart(now));
         (process.main, process.role) = (tid, Role::Separate(layout));
         NewThread { tid, ordinal: 0, threads: 1 }
     }

@@ -3,7 +3,7 @@
 use tessellate_linux::calls::{Caller, ChildEvent, Errand};
 use tessellate_types::Tid;
 
-use super::table::{Process, Role, Table};
+use super::table::{Process, Table};
 
 impl Process {
     /// Whether the thread runs though the process is stopped, or the other way round.
@@ -31,14 +31,14 @@ impl Table {
     /// What the caller must do before it takes any signal.
     pub fn errand_for(&mut self, Caller { process: id, thread }: Caller) -> Option<Errand> {
         let process = self.process(id);
-        match (process.stopped_by, &process.role) {
-            (None, _) => {
+        match process.stopped_by {
+            None => {
                 process.stopped_threads.remove(&thread);
                 process.errands.remove(&thread)
             }
             // Or the whole job would be stopped with it.
-            (Some(_), Role::Played { deadline: Some(_) }) => Some(Errand::Separate),
-            (Some(_), _) => {
+            Some(_) if process.stops_job() => Some(Errand::Separate),
+            Some(_) => {
                 if process.stopped_threads.insert(thread) {
                     self.report_if_all_stopped(id);
                 }

@@ -85,7 +85,7 @@ pub struct Process {
 pub enum Role {
     Job,
     /// A child that one of its parent's threads is playing. If that stops the job, it may go on
-    /// until the deadline.
+    /// until the deadline, and its timers stand still.
     Played {
         deadline: Option<JobTime>,
     },

@@ -29,6 +29,7 @@ pub struct Timer {
     /// The last reading of its CPU clock, and when to ask for another.
     cpu_time: Duration,
     next_reading: Option<JobTime>,
+    set_at: JobTime,
     interval: Duration,
     /// Expiries that the pending signal stands for, beyond its own.
     missed: u64,
@@ -38,8 +39,19 @@ pub struct Timer {
 
 impl Timer {
     fn new(id: TimerId, clock: TimerClock, notice: TimerNotice) -> Timer {
-        let (expiry, cpu_time, next_reading, interval) = Default::default();
-        Timer { id, clock, notice, expiry, cpu_time, next_reading, interval, missed: 0, overrun: 0 }
+        let (expiry, cpu_time, next_reading, set_at, interval) = Default::default();
+        Timer {
+            id,
+            clock,
+            notice,
+            expiry,
+            cpu_time,
+            next_reading,
+            set_at,
+            interval,
+            missed: 0,
+            overrun: 0,
+        }
     }
 
     /// One of the three that every process has.
@@ -51,6 +63,17 @@ impl Timer {
             TimerId::Posix(_) => return None,
         };
         Some(Timer::new(id, clock, TimerNotice::Signal { signal, value: None, thread: None }))
+    }
+
+    /// The time until it expires, and its interval, for a real process to take over.
+    pub fn setting(&self, now: JobTime) -> [Duration; 2] {
+        let TimerReading { left, interval, .. } = self.read(self.own_time(now));
+        [left, interval]
+    }
+
+    /// Starts it again, as if it had only now been set.
+    pub fn restart(&mut self, now: JobTime) {
+        self.expiry = self.expiry.map(|expiry| now + expiry.since(self.set_at));
     }
 
     fn is_on_cpu(&self) -> bool {
@@ -89,7 +112,7 @@ impl Timer {
     fn set(&mut self, setting: TimerSetting, now: JobTime, cluster: &Cluster) {
         self.expiry = setting.expiry(self.clock == TimerClock::Realtime, now, cluster);
         self.interval = if self.expiry.is_some() { setting.interval } else { Duration::ZERO };
-        (self.missed, self.overrun) = (0, 0);
+        (self.set_at, self.missed, self.overrun) = (now, 0, 0);
     }
 
     /// Moves past `now`, and returns how many times it expired on the way.
@@ -204,7 +227,7 @@ impl Table {
     /// Signals for the timers that are due, and returns when the next one is.
     pub fn run_timers(&mut self, now: JobTime) -> Option<JobTime> {
         let mut expired = Vec::new();
-        for (&owner, process) in &mut self.processes {
+        for (&owner, process) in self.processes.iter_mut().filter(|(_, it)| !it.stops_job()) {
             for (&id, timer) in &mut process.timers {
                 expired.push((owner, id, timer.advance(timer.own_time(now)), timer.notice));
             }
@@ -214,7 +237,8 @@ impl Table {
                 self.signal_expiry(owner, id, count, signal, thread);
             }
         }
-        let timers = self.processes.values().flat_map(|process| process.timers.values());
+        let running = self.processes.values().filter(|process| !process.stops_job());
+        let timers = running.flat_map(|process| process.timers.values());
         timers.filter(|timer| !timer.is_on_cpu()).filter_map(|timer| timer.expiry).min()
     }
 

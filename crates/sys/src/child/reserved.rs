@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::ptr;
+use std::time::Duration;
 
 use rustix::io::{fcntl_dupfd_cloexec, retry_on_intr};
 use rustix::net::{
@@ -39,6 +40,8 @@ pub struct Settings {
     pub ignored_signals: u64,
     /// Soft and hard, by resource number.
     pub limits: Vec<[u64; 2]>,
+    /// The time left and the interval, by the numbers that `setitimer` takes.
+    pub timers: [[Duration; 2]; 3],
     pub leads_group: bool,
     pub leads_session: bool,
 }
@@ -178,6 +181,10 @@ fn become_program<'a>(
             // A handler of 0 is `SIG_DFL` and 1 is `SIG_IGN`. `SIGKILL` and `SIGSTOP` just fail.
             let action = [settings.ignored_signals >> bit & 1, 0, 0, 0];
             libc::syscall(libc::SYS_rt_sigaction, bit + 1, action.as_ptr(), 0_usize, SIGSET_BYTES);
+        }
+        for (which, [left, interval]) in settings.timers.into_iter().enumerate() {
+            let times = [interval, left].map(|time| [time.as_secs(), time.subsec_micros().into()]);
+            checked(libc::syscall(libc::SYS_setitimer, which, times.as_ptr(), 0_usize))?;
         }
         set_signal_mask(settings.blocked_signals);
         libc::execve(settings.path.as_ptr(), args.as_ptr(), env.as_ptr());
