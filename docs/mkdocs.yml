@@ -30,6 +30,7 @@ nav:
       - docs/launching.md
       - docs/monitoring.md
       - docs/guide.md
+      - docs/adopting.md
       - docs/failures.md
       - docs/sockets.md
       - docs/children.md

@@ -15,7 +15,7 @@ use crate::epoch::{self, End, Job, Mishap};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, StopRule, is_forced};
-use crate::{Recipe, tell_user, warn_user};
+use crate::{Adoptee, Recipe, tell_user, warn_user};
 
 /// After this many epochs in a row without a checkpoint, the job is getting nowhere.
 const FRUITLESS_EPOCHS: u32 = 30;
@@ -29,6 +29,7 @@ pub struct Driver {
     /// `None` if the job takes no checkpoints.
     pub host: Option<Host>,
     pub clock: JobClock,
+    pub adoptee: Option<Adoptee>,
     control: Option<Arc<Control>>,
     stop_rule: Option<StopRule>,
     /// Why threads are not running, and since when that is known.
@@ -57,6 +58,7 @@ impl Driver {
             board,
             host,
             clock: JobClock::default(),
+            adoptee: None,
             control,
             stop_rule,
             outage: None,
@@ -87,6 +89,10 @@ impl Driver {
                     return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin);
                 }
                 Err(error) if error.is::<Deposed>() => Err(error),
+                // The process is better off going on than waiting for another attempt.
+                Err(error) if self.adoptee.as_ref().is_some_and(|it| !it.is_handed_over()) => {
+                    Err(error)
+                }
                 _ if self.board.is_stopping() => return Err(self.step_down()),
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
                 Err(error) => self.bear_failure(error, &members),

@@ -5,12 +5,14 @@
 //!
 //! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
 //!   `remove` discards one.
+//! - An `adoptee` is a native process that a job starts from, in place of a program.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
 //! - `signals` go to the program, or stop the job until its command is run again.
 //! - `control` serves the other commands, from the `board` that outlasts the epochs.
 //! - `watch` keeps what the nodes report of their threads, for reports, metrics and the log.
 
+mod adoptee;
 mod board;
 mod clock;
 mod commit;
@@ -30,6 +32,7 @@ mod state_files;
 mod stats;
 mod watch;
 
+pub use adoptee::Adoptee;
 pub use control::{
     NodeStatus, State, Status, checkpoint, drain, is_job, join, known_jobs, live, migrate, report,
     status,

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tessellate_hosts::Venue;
 use tessellate_net::{Credentials, Limits, SlowLink};
-use tessellate_types::FanOut;
+use tessellate_types::{FanOut, Span};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
 
 use crate::Pace;
@@ -23,6 +23,8 @@ pub struct Recipe {
     pub working_directory: OsString,
     /// The files that were given to it open, each after its descriptor's number.
     pub redirected_inputs: Vec<(OsString, OsString)>,
+    /// Set if it was adopted, and so cannot be started: the addresses that it has above the window.
+    pub adopted_spans: Option<Vec<Span>>,
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
     pub shortcuts: Shortcuts,
@@ -97,6 +99,7 @@ pub struct Site {
     pub output_is_log: bool,
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
+    pub adoptee: Option<crate::Adoptee>,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
 }
@@ -117,6 +120,7 @@ impl Site {
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,
+            adoptee: None,
             credentials,
         }
     }

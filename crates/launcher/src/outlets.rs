@@ -61,7 +61,9 @@ impl Outlets {
             }
             let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
-            Driver::new(pool, board.clone(), host, control.clone(), stop_rule).drive(opened)
+            let mut driver = Driver::new(pool, board.clone(), host, control.clone(), stop_rule);
+            driver.adoptee = site.adoptee.clone();
+            driver.drive(opened)
         });
 
         let state = State::after(outcome.as_ref().err());
@@ -96,5 +98,8 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
     };
-    recipe.checkpoint_every.map(|_| Host::new(settings)).transpose()
+    match &site.adoptee {
+        Some(adoptee) => adoptee.host(settings).map(Some),
+        None => recipe.checkpoint_every.map(|_| Host::new(settings)).transpose(),
+    }
 }

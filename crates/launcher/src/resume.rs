@@ -85,6 +85,10 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     }
     let recipe = &mut record.recipe;
     ensure!(recipe.checkpoint_every.is_some(), "the job was run without checkpoints");
+    ensure!(
+        recipe.adopted_spans.is_none() || record.standing.saved.is_some(),
+        "the adoption was cut short, so the process goes on: if it is stopped, send it SIGCONT"
+    );
     recipe.key = resumption.key.clone().or(recipe.key.take());
     recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
     let nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());

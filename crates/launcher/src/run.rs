@@ -11,7 +11,7 @@ use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord, Keeper, Register, Standing};
-use crate::{Recipe, Site, commit, resume, tell_user};
+use crate::{OWN_FAILURE, Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
@@ -21,6 +21,10 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
     let expected = match way.unwrap_or(Way::Clear(Version::NONE)) {
         Way::Clear(version) => version,
         Way::Unfinished(version, earlier) => {
+            ensure!(
+                site.adoptee.is_none(),
+                "an earlier run of its command is unfinished: choose another --job-dir"
+            );
             let register = register.expect("it was read");
             return resume::rerun(outlets, register, (version, *earlier), recipe, site);
         }
@@ -32,6 +36,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
     if recipe.checkpoint_every.is_some()
         && let Some(obstacle) = commit::identify(job, &pool, recipe.limits, &mut members)?
     {
+        ensure!(site.adoptee.is_none(), "there is nowhere to keep a checkpoint: {obstacle}");
         tell_user(format_args!("warning: this job will take no checkpoints: {obstacle}"));
         recipe.checkpoint_every = None;
     }
@@ -47,7 +52,13 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         exit_status: None,
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
-    outlets.lead(site, &keeper, pool, |pool| Ok(commit::begin(&keeper, pool, members)))
+    let outcome =
+        outlets.lead(site, &keeper, pool, |pool| Ok(commit::begin(&keeper, pool, members)));
+    // A commit that failed may have counted all the same, and the process must not run twice.
+    if site.adoptee.as_ref().is_some_and(|it| !it.is_handed_over()) {
+        let _ = keeper.update(|record| record.exit_status = Some(OWN_FAILURE));
+    }
+    outcome
 }
 
 enum Way {
@@ -66,7 +77,9 @@ fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     let Some(found) = record::read(register)? else { return Ok(Way::Clear(Version::NONE)) };
     let (version, earlier) = record::await_vacancy(register, found)?
         .context("another job is running with that record")?;
-    if earlier.recipe.checkpoint_every.is_some() && earlier.exit_status.is_none() {
+    // An adoption that was cut short has done nothing.
+    let has_begun = earlier.recipe.adopted_spans.is_none() || earlier.standing.saved.is_some();
+    if has_begun && earlier.recipe.checkpoint_every.is_some() && earlier.exit_status.is_none() {
         if earlier.recipe.identity() == recipe.identity() {
             return Ok(Way::Unfinished(version, earlier.into()));
         }

@@ -5,6 +5,7 @@
 //! [`Thread`], which can be serialized and carried to another node. State that belongs to the
 //! whole process is kept by the *origin*, on the launching machine, and reached by [`calls`].
 
+mod adopted;
 pub mod calls;
 mod context;
 mod errno;
@@ -22,7 +23,10 @@ mod tests;
 mod thread;
 mod time;
 
+pub use adopted::NativeThread;
 pub use errno::Errno;
 pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
+pub use restart::Restart;
+pub use signal::StackRecord;
 pub use table::compatibility_page;
 pub use thread::{Flow, Program, Thread};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::{
-    Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
+    Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
@@ -89,8 +89,12 @@ pub trait Machine {
     /// Atomic. Returns the value that it found.
     fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno>;
 
-    // Mappings. Spans and lengths are whole pages. Outside the window there is never any room.
+    // Mappings. Spans and lengths are whole pages.
 
+    /// Whether the span is in the window, or among the addresses that an adopted process had above it.
+    fn can_map(&self, span: Span) -> bool {
+        WINDOW.covers(span)
+    }
     /// The new pages hold what `mapping.backing` says, fetched when they are first touched.
     fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno>;
     fn unmap(&mut self, span: Span);

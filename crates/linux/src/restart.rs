@@ -8,15 +8,15 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, JobTime};
 
-use crate::Errno;
 use crate::context::Context;
 use crate::time::TimeFormat;
+use crate::{Errno, Thread};
 
 const SYSCALL_INSTRUCTION_LEN: u64 = 2;
 
 /// Whether an interrupted call is made again after a signal handler has run, or gives `EINTR`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Restart {
+pub enum Restart {
     /// For calls that cannot fail with `EINTR`, such as `fork`.
     Always,
     /// If the handler has `SA_RESTART`.
@@ -42,11 +42,16 @@ pub(crate) struct Unfinished {
     pub progress: Progress,
 }
 
+impl Thread {
+    pub(crate) fn wind_back(&mut self, restart: Restart, progress: Progress) {
+        self.registers.rip -= SYSCALL_INSTRUCTION_LEN;
+        self.unfinished = Some(Unfinished { restart, progress });
+    }
+}
+
 impl Context<'_> {
     pub fn wind_back(&mut self, restart: Restart) {
-        self.thread.registers.rip -= SYSCALL_INSTRUCTION_LEN;
-        let progress = std::mem::take(&mut self.progress);
-        self.thread.unfinished = Some(Unfinished { restart, progress });
+        self.thread.wind_back(restart, std::mem::take(&mut self.progress));
     }
 
     /// Settles the interrupted call, if there is one, because a signal handler is about to run.

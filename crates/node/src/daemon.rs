@@ -148,6 +148,7 @@ impl Daemon {
             None => {}
         }
         let mut command = child::command("worker");
+        tessellate_sys::pass_on_inherited(&mut command, &assignment.inherited);
         tessellate_sys::leave_room_for_window(&mut command);
         let store = self.store.as_ref().map(|store| store.path().as_os_str());
         let (mut worker, hatch) =

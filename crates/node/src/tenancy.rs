@@ -23,7 +23,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::retry_on_intr;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Error, Membership, Purpose, Session};
-use tessellate_types::{JobTime, NodeId};
+use tessellate_types::{JobTime, NodeId, Span};
 
 use crate::worker::Assignment;
 
@@ -94,8 +94,8 @@ struct Keeper {
 
 impl Claim {
     /// The launcher's, on a whole epoch. `launched` is a reading of the job clock.
-    pub fn new(membership: Membership, launched: JobTime) -> Claim {
-        let assignment = Assignment { node: NodeId::LAUNCHER, membership, launched };
+    pub fn new(membership: Membership, launched: JobTime, inherited: Vec<Span>) -> Claim {
+        let assignment = Assignment { node: NodeId::LAUNCHER, membership, launched, inherited };
         Claim { assignment, token: rand::random(), may_start: true }
     }
 

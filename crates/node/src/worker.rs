@@ -2,12 +2,12 @@
 
 use std::ffi::OsString;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Membership, Mesh};
 use tessellate_store::{Client, Home};
-use tessellate_sys::outsiders;
-use tessellate_types::{JobTime, NodeId};
+use tessellate_sys::{outsiders, reserve_inherited};
+use tessellate_types::{JobTime, NodeId, Span};
 
 use crate::child;
 
@@ -18,15 +18,19 @@ pub struct Assignment {
     pub membership: Membership,
     /// A reading of the job clock.
     pub launched: JobTime,
+    /// The addresses that an adopted process has above the window.
+    pub inherited: Vec<Span>,
 }
 
 /// For `tessellate worker`: returns once the launcher has connected.
 pub fn join_mesh() -> Result<(Mesh, Home)> {
     // A scheduler signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
+    let reserved = reserve_inherited();
     let (orders, _, hatch) =
         child::report_to_parent::<(Assignment, Credentials, Option<OsString>)>()?;
-    let (Assignment { node, membership, launched }, credentials, directory) = orders;
+    let (Assignment { node, membership, launched, .. }, credentials, directory) = orders;
+    reserved.context("cannot reserve the addresses of the adopted process")?;
     let home = Home {
         client: Client::new(credentials.clone(), membership.job, membership.epoch)
             .within(membership.limits),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -117,7 +117,8 @@ fn role(number: i32, file: &OwnedFd) -> Result<Role> {
 }
 
 /// Whether two descriptors of a file are duplicates. The flag means nothing to a file.
-fn is_same(one: &OwnedFd, other: &OwnedFd) -> io::Result<bool> {
+pub fn is_same(one: impl AsFd, other: impl AsFd) -> io::Result<bool> {
+    let (one, other) = (one.as_fd(), other.as_fd());
     let (own, before) = (fcntl_getfl(one)?, fcntl_getfl(other)?);
     fcntl_setfl(one, own ^ OFlags::NONBLOCK)?;
     let after = fcntl_getfl(other)?;

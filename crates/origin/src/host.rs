@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tessellate_types::{Epoch, Tid};
 
+use crate::AdoptedProcess;
 use crate::files::KeptSockets;
 use crate::given::Given;
 use crate::process::{self, Table};
@@ -70,6 +71,24 @@ impl Host {
     }
 
     pub fn with_descriptors(settings: Settings, descriptors: Vec<(i32, OwnedFd)>) -> Result<Host> {
+        let first_process = process::first_table(Tid(std::process::id() as i32), "".as_ref());
+        Host::with(settings, descriptors, first_process)
+    }
+
+    /// The guest is a process that has been running, and these of its descriptors lead outside the job.
+    pub fn adopting(
+        settings: Settings,
+        descriptors: Vec<(i32, OwnedFd)>,
+        process: AdoptedProcess,
+    ) -> Result<Host> {
+        Host::with(settings, descriptors, process::adopted_table(process))
+    }
+
+    fn with(
+        settings: Settings,
+        descriptors: Vec<(i32, OwnedFd)>,
+        first_process: Table,
+    ) -> Result<Host> {
         let (directory, temporary) = match &settings.directory {
             Some(directory) => (directory.clone(), None),
             None => {
@@ -91,7 +110,7 @@ impl Host {
             streams: Streams::default(),
             sockets: KeptSockets::default(),
             directory,
-            first_process: process::first_table(Tid(std::process::id() as i32), "".as_ref()),
+            first_process,
             last_tracker: Mutex::default(),
             sign_of_life: (name, lock),
             _temporary: temporary,
@@ -118,7 +137,10 @@ impl Host {
 
     pub(crate) fn first_process(&self, program: &Path) -> Table {
         let mut table = self.first_process.clone();
-        table.process(table.job).name_after(program);
+        let process = table.process(table.job);
+        if process.swap_name(process.main, None).is_empty() {
+            process.name_after(program);
+        }
         table
     }
 

@@ -3,6 +3,7 @@
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. To it, a node is only
 //! where a call came from.
 
+mod adopted;
 mod cancel;
 mod epoch;
 mod exit;
@@ -21,6 +22,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
+pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use host::{Host, Settings};

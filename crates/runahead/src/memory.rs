@@ -1,7 +1,7 @@
 //! Memory as a run sees it: its own stores, over the pages that are present.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Span, WINDOW};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Span, USER_SPACE};
 
 /// The program's memory, as far as it can be read without waiting.
 pub trait Peek {
@@ -117,13 +117,13 @@ impl<'a> Memory<'a> {
     pub fn touch(&mut self, instruction: u64, start: u64, len: u64, access: Access) {
         let page = Addr(start).page();
         if Addr(start).offset_in_page() + len <= PAGE_SIZE
-            && WINDOW.contains(Addr(start))
+            && USER_SPACE.contains(Addr(start))
             && self.present(page.extent()).allowing(access).contains(page.slot())
         {
             return;
         }
         let span = Span { start: Addr(start), end: Addr(start.saturating_add(len)) };
-        if !WINDOW.covers(span) || span.is_empty() {
+        if !USER_SPACE.covers(span) || span.is_empty() {
             return;
         }
         for extent in Extent::covering(span) {
@@ -202,7 +202,8 @@ impl<'a> Memory<'a> {
             return word;
         }
         let page = Addr(at).page();
-        if !WINDOW.contains(Addr(at)) || !self.present(page.extent()).readable.contains(page.slot())
+        if !USER_SPACE.contains(Addr(at))
+            || !self.present(page.extent()).readable.contains(page.slot())
         {
             return Word::default();
         }

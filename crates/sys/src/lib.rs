@@ -8,6 +8,7 @@
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
+//! - [`frozen`] reads the threads of a process that is to be adopted.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
 //! the whole process, and no thread may block the first two.
@@ -22,6 +23,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 mod file_version;
+pub mod frozen;
 pub mod idle;
 pub mod interrupt;
 pub mod limits;
@@ -49,7 +51,10 @@ pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
 pub use tessellate_translate::Addition;
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
-pub use window::{HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, leave_room_for_window};
+pub use window::{
+    HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, guest_span_at, leave_room_for_window,
+    pass_on_inherited, reserve_inherited,
+};
 
 /// Turns the C convention, -1 and `errno`, into a `Result`.
 fn checked<T: From<i8> + PartialEq>(result: T) -> std::io::Result<T> {

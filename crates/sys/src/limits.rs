@@ -9,7 +9,7 @@ const TIMERS_PER_THREAD: u64 = 2;
 /// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
 /// and for the user's other processes, which count against it too.
 pub fn guest_threads() -> u32 {
-    let limits = crate::child::limits();
+    let limits = crate::child::limits(0);
     let soft = |resource| limits[resource as usize][0];
     let tasks = soft(libc::RLIMIT_NPROC).min(cgroup("pids", "pids.max").unwrap_or(u64::MAX));
     let most = tasks.min(soft(libc::RLIMIT_SIGPENDING) / TIMERS_PER_THREAD);

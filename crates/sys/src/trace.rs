@@ -13,9 +13,9 @@ use libc::{c_int, user_regs_struct};
 use crate::checked;
 
 #[cfg(target_env = "musl")]
-type Request = c_int;
+pub(crate) type Request = c_int;
 #[cfg(not(target_env = "musl"))]
-type Request = libc::c_uint;
+pub(crate) type Request = libc::c_uint;
 
 const DIE_WITH_US: c_int = libc::PTRACE_O_EXITKILL;
 const FOLLOW: c_int = libc::PTRACE_O_TRACEFORK
@@ -138,7 +138,7 @@ impl Tracee {
         self.request(libc::PTRACE_SETOPTIONS, DIE_WITH_US)
     }
 
-    fn request(self, request: Request, number: c_int) -> io::Result<()> {
+    pub(crate) fn request(self, request: Request, number: c_int) -> io::Result<()> {
         // SAFETY: none of the requests that come here takes a pointer.
         checked(unsafe { libc::ptrace(request, self.0, 0_usize, number as usize) }).map(drop)
     }

@@ -44,15 +44,20 @@ fn main() -> ExitCode {
     tessellate_sys::resolver::avoid_plugins();
     ExitCode::from(execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
-        let own = error.downcast_ref::<Stopped>().map_or(OWN_FAILURE, |stopped| stopped.status);
-        error.downcast_ref::<CannotRun>().map_or(own, |refusal| refusal.status)
+        status_after(&error)
     }))
+}
+
+fn status_after(error: &anyhow::Error) -> u8 {
+    let own = error.downcast_ref::<Stopped>().map_or(OWN_FAILURE, |stopped| stopped.status);
+    error.downcast_ref::<CannotRun>().map_or(own, |refusal| refusal.status)
 }
 
 /// Returns the exit status.
 fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(arguments) => return run::run(*arguments),
+        Command::Adopt(arguments) => return run::adopt(*arguments),
         Command::Resume(arguments) => return run::resume(*arguments),
         Command::Jobs(arguments) => return jobs::run(&arguments),
         Command::Remove { job } => run::remove(&find(Some(job), Wanted::Sole)?)?,
@@ -91,6 +96,7 @@ fn execute(command: Command) -> Result<u8> {
         }
         Command::AwaitTracer { script } => match tessellate_wrap::await_tracer(&script)? {},
         Command::ForkedChild => tessellate_worker::serve_child()?,
+        Command::Proxy { launcher } => return tessellate_adopt::serve_as_proxy(launcher),
         Command::Worker => {
             let (mesh, store) = tessellate_node::join_mesh()?;
             tessellate_worker::run(mesh, store)

@@ -1,4 +1,4 @@
-//! `tessellate run` and `tessellate resume`.
+//! `tessellate run`, `adopt` and `resume`.
 
 use std::ffi::OsString;
 use std::num::NonZeroU16;
@@ -6,7 +6,9 @@ use std::path::{self, Path, PathBuf};
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_launcher::{Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user};
+use tessellate_launcher::{
+    Adoptee, Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user,
+};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
 use tessellate_types::FanOut;
@@ -25,17 +27,10 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     if binary.is_none() && !arguments.binary.is_empty() {
         return wrapper::run(&arguments);
     }
-    let mut site = Site {
-        job_dir: absolute(&arguments.job_dir)?,
-        record: arguments.record.clone(),
-        stats: arguments.stats.clone(),
-        stop_signals: arguments.stopping.signals(),
-        watching: arguments.watching.watching(),
-        output_is_log: arguments.stopping.output_is_log(),
-        ..Site::new(credentials_from)
-    };
+    let mut site = site(&arguments)?;
     let is_one_of_many = binary.is_some();
-    let recipe = recipe(arguments, binary)?;
+    let program = resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?;
+    let recipe = recipe(arguments, program.into())?;
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
     if is_hired || recipe.nodes.count() > 1 {
         wrapper::warn_if_script(recipe.program.as_ref());
@@ -56,6 +51,51 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     }
     site.job_dir = Some(job_dir.clone());
     tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
+}
+
+pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
+    report_panics();
+    let pid = arguments.command[0].to_str().and_then(|it| it.parse().ok()).filter(|&pid| pid > 0);
+    let pid: i32 = pid.context("give the id of a process, as `ps` shows it")?;
+    arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
+    let mut site = site(&arguments)?;
+    arguments.command.clear();
+    let mut recipe = recipe(arguments, OsString::new())?;
+    ensure!(
+        recipe.nodes.count() > 1 && recipe.checkpoint_every.is_some(),
+        "a process is adopted through a checkpoint: give two nodes or more, and leave checkpoints on"
+    );
+
+    let failure = || format!("cannot adopt process {pid}");
+    let (original, snapshot) = tessellate_adopt::freeze(pid).with_context(failure)?;
+    let command = &snapshot.command;
+    (recipe.program, recipe.args) = (command.program.clone().into(), command.args.clone());
+    recipe.working_directory = command.working_directory.clone().into();
+    (recipe.env, recipe.redirected_inputs) = Default::default();
+    recipe.adopted_spans = Some(snapshot.image.high_spans.clone());
+    // The checkpoint will be all there is of it, so it must outlast this launcher.
+    let own_dir = site.job_dir.is_none().then(|| venue::job_dir_for(&recipe, None));
+    let own_dir = own_dir.map(|dir| dir.with_added_extension(pid.to_string()));
+    let adoptee = Adoptee::new(original, snapshot);
+    (site.job_dir, site.adoptee) = (own_dir.clone().or(site.job_dir), Some(adoptee.clone()));
+
+    let outcome = tessellate_launcher::run(recipe, &site);
+    let is_handed_over = adoptee.is_handed_over();
+    adoptee.finish(outcome.as_ref().map_or_else(crate::status_after, |&status| status));
+    own_dir.filter(|_| outcome.is_ok() || !is_handed_over).inspect(|dir| venue::discard(dir));
+    if is_handed_over { outcome } else { outcome.with_context(failure) }
+}
+
+fn site(arguments: &RunArguments) -> Result<Site> {
+    Ok(Site {
+        job_dir: absolute(&arguments.job_dir)?,
+        record: arguments.record.clone(),
+        stats: arguments.stats.clone(),
+        stop_signals: arguments.stopping.signals(),
+        watching: arguments.watching.watching(),
+        output_is_log: arguments.stopping.output_is_log(),
+        ..Site::new(credentials_from)
+    })
 }
 
 pub fn resume(arguments: ResumeArguments) -> Result<u8> {
@@ -132,19 +172,19 @@ fn hosts(addresses: Vec<String>, spares: Vec<String>) -> Option<Nodes> {
     (!addresses.is_empty()).then_some(Nodes::Hosts { addresses, spares })
 }
 
-/// `binary` is what to run, if that is not to be looked for.
-fn recipe(arguments: RunArguments, binary: Option<OsString>) -> Result<Recipe> {
+fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
     let (local, fan_out) = (local_nodes(&arguments), fan_out(&arguments));
     let limits = limits(&arguments);
     let named = hosts(arguments.hosts, arguments.spare).or(arguments.nodes.map(|_| local.clone()));
     let nodes = arguments.launching.nodes(named)?.unwrap_or(local);
     let by_default = (nodes.count() > 1).then_some(Pace::Automatic);
     Ok(Recipe {
-        program: resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?.into(),
+        program,
         args: arguments.command,
         env: env::vars_os().collect(),
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
         redirected_inputs: venue::redirected_inputs(),
+        adopted_spans: None,
         nodes,
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),

@@ -7,7 +7,7 @@
 
 use iced_x86::{DecoderError, InstructionInfoFactory};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessellate_types::{Addr, WINDOW};
+use tessellate_types::Addr;
 
 use crate::assembler::{Assembler, JUMP, Link, distance};
 use crate::form::decoder;
@@ -32,6 +32,8 @@ pub trait GuestCode {
     /// Copies as many bytes as it can, and says how many. They must be executable, and the cache
     /// must be dropped before they change.
     fn fetch(&self, from: Addr, into: &mut [u8]) -> usize;
+    /// Whether the address is the guest's, and not the runtime's.
+    fn contains(&self, addr: Addr) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,7 +164,7 @@ impl<M: CodeMemory> Cache<M> {
 
     fn add_run(&mut self, run: u64, code: &impl GuestCode) -> Result<(), Untranslated> {
         let mut a = self.assembler();
-        if !WINDOW.contains(Addr(run)) {
+        if !code.contains(Addr(run)) {
             // The runtime's own code, for the clock.
             go_native(&mut a, run);
             return self.append(a, &[(run, Entry { offset: self.len, run })]);

@@ -19,7 +19,7 @@ pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
 pub use fan_out::FanOut;
 pub use file_version::{FileVersion, Volume};
 pub use ids::{Checkpoint, Epoch, FileId, JobId, NodeId, Tid};
-pub use mapping::{Backing, Mapping, Prot, Region, Sharing, WINDOW};
+pub use mapping::{Backing, Mapping, Prot, Region, Sharing, USER_SPACE, WINDOW};
 pub use pages::{Access, EXTENT_PAGES, Extent, Page, PageSet};
 pub use parts::{PART_EXTENTS, PART_SIZE};
 pub use segment::{Author, Block, Segment};

@@ -7,6 +7,10 @@ use crate::{Access, Addr, FileId, Span};
 /// It starts low enough for a non-PIE program and ends below where the kernel puts the worker.
 pub const WINDOW: Span = Span { start: Addr(0x1_0000), end: Addr(1 << 46) };
 
+/// Every address that a guest may have. Above the [`WINDOW`] it has only those that it was using when
+/// it was adopted.
+pub const USER_SPACE: Span = Span { start: WINDOW.start, end: Addr((1 << 47) - crate::PAGE_SIZE) };
+
 /// What the guest may do with a mapping, in the bits of `PROT_*`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Prot(pub u8);

@@ -7,12 +7,14 @@
 //! Then node 0 is told to `Launch` the program.
 
 mod checkpoint;
+mod index;
 mod shortcuts;
 pub mod tree;
 
 use std::time::Duration;
 
 pub use checkpoint::{Load, NodeImage, Progress, SavedPages, Share, Step, ThreadImage};
+pub use index::{Chunk, Index};
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Consistency, Placement, Shortcuts};
 use tessellate_linux::calls::{Call, Caller, Reply};

@@ -28,7 +28,7 @@ pub struct Manifest {
     pub nodes: Vec<SavedNode>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedNode {
     pub name: Name,
     pub image: NodeImage,

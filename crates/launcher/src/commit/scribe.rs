@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Error, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
-use tessellate_store::{self as store, Client, Inventory, Machine, RemoteWriter, Routine, at_each};
+use tessellate_store::{
+    self as store, Catalog, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
+};
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
 use super::roll_call::mend_ledger;
@@ -90,9 +92,28 @@ impl Scribe {
 
     /// Writes to two machines, or to one if that is all there is.
     pub fn writer(&self, checkpoint: Checkpoint, author: Author) -> Result<RemoteWriter> {
-        let first = self.turn % self.members.len();
+        self.writer_at(self.turn % self.members.len(), checkpoint, author)
+    }
+
+    /// The same, where one of them is this member.
+    pub fn writer_at(
+        &self,
+        first: usize,
+        checkpoint: Checkpoint,
+        author: Author,
+    ) -> Result<RemoteWriter> {
         let stores = [Some(&self.members[first]), self.replica_for(first)].into_iter().flatten();
         Ok(self.client.writer(checkpoint, author, stores.map(|member| &*member.address))?)
+    }
+
+    /// Says where the members have each segment, committed or not.
+    pub fn catalog(&self) -> Result<Catalog> {
+        let (mut catalog, stores) = (Catalog::default(), addresses(&self.members));
+        for (store, inventory) in stores.iter().zip(self.client.everywhere(&stores, Routine::List))
+        {
+            catalog.add(store, &inventory?);
+        }
+        Ok(catalog)
     }
 
     pub fn open(&mut self) -> Result<()> {

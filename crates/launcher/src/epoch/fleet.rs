@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use tessellate_net::{Credentials, Error, Membership};
 use tessellate_node::{Claim, ENDING_PATIENCE, Processes, Tenancy};
-use tessellate_types::{JobTime, NodeId};
+use tessellate_types::{JobTime, NodeId, Span};
 
 use super::Mishap;
 
@@ -27,8 +27,13 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn start(membership: Membership, credentials: &Credentials, now: JobTime) -> Result<Fleet> {
-        let claim = Claim::new(membership.clone(), now);
+    pub fn start(
+        membership: Membership,
+        credentials: &Credentials,
+        now: JobTime,
+        inherited: Vec<Span>,
+    ) -> Result<Fleet> {
+        let claim = Claim::new(membership.clone(), now, inherited);
         let (heads, mut workers) = claim.start_children(credentials).map_err(|(node, why)| {
             let text = format!("cannot use {}: {why}", name(&membership, node));
             let accuser = Some(membership.tree().parent(node)).filter(|&it| it != NodeId::LAUNCHER);

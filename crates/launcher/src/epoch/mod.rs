@@ -73,7 +73,9 @@ pub fn run(driver: &mut Driver, opened: Opened) -> Result<End> {
         limits: driver.recipe.limits,
     };
     driver.clock.catch_up_with(opened.manifest.as_ref());
-    let mut fleet = Fleet::start(membership, &driver.pool.credentials, driver.clock.now())?;
+    let inherited = driver.recipe.adopted_spans.clone().unwrap_or_default();
+    let mut fleet =
+        Fleet::start(membership, &driver.pool.credentials, driver.clock.now(), inherited)?;
     let (events, event_queue) = mpsc::channel();
     let mesh = Mesh::for_launcher(
         fleet.membership.clone(),

@@ -1,6 +1,6 @@
 //! Putting a call to the origin, and answering what it asks in return.
 
-use tessellate_types::WINDOW;
+use tessellate_types::USER_SPACE;
 
 use super::mapped;
 use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
@@ -50,7 +50,7 @@ pub fn conclude(
             let survey = Survey {
                 usage: machine.usage(),
                 thread_cpu: machine.thread_cpu_time(),
-                regions: own_regions(machine, WINDOW),
+                regions: own_regions(machine, USER_SPACE),
                 heap: machine.heap(),
             };
             let reply = machine.call(caller, Call::FileAgain(Groundwork::Surveyed(survey), call));

@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use serde_bytes::ByteBuf;
-use tessellate_types::{Backing, FileId, Prot, Region, Span, WINDOW};
+use tessellate_types::{Backing, FileId, Prot, Region, Span, USER_SPACE};
 
 use super::ask::{answer, ask, ask_number, conclude};
 use crate::calls::{
@@ -52,7 +52,7 @@ pub fn map(
 /// one instant, so whoever moves a mapping of a file must have its [`turn`].
 fn sweep(machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
     ask(machine, caller, FileCall::BeginSweep)?;
-    let files = machine.regions(WINDOW).into_iter().filter_map(|it| match it.mapping.backing {
+    let files = machine.regions(USER_SPACE).into_iter().filter_map(|it| match it.mapping.backing {
         Backing::File { file, .. } => Some(file),
         Backing::Zeroes => None,
     });
@@ -118,7 +118,7 @@ pub(super) fn settle(
     overlap: Overlap,
     call: Box<FileCall>,
 ) -> Result<FileReply, Errno> {
-    let of_file = views(machine, WINDOW).into_iter().filter(|view| view.file == overlap.file);
+    let of_file = views(machine, USER_SPACE).into_iter().filter(|view| view.file == overlap.file);
     let touched: Vec<View> = of_file.filter_map(|view| view.clip(&overlap.bytes)).collect();
     touched.iter().try_for_each(|view| view.save(machine, caller))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };

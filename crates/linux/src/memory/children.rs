@@ -1,7 +1,7 @@
 //! What the job's process must leave alone for its separate children: the copies that hold their
 //! private memory, and the mappings of its own that they share.
 
-use tessellate_types::{Region, Sharing, Span, WINDOW};
+use tessellate_types::{Region, Sharing, Span, USER_SPACE};
 
 use super::{Contents, map};
 use crate::calls::ProcessCall;
@@ -15,7 +15,7 @@ pub fn own_regions(machine: &mut dyn Machine, span: Span) -> Vec<Region> {
 
 /// For `execve`.
 pub fn unmap_program(cx: &mut Context) {
-    let everything = Contents::of(cx.machine, WINDOW);
+    let everything = Contents::of(cx.machine, USER_SPACE);
     map::unmap(cx, &everything);
 }
 

@@ -1,6 +1,6 @@
 //! `brk`.
 
-use tessellate_types::{Addr, Mapping, Prot, Span};
+use tessellate_types::{Addr, Mapping, Prot, Span, USER_SPACE};
 
 use super::layout::STACK_AREA;
 use super::{Contents, commit, map};
@@ -10,7 +10,9 @@ use crate::{Errno, Place};
 /// It reports failure by returning the old break.
 pub fn brk(cx: &mut Context, wanted: Addr) -> SysResult {
     let heap = cx.machine.heap();
-    let is_possible = heap.start <= wanted && wanted < STACK_AREA.start && wanted != heap.end;
+    // An adopted process may have its heap above the window.
+    let limit = if heap.start < STACK_AREA.start { STACK_AREA.start } else { USER_SPACE.end };
+    let is_possible = (heap.start..limit).contains(&wanted) && wanted != heap.end;
     if !is_possible || resize(cx, heap.end.page_ceil(), wanted.page_ceil()).is_err() {
         return Ok(heap.end.0);
     }

@@ -1,7 +1,9 @@
 //! `mmap` and `munmap`.
 
 use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE};
-use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Sharing, Span, WINDOW};
+use tessellate_types::{
+    Addr, Backing, Mapping, PAGE_SIZE, Prot, Sharing, Span, USER_SPACE, WINDOW,
+};
 
 use super::layout::{LOW_AREA, STACK_AREA};
 use super::{Contents, children, commit, pages, shared_files};
@@ -102,7 +104,7 @@ pub fn fixed_span(cx: &mut Context, start: Addr, len: u64) -> SysResult<Span> {
     if span.start < WINDOW.start {
         return Err(Errno::EPERM.into());
     }
-    if span.end > WINDOW.end {
+    if !cx.machine.can_map(span) {
         return cx.refuse("a fixed address above 64 TiB", Errno::ENOMEM);
     }
     Ok(span)
@@ -170,7 +172,7 @@ pub fn unmap(cx: &mut Context, contents: &Contents) {
         if contents.holds_child || going.len() < contents.regions.len() {
             going.iter().for_each(|region| cx.machine.unmap(region.span));
         } else if !going.is_empty() {
-            cx.machine.unmap(contents.span.intersect(WINDOW));
+            cx.machine.unmap(contents.span.intersect(USER_SPACE));
         }
     });
     if cx.thread.separate_child.is_some() && contents.mappings().any(|it| it.sharing.is_shared()) {

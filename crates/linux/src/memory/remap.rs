@@ -1,7 +1,9 @@
 //! `mremap`.
 
 use libc::{MREMAP_DONTUNMAP, MREMAP_FIXED, MREMAP_MAYMOVE};
-use tessellate_types::{Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{
+    Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE,
+};
 
 use super::{Contents, children, commit, map, pages, shared_files};
 use crate::context::{Context, SysResult};
@@ -84,7 +86,8 @@ fn check_growth(
 fn grow_in_place(cx: &mut Context, Region { span, mapping }: Region, new_len: u64) -> bool {
     let more = Span::at(span.end, new_len - span.len());
     let mapping = mapping.advanced(span.len());
-    WINDOW.covers(more) && cx.machine.map(Place::Vacant(more.start), more.len(), mapping).is_ok()
+    USER_SPACE.covers(more)
+        && cx.machine.map(Place::Vacant(more.start), more.len(), mapping).is_ok()
 }
 
 fn relocate(

@@ -1,6 +1,6 @@
 //! Keeps the rules that let a shared mapping of a file be a copy of it. See [`files::write_back`].
 
-use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
 
 use crate::calls::{Description, ProcessCall};
 use crate::context::{Context, SysResult};
@@ -46,13 +46,13 @@ pub fn retire(cx: &mut Context, regions: &[Region]) {
 /// For when the program ends, or starts a child that may read its files. Asks every node.
 pub fn save_shared_files(cx: &mut Context) {
     let caller = cx.caller();
-    let saved = files::write_back(cx.machine, caller, WINDOW);
+    let saved = files::write_back(cx.machine, caller, USER_SPACE);
     insist(cx, saved);
 }
 
 /// A child is about to become a real process, which could open a file that the program has mapped.
 pub fn warn_of_shared_files(cx: &mut Context) {
-    if cx.machine.regions(WINDOW).iter().any(|region| is_shared_for_writing(region.mapping)) {
+    if cx.machine.regions(USER_SPACE).iter().any(|region| is_shared_for_writing(region.mapping)) {
         cx.machine.warn(NOT_COHERENT);
     }
 }
@@ -97,8 +97,9 @@ pub fn refuse_alias(
     if cx.thread.separate_child.is_some() {
         return Ok(());
     }
-    let replaced = replaced.unwrap_or(Span::at(WINDOW.end, 0));
-    let sides = [Span { end: replaced.start, ..WINDOW }, Span { start: replaced.end, ..WINDOW }];
+    let replaced = replaced.unwrap_or(Span::at(USER_SPACE.end, 0));
+    let sides =
+        [Span { end: replaced.start, ..USER_SPACE }, Span { start: replaced.end, ..USER_SPACE }];
     let conflicts = |old: Region| {
         old.mapping.shared_file().is_some_and(|(old_file, old_offset)| {
             old_file == file
@@ -106,7 +107,7 @@ pub fn refuse_alias(
                 && Prot(old.mapping.prot.0 | new.prot.0).covers(Prot::WRITE)
         })
     };
-    let regions = cx.machine.regions(WINDOW).into_iter();
+    let regions = cx.machine.regions(USER_SPACE).into_iter();
     let mut staying = regions.flat_map(|old| sides.map(|side| old.clip(side)));
     if staying.any(conflicts) {
         return cx.refuse("sharing the same bytes of a file twice, writably,", Errno::ENOMEM);

@@ -14,6 +14,7 @@ mod stack;
 pub(crate) use delivery::{deliver_fault, deliver_pending};
 use serde::{Deserialize, Serialize};
 use stack::AltStack;
+pub use stack::StackRecord;
 use tessellate_types::Addr;
 
 use crate::Errno;
@@ -47,6 +48,11 @@ pub(crate) struct ThreadSignals {
 }
 
 impl ThreadSignals {
+    pub fn with(mask: SigSet, stack: StackRecord) -> Result<ThreadSignals, Errno> {
+        let mut signals = ThreadSignals { mask, ..ThreadSignals::default() };
+        signals.stack.set(stack, 0).map(|()| signals)
+    }
+
     /// What a new thread, or a new program, starts with.
     pub fn inherited(&self) -> ThreadSignals {
         ThreadSignals { mask: self.mask, ..ThreadSignals::default() }

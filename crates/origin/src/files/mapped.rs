@@ -128,9 +128,9 @@ impl MappedFiles {
         (known.files.clone(), known.next)
     }
 
-    pub fn restore(&mut self, files: BTreeMap<FileId, Mapped>, next: u32) {
+    pub fn restore(&self, files: BTreeMap<FileId, Mapped>, next: u32) {
         let ids = files.iter().map(|(&id, mapped)| (mapped.reader.inode, id)).collect();
-        *self.known.get_mut() = Known { ids, files, next, ..Known::default() };
+        *self.known.write() = Known { ids, files, next, ..Known::default() };
     }
 
     pub fn clear(&self) {

@@ -4,6 +4,7 @@
 //! permissions are the kernel's own, and are shared with real children just as on Linux.
 //! No lock of ours is held across a call that can wait for another.
 
+mod adopted;
 mod changes;
 mod control;
 mod description;

@@ -6,16 +6,40 @@ use std::{fs, io};
 use rustix::process;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Caller, Description, SigSet};
+use tessellate_linux::calls::{Caller, Description, SigSet, TimerId};
 use tessellate_types::{Tid, Usage};
 
+use super::signals::Pending;
 use super::table::Table;
+use super::timers::Timer;
+use crate::AdoptedProcess;
 
 pub fn first_table(job: Tid, program: &Path) -> Table {
-    let limits = tessellate_sys::child::limits();
+    let limits = tessellate_sys::child::limits(0);
     let mut table = Table::new(job, process::getuid().as_raw(), ignored_signals(), limits);
     [_, table.group, table.session] = relatives();
     table.process(job).name_after(program);
+    table
+}
+
+/// Its threads keep their ids, which mutexes and the C library's records hold.
+pub fn adopted_table(adopted: AdoptedProcess) -> Table {
+    let uid = process::getuid().as_raw();
+    let mut table = Table::new(adopted.pid, uid, SigSet::EMPTY, adopted.limits);
+    (table.group, table.session) = (adopted.group, adopted.session);
+    let process = table.process(adopted.pid);
+    process.children_cpu = adopted.children_cpu;
+    for (thread, name) in adopted.threads {
+        process.threads.insert(thread, Default::default());
+        process.swap_name(thread, Some(&name));
+    }
+    for (signal, action) in (1..).zip(adopted.actions) {
+        process.swap_action(signal, Some(action), SigSet::EMPTY);
+    }
+    process.timers.insert(TimerId::Alarm, Timer::alarm_at(adopted.alarm));
+    for (thread, info) in adopted.pending {
+        table.post(adopted.pid, thread, Pending::new(info, None)).expect("Linux had room for it");
+    }
     table
 }
 

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub(crate) use exec::Start;
 pub use host::ignored_signals;
-pub(crate) use host::{first_table, process_group};
+pub(crate) use host::{adopted_table, first_table, process_group};
 use signals::Pending;
 use table::Notice;
 pub(crate) use table::Table;

@@ -102,6 +102,12 @@ impl Timer {
         Some(*self.next_reading.get_or_insert(now + (left / speed).max(CPU_TICK)))
     }
 
+    /// `setting.first` is a reading of the job clock.
+    pub fn alarm_at(TimerSetting { first, interval, .. }: TimerSetting) -> Timer {
+        let expiry = (!first.is_zero()).then(|| JobTime(0) + first);
+        Timer { expiry, interval, ..Timer::interval_timer(TimerId::Alarm).expect("it is one") }
+    }
+
     fn read(&self, now: JobTime) -> TimerReading {
         // An armed timer never reads zero, even as a `timeval`.
         let left = self.expiry.map(|expiry| expiry.since(now).max(Duration::from_micros(1)));

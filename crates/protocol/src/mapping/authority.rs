@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use tessellate_types::{Addr, Extent, Mapping, NodeId, PAGE_SIZE, Prot, Region, Span, WINDOW};
+use tessellate_types::{
+    Addr, Extent, Mapping, NodeId, PAGE_SIZE, Prot, Region, Span, USER_SPACE, WINDOW,
+};
 
 use super::regions::{Regions, range, span};
 use super::zones::{COMMONS_SPAN, zones};
@@ -58,7 +60,7 @@ pub enum Effect {
 
 impl Authority {
     pub fn new(me: NodeId, nodes: u16) -> Authority {
-        let mine = zones(WINDOW, nodes).filter(|(_, authority)| *authority == me);
+        let mine = zones(USER_SPACE, nodes).filter(|(_, authority)| *authority == me);
         let mine: RangeSet<Addr> = mine.map(|(zone, _)| range(zone)).collect();
         Authority {
             vacant: mine.clone(),
@@ -80,7 +82,7 @@ impl Authority {
     /// This authority's mappings and heap, for a checkpoint.
     pub fn save(&self) -> (Vec<Region>, Span) {
         assert!(self.is_settled());
-        (self.regions.within(WINDOW).collect(), self.heap)
+        (self.regions.within(USER_SPACE).collect(), self.heap)
     }
 
     /// Takes its share of all the job's mappings, which may have been saved by other authorities.

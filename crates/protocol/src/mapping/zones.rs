@@ -1,11 +1,14 @@
 //! Which node answers for which addresses.
 
-use tessellate_types::{Addr, NodeId, Span, WINDOW};
+use tessellate_types::{Addr, NodeId, Span, USER_SPACE, WINDOW};
 
 /// The lower half of the window, where programs are loaded and very large mappings go.
 pub(super) const COMMONS_SPAN: Span = Span { start: WINDOW.start, end: Addr(WINDOW.end.0 / 2) };
 
-/// The authority for the commons, and for the `brk` heap in it.
+/// Nothing new is put here, but an adopted process may have most of its memory here.
+const ABOVE_WINDOW: Span = Span { start: WINDOW.end, end: USER_SPACE.end };
+
+/// The authority for the commons, for the `brk` heap, and for what is above the window.
 pub const COMMONS: NodeId = NodeId(0);
 
 /// The upper half is dealt round the nodes in this many zones, of 32 GiB each.
@@ -21,7 +24,8 @@ pub(super) fn zones(span: Span, nodes: u16) -> impl Iterator<Item = (Span, NodeI
             let authority = NodeId((zone % u64::from(nodes)) as u16);
             (Span::at(base + zone * ZONE_SIZE, ZONE_SIZE), authority)
         });
-    [(COMMONS_SPAN, COMMONS)].into_iter().chain(dealt).filter(move |(zone, _)| zone.overlaps(span))
+    let all = [(COMMONS_SPAN, COMMONS)].into_iter().chain(dealt).chain([(ABOVE_WINDOW, COMMONS)]);
+    all.filter(move |(zone, _)| zone.overlaps(span))
 }
 
 /// The nodes that answer for some part of `span`, in ascending order.

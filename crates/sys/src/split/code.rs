@@ -114,6 +114,10 @@ impl<F: Fn(Addr, &mut [u8]) -> bool> GuestCode for Source<'_, F> {
             is_fetched
         })
     }
+
+    fn contains(&self, addr: Addr) -> bool {
+        crate::window::is_guests(addr)
+    }
 }
 
 /// Returns how many bytes were copied before `fetch` refused a page.

@@ -64,7 +64,9 @@ impl Shadows {
         if !self.offsets.contains_key(&granule) {
             let Some(offset) = self.vacant.pop() else { return false };
             self.offsets.insert(granule, offset);
-            self.set_distance(granule, self.frames.at(offset, GRANULE) as u64 - granule.0);
+            // An adopted process may have pages above the shadows.
+            let shadow = self.frames.at(offset, GRANULE) as u64;
+            self.set_distance(granule, shadow.wrapping_sub(granule.0));
         }
         true
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tessellate_translate::{Entrance, Layout, Untranslated};
-use tessellate_types::{Access, Addr, Prot, Span, WINDOW};
+use tessellate_types::{Access, Addr, Prot, Span};
 
 use super::code::{Translations, fetch_by_pages};
 use super::shadows::permission_offset;
 use super::{CannotSplit, SplitPages, runners};
 use crate::PageFault;
+use crate::guest_span_at;
 use crate::window::access;
 
 /// How the test mode runs instructions that have touched no split page.
@@ -98,7 +99,7 @@ impl SplitPages {
             let denied = PageFault { fetch: true, ..PageFault::denied(from, Access::Read) };
             return Err((!prot.covers(Prot::EXEC)).then_some(denied));
         }
-        access::read(WINDOW, from, into)
+        access::read(guest_span_at(from), from, into)
             .map_err(|copy| Some(PageFault { fetch: true, ..copy.fault }))
     }
 

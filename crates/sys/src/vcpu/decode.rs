@@ -1,8 +1,9 @@
 //! Recognises the few instructions that a `Vcpu` must treat specially.
 
-use tessellate_types::{Addr, WINDOW};
+use tessellate_types::Addr;
 
 use crate::PageFault;
+use crate::guest_span_at;
 use crate::window::access;
 
 const LONGEST_INSTRUCTION: u64 = 15;
@@ -45,7 +46,7 @@ pub fn at(rip: Addr) -> Result<Instruction, PageFault> {
 
 fn fetch(addr: Addr) -> Result<u8, PageFault> {
     let mut byte = [0];
-    access::read(WINDOW, addr, &mut byte)
+    access::read(guest_span_at(addr), addr, &mut byte)
         .map_err(|copy| PageFault { fetch: true, ..copy.fault })?;
     Ok(byte[0])
 }

@@ -15,9 +15,10 @@ mod xsave;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState, WINDOW};
+use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
 
 use crate::cpu::host;
+use crate::window::is_guests;
 use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
@@ -32,7 +33,7 @@ const RESUME_FLAG: u64 = 1 << 16;
 const DEBUG_VECTOR: u64 = 1;
 const GENERAL_PROTECTION_VECTOR: u64 = 13;
 
-static LAYOUT: LazyLock<Layout> =
+pub(crate) static LAYOUT: LazyLock<Layout> =
     LazyLock::new(|| Layout::new(host::xcr0(), |component| host::cpuid(0xd, component)));
 
 /// Why the guest stopped.
@@ -213,7 +214,7 @@ impl Vcpu {
 
     fn answer_cpuid(&self, registers: &mut Registers, exception: Exception) -> Option<Trap> {
         let rip = Addr(registers.rip);
-        let Some(model) = self.model.as_ref().filter(|_| WINDOW.contains(rip)) else {
+        let Some(model) = self.model.as_ref().filter(|_| is_guests(rip)) else {
             return Some(Trap::Exception(exception));
         };
         match decode::at(rip) {

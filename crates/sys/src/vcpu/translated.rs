@@ -4,12 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tessellate_translate::{Entrance, Point, Remedy, Untranslated};
-use tessellate_types::{Addr, Exception, Registers, WINDOW};
+use tessellate_types::{Addr, Exception, Registers};
 
 use super::{
     GENERAL_PROTECTION_VECTOR, RESUME_FLAG, TRAP_FLAG, Trap, Vcpu, emulate, is_single_step,
 };
 use crate::split::code::Translations;
+use crate::window::is_guests;
 use crate::{Cause, PageFault, Window};
 
 const ALIGNMENT_CHECK_FLAG: u64 = 1 << 18;
@@ -97,7 +98,7 @@ impl Vcpu {
             Trap::Fault(fault) if window.split().contains(fault.addr.page()) => {
                 Trap::Fault(PageFault { cause: Cause::NeedsWholePage, ..fault })
             }
-            Trap::Fault(_) if !WINDOW.contains(Addr(registers.rip)) => Trap::Exception(ours),
+            Trap::Fault(_) if !is_guests(Addr(registers.rip)) => Trap::Exception(ours),
             Trap::Stepped => Trap::Kicked,
             trap => trap,
         }

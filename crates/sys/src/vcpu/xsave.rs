@@ -65,6 +65,12 @@ impl Layout {
         VectorState(state)
     }
 
+    /// `None` if that would lose registers: those of AMX or of APX.
+    pub fn export_all(&self, area: &[u8]) -> Option<VectorState> {
+        const TILES_AND_APX: u64 = 0b111 << 17;
+        (present(area) & TILES_AND_APX == 0).then(|| self.export(area))
+    }
+
     /// If `area` could be loaded before, it can be afterwards. On an error it is unchanged.
     pub fn import(&self, state: &VectorState, area: &mut [u8]) -> Result<(), InvalidVectorState> {
         let state = &state.0;

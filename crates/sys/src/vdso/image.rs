@@ -25,6 +25,9 @@ global_asm!(
 unsafe extern "C" {
     static tessellate_vdso: u8;
     static tessellate_vdso_end: u8;
+    static tessellate_vdso_clock_gettime: u8;
+    static tessellate_vdso_gettimeofday: u8;
+    static tessellate_vdso_time: u8;
 }
 
 /// It runs at any address, on nodes that have called [`open_gate`](super::open_gate).
@@ -32,4 +35,15 @@ pub fn image() -> &'static [u8] {
     let (start, end) = (&raw const tessellate_vdso, &raw const tessellate_vdso_end);
     // SAFETY: the assembly put read-only bytes between the two.
     unsafe { slice::from_raw_parts(start, end.addr() - start.addr()) }
+}
+
+/// Where a function is in the [`image`], by the name of its system call.
+pub fn offset_of(function: &str) -> Option<usize> {
+    let at = match function {
+        "clock_gettime" => &raw const tessellate_vdso_clock_gettime,
+        "gettimeofday" => &raw const tessellate_vdso_gettimeofday,
+        "time" => &raw const tessellate_vdso_time,
+        _ => return None,
+    };
+    Some(at.addr() - image().as_ptr().addr())
 }

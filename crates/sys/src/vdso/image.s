@@ -136,6 +136,11 @@ tessellate_vdso:
     div rcx
     ret
 
+.irp function, clock_gettime, gettimeofday, time
+.globl tessellate_vdso_\function
+.set tessellate_vdso_\function, .L\function
+.endr
+
 .Lend:
 tessellate_vdso_end:
 .popsection

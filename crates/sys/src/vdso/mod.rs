@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, ptr, slice};
 
-pub use image::image;
+pub use image::{image, offset_of};
 use tessellate_types::{PAGE_SIZE, Registers, WINDOW};
 
 use crate::checked;

@@ -15,7 +15,7 @@ impl Window {
             let rest = &mut into[range.start..];
             match self.split.try_read(at, &mut rest[..range.len()]) {
                 Some(outcome) => Step::Split(outcome),
-                None => Step::Whole(access::read(self.span(), at, rest)),
+                None => Step::Whole(access::read(self.span_at(at), at, rest)),
             }
         })
     }
@@ -26,7 +26,7 @@ impl Window {
             match self.split.try_write(at, &rest[..range.len()]) {
                 Some(outcome) => Step::Split(outcome),
                 // SAFETY: no Rust object lives in the reservation.
-                None => Step::Whole(unsafe { access::write(self.span(), at, rest) }),
+                None => Step::Whole(unsafe { access::write(self.span_at(at), at, rest) }),
             }
         })
     }
@@ -34,7 +34,7 @@ impl Window {
     /// Atomic if the word is aligned.
     pub fn try_load_u32(&self, word: Addr) -> Outcome<u32> {
         if self.split_end(word).is_none() {
-            return access::load(self.span(), word);
+            return access::load(self.span_at(word), word);
         }
         let mut bytes = [0; 4];
         self.try_read(word, &mut bytes).map_err(|copy| copy.fault)?;
@@ -48,7 +48,8 @@ impl Window {
             false => self.split_end(word).map(|addr| Err(needs_whole_page(addr))),
         };
         // SAFETY: no Rust object lives in the reservation.
-        in_parts.unwrap_or_else(|| unsafe { access::exchange(self.span(), word, expected, new) })
+        in_parts
+            .unwrap_or_else(|| unsafe { access::exchange(self.span_at(word), word, expected, new) })
     }
 
     /// The same for an aligned word of eight bytes, whose page must not be split.
@@ -57,14 +58,14 @@ impl Window {
             return Err(needs_whole_page(word));
         }
         // SAFETY: no Rust object lives in the reservation.
-        unsafe { access::exchange_wide(self.span(), word, expected, new) }
+        unsafe { access::exchange_wide(self.span_at(word), word, expected, new) }
     }
 
     /// Atomically, to four or eight aligned bytes. Returns the value that it found.
     pub fn try_add(&self, word: Span, amount: u64) -> Outcome<u64> {
         assert!(matches!(word.len(), 4 | 8) && word.start.0.is_multiple_of(word.len()), "{word:?}");
         // SAFETY: no Rust object lives in the reservation.
-        let whole = || unsafe { access::add(self.span(), word, amount) };
+        let whole = || unsafe { access::add(self.span_at(word.start), word, amount) };
         self.split.try_add(word, amount).unwrap_or_else(whole)
     }
 

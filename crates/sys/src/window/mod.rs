@@ -8,13 +8,13 @@ pub(crate) mod access;
 mod as_guest;
 mod frame_pool;
 mod huge;
+mod inherited;
 mod reservation;
 mod userfault;
 
-use std::fmt;
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
+use std::{fmt, io, iter};
 
 use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
 
@@ -23,16 +23,19 @@ pub use frame_pool::HugeFrame;
 use frame_pool::HugeFramePool;
 pub use huge::HUGE_PAGE_SIZE;
 use huge::Huge;
+pub use inherited::{guest_span_at, is_guests, pass_on_inherited, reserve_inherited};
 use reservation::Reservation;
 pub use reservation::leave_room_for_window;
 use userfault::Userfault;
 
-/// All of [`WINDOW`], at first inaccessible and absent. A process can have only one.
+/// All of [`WINDOW`] and what [`reserve_inherited`] has added, at first inaccessible and absent.
+/// A process can have only one.
 ///
-/// Spans are whole pages inside it. A method that returns no error panics if the kernel refuses.
+/// Spans are whole pages. A method that returns no error panics if the kernel refuses.
 pub struct Window {
     // Dropped first: once the userfaultfd has closed, absent pages would read as zeroes.
     reservation: Reservation,
+    inherited: &'static [Reservation],
     userfault: Userfault,
     /// Reads pages whatever their protection.
     own_memory: File,
@@ -57,15 +60,18 @@ impl std::error::Error for OutOfMappings {}
 
 impl Window {
     pub fn reserve() -> Result<Window, String> {
-        Window::over(Reservation::new(Some(WINDOW.start), WINDOW.len()).map_err(|error| {
-            let hint = match error.raw_os_error() {
-                Some(libc::EEXIST) => "something is there already; is `ulimit -s` unlimited?",
-                Some(libc::ENOMEM) => "is `ulimit -v` set?",
-                Some(libc::EPERM | libc::EACCES) => "is vm.mmap_min_addr above 65536?",
-                _ => "is the kernel older than Linux 5.11?",
-            };
-            format!("cannot reserve addresses {WINDOW:?} for the program: {error}: {hint}")
-        })?)
+        Window::over(
+            Reservation::new(Some(WINDOW.start), WINDOW.len()).map_err(|error| {
+                let hint = match error.raw_os_error() {
+                    Some(libc::EEXIST) => "something is there already; is `ulimit -s` unlimited?",
+                    Some(libc::ENOMEM) => "is `ulimit -v` set?",
+                    Some(libc::EPERM | libc::EACCES) => "is vm.mmap_min_addr above 65536?",
+                    _ => "is the kernel older than Linux 5.11?",
+                };
+                format!("cannot reserve addresses {WINDOW:?} for the program: {error}: {hint}")
+            })?,
+            inherited::reservations(),
+        )
     }
 
     /// A small window somewhere else, to try the kernel on. Returns its start too.
@@ -73,36 +79,62 @@ impl Window {
         let reservation =
             Reservation::new(None, len).map_err(|error| format!("cannot map memory: {error}"))?;
         let start = reservation.span().start;
-        Ok((Window::over(reservation)?, start))
+        Ok((Window::over(reservation, &[])?, start))
     }
 
-    fn over(reservation: Reservation) -> Result<Window, String> {
+    fn over(reservation: Reservation, inherited: &'static [Reservation]) -> Result<Window, String> {
         signals::install_handlers();
-        // SAFETY: a reservation holds no Rust object, and this one lasts as long as the result.
-        let userfault = unsafe { Userfault::register(reservation.span()) }?;
+        let all = || iter::once(&reservation).chain(inherited);
+        // SAFETY: a reservation holds no Rust object, and these last as long as the result.
+        let userfault = unsafe { Userfault::register(all().map(Reservation::span)) }?;
         let own_memory = File::open("/proc/self/mem")
             .map_err(|error| format!("cannot open /proc/self/mem: {error}"))?;
         let zeroes = vec![0; Extent::SIZE as usize].into();
         let huge = Huge::if_usable();
         if huge.is_none() {
             // Or the kernel might make some of its own accord. Only one without them refuses.
-            let _ = reservation.advise(reservation.span(), libc::MADV_NOHUGEPAGE);
+            all().for_each(|it| _ = it.advise(it.span(), libc::MADV_NOHUGEPAGE));
         }
         let frame_pool =
             HugeFramePool::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
         let split = SplitPages::default();
-        let window = Window { reservation, userfault, own_memory, zeroes, huge, frame_pool, split };
+        let window = Window {
+            reservation,
+            inherited,
+            userfault,
+            own_memory,
+            zeroes,
+            huge,
+            frame_pool,
+            split,
+        };
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
-        let first_page = window.span().start.page().span();
-        window.install_zeroes(first_page, false);
-        window.drop_pages(first_page);
+        for reservation in window.reservations() {
+            let first_page = reservation.span().start.page().span();
+            window.install_zeroes(first_page, false);
+            window.drop_pages(first_page);
+        }
         Ok(window)
     }
 
-    fn span(&self) -> Span {
-        self.reservation.span()
+    fn reservations(&self) -> impl Iterator<Item = &Reservation> {
+        iter::once(&self.reservation).chain(self.inherited)
+    }
+
+    fn reservation_at(&self, addr: Addr) -> &Reservation {
+        self.inherited.iter().find(|it| it.span().contains(addr)).unwrap_or(&self.reservation)
+    }
+
+    fn span_at(&self, addr: Addr) -> Span {
+        self.reservation_at(addr).span()
+    }
+
+    /// The parts of `span` that are the guest's.
+    fn pieces(&self, span: Span) -> impl Iterator<Item = (&Reservation, Span)> {
+        let touched = self.reservations().filter(move |it| it.span().overlaps(span));
+        touched.map(move |it| (it, it.span().intersect(span)))
     }
 
     pub fn split(&self) -> &SplitPages {
@@ -115,7 +147,7 @@ impl Window {
         let bits = if prot == Prot::NONE { prot.0 } else { prot.0 | Prot::READ.0 };
         // Translations must be gone before their code can be written.
         self.split.set_prot(span, prot);
-        let result = self.reservation.protect(span, bits.into());
+        let result = self.pieces(span).try_for_each(|(it, piece)| it.protect(piece, bits.into()));
         match result.inspect_err(|_| self.split.set_prot(span, Prot::NONE)) {
             Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Err(OutOfMappings),
             result => must("protect", span, result),
@@ -138,7 +170,9 @@ impl Window {
 
     /// When this returns, every store to the span is complete or will fault. Skips absent pages.
     pub fn write_protect(&self, span: Span) {
-        must("write-protect", span, self.userfault.set_protected(span, true));
+        for (_, piece) in self.pieces(span) {
+            must("write-protect", piece, self.userfault.set_protected(piece, true));
+        }
     }
 
     pub fn unprotect(&self, span: Span) {
@@ -152,7 +186,12 @@ impl Window {
 
     /// As `drop_pages`, but on a recent kernel the other cores are interrupted only once.
     pub fn drop_many(&self, spans: &[Span]) {
-        must("drop", spans, self.reservation.drop_pages(spans));
+        if spans.iter().all(|&span| self.reservation.span().covers(span)) {
+            must("drop", spans, self.reservation.drop_pages(spans));
+        } else {
+            let mut pieces = spans.iter().flat_map(|&span| self.pieces(span));
+            must("drop", spans, pieces.try_for_each(|(it, piece)| it.drop_pages(&[piece])));
+        }
         self.split.forget_code(spans);
     }
 
@@ -168,7 +207,7 @@ impl Window {
     /// nothing but their speed. It takes about a millisecond.
     pub fn collapse(&self, start: Addr) -> bool {
         let span = Span::at(start, HUGE_PAGE_SIZE);
-        self.huge.as_ref().is_some_and(|huge| huge.collapse(&self.reservation, span))
+        self.huge.as_ref().is_some_and(|huge| huge.collapse(self.reservation_at(start), span))
     }
 
     /// `None` if the kernel could not install it whole. This is the slow part, at 0.1 ms or more.
@@ -197,8 +236,8 @@ impl Window {
     /// Reads pages that are present, whatever their protection.
     pub fn copy_out(&self, from: Addr, into: &mut [u8]) {
         let span = Span::at(from, into.len() as u64);
-        assert!(self.span().covers(span), "{span:?} is outside the window");
-        if let Err(PartialCopy { done, fault }) = access::read(self.span(), from, into) {
+        assert!(self.span_at(from).covers(span), "{span:?} is outside the window");
+        if let Err(PartialCopy { done, fault }) = access::read(self.span_at(from), from, into) {
             assert_eq!(fault.cause, Cause::Denied, "{:?} should be present", fault.addr);
             must("copy out", span, self.read_forcibly(from + done as u64, &mut into[done..]));
         }

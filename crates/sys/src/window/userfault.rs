@@ -21,8 +21,8 @@ pub struct Userfault(OwnedFd);
 
 impl Userfault {
     /// # Safety
-    /// No Rust object may live in `span` for as long as the result exists.
-    pub unsafe fn register(span: Span) -> Result<Userfault, String> {
+    /// No Rust object may live in `spans` for as long as the result exists.
+    pub unsafe fn register(mut spans: impl Iterator<Item = Span>) -> Result<Userfault, String> {
         let flags = libc::O_CLOEXEC | abi::UFFD_USER_MODE_ONLY as i32;
         // SAFETY: the call takes only flags.
         let fd = checked(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) }).map_err(|error| {
@@ -34,10 +34,13 @@ impl Userfault {
         let features = (abi::UFFD_FEATURE_SIGBUS | abi::UFFD_FEATURE_PAGEFAULT_FLAG_WP).into();
         let mut api = abi::uffdio_api { api: API_VERSION, features, ioctls: 0 };
         let mode = REGISTER_MISSING_AND_PROTECTED;
-        let mut register = abi::uffdio_register { range: range(span), mode, ioctls: 0 };
+        let register = |span| {
+            let mut register = abi::uffdio_register { range: range(span), mode, ioctls: 0 };
+            userfault.request(UFFDIO_REGISTER, &mut register)
+        };
         userfault
             .request(UFFDIO_API, &mut api)
-            .and_then(|()| userfault.request(UFFDIO_REGISTER, &mut register))
+            .and_then(|()| spans.try_for_each(register))
             .map_err(|error| format!("this kernel's userfaultfd cannot write-protect: {error}"))?;
         Ok(userfault)
     }

@@ -41,6 +41,20 @@ fn hide_unless_everyday(argument: Arg) -> Arg {
     argument.hide_short_help(!is_everyday)
 }
 
+/// `adopt` has the options of `run`, and a process in place of a program.
+pub fn for_adoption(argument: Arg) -> Arg {
+    match argument.get_id().as_str() {
+        "command" => argument
+            .value_name("PID")
+            .help("The process")
+            .trailing_var_arg(false)
+            .num_args(1)
+            .action(ArgAction::Set),
+        "binary" => argument.hide(true),
+        _ => argument,
+    }
+}
+
 #[derive(Args)]
 #[command(mut_args = hide_unless_everyday, disable_help_flag = true)]
 pub struct RunArguments {

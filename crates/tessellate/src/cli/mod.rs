@@ -30,6 +30,11 @@ Sizes read like 512M or 8G, and times like 20ms, 5s or 10m.
 The exit status is the program's, or 125 if Tessellate itself fails. After 143
 (a time limit) or 130 (Ctrl-C), the same command goes on from its checkpoint.")]
     Run(Box<RunArguments>),
+    /// Move a program that is already running on this machine onto a cluster
+    #[command(mut_args = job::for_adoption, after_help = "\
+The process goes on by itself unless this succeeds. You must be its user, and be allowed to trace it.
+Its output goes where it did, and whoever is waiting for it gets the job's exit status.")]
+    Adopt(Box<RunArguments>),
     /// Go on with a job that has stopped or failed, from its last checkpoint
     Resume(Box<ResumeArguments>),
     /// List your running and stopped jobs, or remove old ones
@@ -132,4 +137,6 @@ The exit status is the program's, or 125 if Tessellate itself fails. After 143
     Worker,
     #[command(hide = true)]
     ForkedChild,
+    #[command(hide = true)]
+    Proxy { launcher: i32 },
 }

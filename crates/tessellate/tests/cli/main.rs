@@ -1,5 +1,6 @@
 //! The command line, the launcher and the daemon, as a user meets them.
 
+mod adopt;
 mod bad_input;
 mod bank;
 mod capacity;

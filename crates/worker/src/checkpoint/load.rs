@@ -9,9 +9,8 @@ use std::thread;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome};
 use tessellate_store::Home;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
-use tessellate_wire::{Load, Share};
+use tessellate_wire::{Chunk, Index, Load, Share};
 
-use super::index::{Chunk, Index};
 use super::{Parts, in_parallel};
 use crate::mailbox::{Mail, Mailbox};
 use crate::memory::{MOST_NEEDED_PAGES, Memory, ROOM_RETRY};

@@ -1,7 +1,6 @@
 //! This node's part in saving and restoring the job: see [`tessellate_wire::Step`].
 
 mod backlog;
-mod index;
 mod load;
 mod save;
 
@@ -10,12 +9,11 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
-use index::Index;
 use parking_lot::Mutex;
 use save::Saving;
 use tessellate_store::{Home, Writer};
 use tessellate_types::Checkpoint;
-use tessellate_wire::{Answer, NodeImage, Progress, Share, Step};
+use tessellate_wire::{Answer, Index, NodeImage, Progress, Share, Step};
 
 use crate::directory::Directory;
 use crate::guest::HostThreads;

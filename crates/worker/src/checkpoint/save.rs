@@ -7,11 +7,10 @@ use tessellate_net::{Packing, pack};
 use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_store::Writer;
 use tessellate_types::{Extent, PAGE_SIZE, PageSet};
-use tessellate_wire::SavedPages;
+use tessellate_wire::{Chunk, Index, SavedPages};
 
 use super::backlog::Backlog;
 use super::in_parallel;
-use super::index::{Chunk, Index};
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::messages::Content;

@@ -58,6 +58,10 @@ impl Machine for Guest {
         })
     }
 
+    fn can_map(&self, span: Span) -> bool {
+        tessellate_sys::guest_span_at(span.start).covers(span)
+    }
+
     fn map(&mut self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
         let start = self.mappings.map_region(place, len, mapping)?;
         self.want_huge_pages(Span::at(start, len), false);

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use tessellate_linux::{Errno, Place};
 use tessellate_protocol::mapping::{Area, COMMONS, Reply, Request, authorities};
-use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, WINDOW};
+use tessellate_sys::guest_span_at;
+use tessellate_types::{Addr, Mapping, NodeId, Prot, Region, Span, USER_SPACE};
 
 use super::Mappings;
 use crate::link::Link;
@@ -41,7 +42,8 @@ impl MappingClient {
     }
 
     pub fn map_region(&self, place: Place, len: u64, mapping: Mapping) -> Result<Addr, Errno> {
-        let span_at = |start| Some(Span::at(start, len)).filter(|span| WINDOW.covers(*span));
+        let span_at =
+            |start| Some(Span::at(start, len)).filter(|&span| guest_span_at(start).covers(span));
         match place {
             Place::Anywhere => self.map_anywhere(len, mapping),
             Place::Vacant(start) => {
@@ -94,7 +96,7 @@ impl MappingClient {
 
     pub fn protect_regions(&self, span: Span, prot: Prot) -> Result<(), Errno> {
         let refused = self.ask_all(span, Request::Protect(span, prot)).contains(&Reply::Refused);
-        if refused || !WINDOW.covers(span) { Err(Errno::ENOMEM) } else { Ok(()) }
+        if refused || !USER_SPACE.covers(span) { Err(Errno::ENOMEM) } else { Ok(()) }
     }
 
     pub fn list_regions(&self, span: Span) -> Vec<Region> {

@@ -3,7 +3,9 @@
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::Window;
-use tessellate_types::{Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{
+    Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
+};
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
@@ -67,7 +69,7 @@ impl CachedMappings {
 
     pub fn revoke(&self, span: Span) {
         let _revoking = self.revocations.write();
-        let (mut state, span) = (self.state.write(), span.intersect(WINDOW));
+        let (mut state, span) = (self.state.write(), span.intersect(USER_SPACE));
         state.regions.remove(span);
         self.set_prot(&mut state, span, Prot::NONE);
     }
@@ -89,7 +91,7 @@ impl CachedMappings {
     /// If the host has run out of mappings, starts again from nothing and returns false.
     fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
         let Err(error) = self.window.set_prot(span, prot) else { return true };
-        let can_free = state.regions.within(WINDOW).next().is_some();
+        let can_free = state.regions.within(USER_SPACE).next().is_some();
         assert!(can_free || prot == Prot::NONE, "{error}");
         self.forget_all(state);
         false
@@ -97,6 +99,6 @@ impl CachedMappings {
 
     fn forget_all(&self, state: &mut State) {
         state.regions = Regions::default();
-        self.window.set_prot(WINDOW, Prot::NONE).expect("one range needs no new mapping");
+        self.window.set_prot(USER_SPACE, Prot::NONE).expect("one range needs no new mapping");
     }
 }

@@ -35,7 +35,9 @@ use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
-use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region, WINDOW};
+use tessellate_types::{
+    Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region, USER_SPACE,
+};
 use tessellate_wire::{Placement, Plan};
 use timers::Timers;
 use unsettled::Unsettled;
@@ -253,7 +255,7 @@ impl Memory {
     pub fn cut(&self, saving: Saver, can_reuse: impl Fn(Extent) -> bool) -> Vec<ExtentSnapshot> {
         *self.saving.lock() = Some(saving);
         // One walk of the page tables, and one interruption of the other cores.
-        self.window.write_protect(WINDOW);
+        self.window.write_protect(USER_SPACE);
         self.shards.iter().flat_map(|shard| shard.lock().protocol.cut(&can_reuse)).collect()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Addr, Extent, Page, PageSet, Registers, Span, WINDOW};
+use tessellate_types::{Addr, Extent, Page, PageSet, Registers, Span, USER_SPACE};
 
 use crate::link::Link;
 use crate::memory::Memory;
@@ -24,7 +24,7 @@ pub fn fetch_on_arrival(
     }
     let around = |at: u64| Span::at(Addr(at.saturating_sub(REACH)), 2 * REACH);
     let spans = [registers.rsp, registers.fs_base].map(around);
-    let spans = spans.into_iter().filter(|&span| WINDOW.covers(span)).map(Span::page_aligned);
+    let spans = spans.into_iter().filter(|&span| USER_SPACE.covers(span)).map(Span::page_aligned);
     let mut extents: Vec<Extent> = spans.clone().flat_map(Extent::covering).collect();
     extents.dedup();
     for extent in extents {

@@ -15,7 +15,8 @@ use tessellate_policy::prefetch::{History, Predictor, Pressure, Touch, Visit};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::PageFault;
 use tessellate_types::{
-    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span, WINDOW,
+    Access, Addr, Backing, Extent, PAGE_SIZE, Page, PageSet, Prot, Region, Registers, Span,
+    USER_SPACE,
 };
 
 use crate::directory::Directory;
@@ -227,7 +228,7 @@ impl Prefetcher {
         // Reading one untouched page wins all the others. If it is in use, only a copy is made.
         for &extent in plan.claims.iter().filter(|_| was_unpopulated) {
             let is_new = self.memory.holdings(extent).held.is_empty();
-            if is_new && WINDOW.covers(extent.span()) {
+            if is_new && USER_SPACE.covers(extent.span()) {
                 self.memory.prefetch(extent, Goal::Read, PageSet::single(0));
             }
         }

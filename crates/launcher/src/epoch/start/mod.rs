@@ -1,5 +1,6 @@
 //! Takes fresh workers to where threads run: from the program's start, or from a checkpoint.
 
+mod adoption;
 mod deal;
 mod plan;
 
@@ -8,14 +9,14 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
 use anyhow::{Result, ensure};
-use tessellate_linux::Program;
-use tessellate_origin::{Origin, Source};
+use tessellate_linux::{Cluster, Program};
+use tessellate_origin::{Origin, OriginImage, Source};
 use tessellate_store::{Catalog, Reader};
-use tessellate_types::{NodeId, Segment, Tid};
+use tessellate_types::{Epoch, NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
 use self::deal::{Hand, deal};
@@ -25,42 +26,32 @@ use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use crate::Recipe;
-use crate::commit::{Manifest, Opened, Stored};
+use crate::commit::{Opened, SavedNode, Stored};
 use crate::driver::Driver;
 use crate::pool::Member;
 use crate::resume::Unrestorable;
+
+/// Copies that were found damaged, each with its store.
+type Damaged = BTreeSet<(Segment, String)>;
 
 pub fn start(
     driver: &mut Driver,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
-    opened: Opened,
+    mut opened: Opened,
 ) -> Result<()> {
-    let plan = prepare(&driver.recipe, job, supervisor, &opened)?;
-    let cluster = plan.cluster.clone();
-    let Opened { scribe, catalog, mut manifest, .. } = opened;
-    let hands = manifest.as_mut().map(|it| begin_loading(job, it, &scribe.members, &catalog));
-
-    let (program, events) = (Path::new(&driver.recipe.program), OriginEvents::new(job));
-    let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
-    let origin = match &driver.host {
-        None => Origin::new(cluster.clone(), program, events),
-        Some(host) => {
-            let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
-            Origin::restore(host, scribe.client.epoch, from, cluster.clone(), program, events)
-                .map_err(Unrestorable)?
+    let adoptee = driver.adoptee.clone();
+    let (plan, hands, damaged) = match adoptee.as_ref().and_then(|it| Some((it, it.take_state()?)))
+    {
+        None => restore(driver, job, supervisor, &mut opened)?,
+        Some((adoptee, (files, image))) => {
+            let scribe = &mut opened.scribe;
+            let adopted = adoption::adopt((adoptee, files, image), driver, job, supervisor, scribe);
+            let (plan, hands) = adopted.inspect_err(|_| scribe.sweep(adoption::FIRST))?;
+            (plan, Some(hands), Damaged::new())
         }
     };
-    let pid = job.origin.get_or_init(|| origin).pid();
-    if driver.recipe.shortcuts.file_loans {
-        job.lend_files();
-    }
-    let mut damaged = source.0.damaged();
-    damaged.extend(opened.damaged);
-    if hands.is_some() {
-        damaged.extend(await_loaded(supervisor)?);
-    }
-
+    let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
     driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
     driver.begin_running(job)?;
     match hands {
@@ -80,47 +71,63 @@ pub fn start(
     Ok(())
 }
 
-/// Returns once every worker can serve its peers.
-fn prepare(
-    recipe: &Recipe,
-    job: &Job,
+/// Gets workers and origin ready to go on from the last checkpoint, or to start if there is none.
+fn restore(
+    driver: &Driver,
+    job: &Arc<Job>,
     supervisor: &mut Supervisor,
-    opened: &Opened,
-) -> Result<Plan> {
-    let reports = supervisor.gather(|event| match event {
-        Event::Hello(node, report) => Some((node, report)),
-        _ => None,
-    })?;
-    let addresses: Vec<_> = opened.scribe.members.iter().map(|it| it.address.clone()).collect();
-    let former = opened.manifest.as_ref().map(|manifest| &manifest.cluster);
-    let plan = plan::make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
-    if former.is_none() {
-        plan::warn_of_overreach(recipe, &addresses, &reports);
-    }
-    if let Some(manifest) = &opened.manifest {
-        let room = plan.capacities.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
-        let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), room >> 20);
+    Opened { scribe, catalog, manifest, damaged, .. }: &mut Opened,
+) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
+    let former = manifest.as_ref().map(|manifest| &manifest.cluster);
+    let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
+    if let Some(manifest) = &manifest {
+        let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(
             needed <= room,
             "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or memory"
         );
     }
-    job.tell_all(Order::Plan(Box::new(plan.clone())));
-    supervisor.gather(|event| match event {
-        Event::Ready(node) => Some((node, ())),
-        _ => None,
-    })?;
-    Ok(plan)
+    plan::announce(&plan, job, supervisor)?;
+
+    let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));
+    let hands = saved.map(|saved| begin_loading(job, saved, &scribe.members, catalog));
+    let mut source = Stored(Reader::new(scribe.client.clone(), mem::take(catalog)));
+    let from = manifest.as_ref().map(|it| (&it.origin, &mut source as &mut dyn Source));
+    make_origin(driver, job, scribe.client.epoch, from, &plan.cluster)?;
+    damaged.extend(source.0.damaged());
+    if hands.is_some() {
+        damaged.extend(await_loaded(supervisor)?);
+    }
+    Ok((plan, hands, mem::take(damaged)))
+}
+
+fn make_origin<'a>(
+    driver: &Driver,
+    job: &'a Arc<Job>,
+    epoch: Epoch,
+    from: Option<(&OriginImage, &mut dyn Source)>,
+    cluster: &Cluster,
+) -> Result<&'a Origin> {
+    let (program, events) = (Path::new(&driver.recipe.program), OriginEvents::new(job));
+    let origin = match &driver.host {
+        None => Origin::new(cluster.clone(), program, events),
+        Some(host) => Origin::restore(host, epoch, from, cluster.clone(), program, events)
+            .map_err(Unrestorable)?,
+    };
+    let origin = job.origin.get_or_init(|| origin);
+    if driver.recipe.shortcuts.file_loans {
+        job.lend_files();
+    }
+    Ok(origin)
 }
 
 /// The workers load their pages while the origin restores the files.
 fn begin_loading(
     job: &Job,
-    manifest: &mut Manifest,
+    saved: Vec<SavedNode>,
     members: &[Member],
     catalog: &Catalog,
 ) -> Vec<Hand> {
-    let saved = std::mem::take(&mut manifest.nodes);
     let regions: Vec<_> = saved.iter().flat_map(|node| &node.image.regions).copied().collect();
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
@@ -131,8 +138,7 @@ fn begin_loading(
     hands
 }
 
-/// Returns the copies that were found damaged.
-fn await_loaded(supervisor: &mut Supervisor) -> Result<BTreeSet<(Segment, String)>> {
+fn await_loaded(supervisor: &mut Supervisor) -> Result<Damaged> {
     let outcomes = supervisor.gather(|event| match event {
         Event::Loaded(node, outcome) => Some((node, outcome)),
         _ => None,

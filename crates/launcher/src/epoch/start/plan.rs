@@ -5,17 +5,51 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
 use tessellate_sys::cpu;
-use tessellate_types::{Capacity, JobTime, PAGE_SIZE};
-use tessellate_wire::{Consistency, NodeReport, Plan};
+use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
+use tessellate_wire::{Consistency, NodeReport, Order, Plan};
 
+use crate::commit::Scribe;
+use crate::epoch::job::{Event, Job};
+use crate::epoch::supervisor::Supervisor;
 use crate::{Nodes, Recipe, tell_user};
 
 /// By default the guest may fill this much of a machine's free memory. The rest is for the
 /// runtime, page tables and the page cache.
 const DEFAULT_MEMORY_PERCENT: u64 = 85;
 
+/// Waits to hear what each node offers. Also returns their CPUs.
+pub fn gather(
+    recipe: &Recipe,
+    job: &Job,
+    supervisor: &mut Supervisor,
+    scribe: &Scribe,
+    former: Option<&Cluster>,
+) -> Result<(Plan, Vec<CpuModel>)> {
+    let reports = supervisor.gather(|event| match event {
+        Event::Hello(node, report) => Some((node, report)),
+        _ => None,
+    })?;
+    let addresses: Vec<_> = scribe.members.iter().map(|it| it.address.clone()).collect();
+    let plan = make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
+    if former.is_none() {
+        warn_of_overreach(recipe, &addresses, &reports);
+    }
+    Ok((plan, reports.into_iter().map(|report| report.cpu_model).collect()))
+}
+
+/// Returns once every worker can serve its peers.
+pub fn announce(plan: &Plan, job: &Job, supervisor: &mut Supervisor) -> Result<()> {
+    job.tell_all(Order::Plan(Box::new(plan.clone())));
+    let ready = |event| if let Event::Ready(node) = event { Some((node, ())) } else { None };
+    supervisor.gather(ready).map(drop)
+}
+
+pub fn room(plan: &Plan) -> u64 {
+    plan.capacities.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add)
+}
+
 /// It is node 0's: see [`Plan::for_node`].
-pub fn make(
+fn make(
     recipe: &Recipe,
     addresses: &[String],
     reports: &[NodeReport],
@@ -79,7 +113,7 @@ pub fn make(
 }
 
 /// Such a node would be killed by its kernel before it began to evict.
-pub fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeReport]) {
+fn warn_of_overreach(recipe: &Recipe, addresses: &[String], reports: &[NodeReport]) {
     let free = reports.iter().map(|report| report.available_memory_bytes);
     if let Some((free, address)) = free.zip(addresses).min()
         && recipe.memory_per_node.is_some_and(|budget| budget > free)

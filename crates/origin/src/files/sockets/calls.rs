@@ -172,11 +172,7 @@ impl Request<'_> {
         self.will_open()?;
         let (real, peer) =
             self.waiting(file, Timeout::Recv, || sys::accept(file.as_fd(), flags))?;
-        let (family, kind) = (sockopt::socket_domain(&real)?, sockopt::socket_type(&real)?);
-        let (family, kind) = (family.as_raw().into(), kind.as_raw() as i32);
-        let stage = Stage::Connected((&peer).into());
-        let new = Endpoint { stage, is_known_outside: true, ..Endpoint::new(family, kind, 0) }
-            .attach(real)?;
+        let new = Endpoint::connected_to(real, &peer)?;
         file.change_endpoint(|_| ());
         self.note_traffic(&new, "accepted a connection from", None)?;
         let FileReply::Number(fd) = self.install(new, flags & SOCK_CLOEXEC != 0)? else {
@@ -202,6 +198,19 @@ impl Request<'_> {
 }
 
 impl Endpoint {
+    /// One that an adopted process had made.
+    pub(in crate::files) fn of_connection(real: OwnedFd) -> std::io::Result<Arc<Description>> {
+        let peer = sys::address(real.as_fd(), true)?;
+        Endpoint::connected_to(real, &peer)
+    }
+
+    fn connected_to(real: OwnedFd, peer: &[u8]) -> std::io::Result<Arc<Description>> {
+        let (family, kind) = (sockopt::socket_domain(&real)?, sockopt::socket_type(&real)?);
+        let (family, kind) = (family.as_raw().into(), kind.as_raw() as i32);
+        let stage = Stage::Connected((&peer).into());
+        Endpoint { stage, is_known_outside: true, ..Endpoint::new(family, kind, 0) }.attach(real)
+    }
+
     pub(super) fn attach(self, real: OwnedFd) -> std::io::Result<Arc<Description>> {
         Description::made(real, Some(Made::Endpoint(Box::new(self.into()))))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_linux::calls::{Call, Caller, Layout, Located, Reply};
 use tessellate_linux::{Cluster, Errno, Interrupted, Machine, Place, Thread, WaitEnd};
 use tessellate_types::{
-    Access, Addr, JobTime, Mapping, Prot, Region, Span, Usage, VectorState, WINDOW,
+    Access, Addr, JobTime, Mapping, Prot, Region, Span, USER_SPACE, Usage, VectorState,
 };
 
 use super::space::Space;
@@ -42,6 +42,7 @@ impl Machine for InChild<'_> {
     as_in_job! {
         fn cluster(;) -> &Cluster;
         fn current_cpu(;) -> u32;
+        fn can_map(; span: Span) -> bool;
         fn warn(mut; text: &str) -> ();
         fn halt(mut; reason: &str) -> !;
         fn read_located(mut; located: &Located, range: Range<u64>) -> Option<Vec<u8>>;
@@ -147,7 +148,7 @@ impl Machine for InChild<'_> {
 
     fn snapshot(&mut self, _: &[Span]) -> Layout {
         self.with_space(|space, guest| {
-            space.write_back(guest, WINDOW);
+            space.write_back(guest, USER_SPACE);
             snapshot(guest, &space.areas, space.heap)
         })
     }

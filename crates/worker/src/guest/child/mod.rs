@@ -28,7 +28,7 @@ use space::Space;
 use tessellate_linux::calls::{Area, Call, Caller, Layout, ProcessCall, ProcessReply, Reply};
 use tessellate_linux::{Errno, Flow, Machine, Thread};
 use tessellate_sys::Trap;
-use tessellate_types::{NodeId, Sharing, Span, Tid, WINDOW};
+use tessellate_types::{NodeId, Sharing, Span, Tid, USER_SPACE};
 
 use crate::faults::Originals;
 use crate::guest::Guest;
@@ -68,7 +68,7 @@ impl Child {
     /// Leaves all that there is of the child in the job's memory and at the origin.
     pub(super) fn save(&self, guest: &mut Guest) {
         if let Some(space) = &mut *self.lock(guest) {
-            space.write_back(guest, WINDOW);
+            space.write_back(guest, USER_SPACE);
             space.save_layout(guest);
         }
     }
@@ -76,7 +76,7 @@ impl Child {
     fn end(&self, guest: &mut Guest) {
         let mut locked = self.lock(guest);
         let mut space = locked.take().unwrap_or_else(|| Space::load(guest, self.id));
-        space.unmap(guest, WINDOW);
+        space.unmap(guest, USER_SPACE);
         guest.services.children.0.lock().remove(&self.id);
     }
 }
@@ -111,7 +111,7 @@ pub(super) fn snapshot_of_job(guest: &mut Guest, left_out: &[Span]) -> Layout {
     }
     let mut areas = Areas::default();
     for region in
-        guest.regions(WINDOW).into_iter().filter(|it| it.mapping.sharing != Sharing::Forked)
+        guest.regions(USER_SPACE).into_iter().filter(|it| it.mapping.sharing != Sharing::Forked)
     {
         areas.insert(Area { region, kept_at: region.span.start });
     }
@@ -122,7 +122,7 @@ pub(super) fn snapshot_of_job(guest: &mut Guest, left_out: &[Span]) -> Layout {
 
 fn snapshot(guest: &mut Guest, areas: &Areas, heap: Span) -> Layout {
     let (shared, private): (Vec<Area>, _) =
-        areas.within(WINDOW).into_iter().partition(|area| area.is_shared());
+        areas.within(USER_SPACE).into_iter().partition(|area| area.is_shared());
     let mut copy = Areas::default();
     shared.into_iter().for_each(|area| copy.insert(area));
     for area in &private {
@@ -133,7 +133,7 @@ fn snapshot(guest: &mut Guest, areas: &Areas, heap: Span) -> Layout {
             guest.halt("fork: a file that the program has mapped and used has been cut short");
         }
     }
-    Layout { areas: copy.within(WINDOW), heap, cpu_time: Duration::ZERO }
+    Layout { areas: copy.within(USER_SPACE), heap, cpu_time: Duration::ZERO }
 }
 
 /// For a call that cannot fail.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_linux::Cluster;
 use tessellate_sys::{self as sys, CpuTicker, Trap, Vcpu, Window};
-use tessellate_types::{Addr, Prot, Registers, Span, VectorState, WINDOW};
+use tessellate_types::{Addr, Prot, Registers, Span, USER_SPACE, VectorState};
 
 use crate::link::Link;
 use crate::mailbox::Mailbox;
@@ -129,6 +129,7 @@ impl Drop for Runner {
 pub fn serve_child() -> io::Result<()> {
     sys::interrupt::accept(false);
     sys::outsiders::ignore(&sys::outsiders::SIGNALS);
+    sys::reserve_inherited()?;
     let mut socket = Socket::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
     let core = Core::new(&socket.receive()?);
     socket.send(&core.as_ref().map(drop))?;
@@ -161,7 +162,7 @@ impl Core {
             Order::Protect(span, prot) => {
                 // Rights are asked for again as they are needed.
                 if self.window.set_prot(span, prot).is_err() {
-                    self.window.set_prot(WINDOW, Prot::NONE).map_err(io::Error::other)?;
+                    self.window.set_prot(USER_SPACE, Prot::NONE).map_err(io::Error::other)?;
                 }
             }
             Order::Install { at, bytes, writable } => self.window.install(at, &bytes, writable),

@@ -9,7 +9,7 @@ use iced_x86::{Decoder, DecoderOptions, Mnemonic};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::Area;
 use tessellate_linux::{Errno, Machine, Place};
-use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, WINDOW};
+use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::runner::{Order, Runner};
 use crate::faults::Refusal;
@@ -115,7 +115,7 @@ pub fn find_in_job(guest: &mut Guest, wanted: Region) -> Result<(Addr, bool), Er
         if wanted.mapping.sharing == Sharing::Shared { Prot::READ_WRITE } else { Prot::READ };
     if let Some((file, offset)) = wanted.mapping.shared_file() {
         let bytes = Span::at(Addr(offset), wanted.span.len());
-        for Region { span, mapping } in guest.regions(WINDOW) {
+        for Region { span, mapping } in guest.regions(USER_SPACE) {
             let Some((_, start)) = mapping.shared_file().filter(|it| it.0 == file) else {
                 continue;
             };

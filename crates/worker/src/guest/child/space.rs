@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_linux::calls::{Area, Layout, ProcessCall};
 use tessellate_linux::{Errno, Machine, Place};
 use tessellate_sys::{Cause, PageFault, Trap};
-use tessellate_types::{Access, Addr, Mapping, Prot, Region, Registers, Span, Tid, WINDOW};
+use tessellate_types::{Access, Addr, Mapping, Prot, Region, Registers, Span, Tid, USER_SPACE};
 
 use super::areas::{Areas, new_area};
 use super::ask_origin;
@@ -38,18 +38,18 @@ impl Space {
     /// The origin must know at once what is shared. The rest it needs only for a checkpoint.
     pub fn save_layout(&self, guest: &mut Guest) {
         let Space { id, heap, cpu_time, .. } = *self;
-        let layout = Layout { areas: self.areas.within(WINDOW), heap, cpu_time };
+        let layout = Layout { areas: self.areas.within(USER_SPACE), heap, cpu_time };
         ask_origin(guest, id, ProcessCall::SaveLayout(id, layout))
     }
 
     pub fn write_back(&mut self, guest: &mut Guest, span: Span) {
-        self.cache.write_back(guest, span.intersect(WINDOW));
+        self.cache.write_back(guest, span.intersect(USER_SPACE));
     }
 
     /// Runs the thread for a time slice at most. Faults are served, and never returned.
     pub fn run(&mut self, guest: &mut Guest, registers: &mut Registers) -> Trap {
         if self.cache.is_full(guest) {
-            self.write_back(guest, WINDOW);
+            self.write_back(guest, USER_SPACE);
         }
         let mut copies = Copies::default();
         let mut state = CpuState { registers: *registers, vectors: guest.vector_state() };
@@ -158,7 +158,7 @@ impl Space {
             Place::Vacant(start) | Place::Over(start) => start,
         };
         let region = Region { span: Span::at(start, len), mapping };
-        if !WINDOW.covers(region.span) {
+        if !guest.can_map(region.span) {
             return Err(Errno::ENOMEM);
         }
         if matches!(place, Place::Vacant(_)) && !self.areas.within(region.span).is_empty() {

@@ -1,0 +1,143 @@
+//! The process's open files. We get the very ones that it has, with their offsets and locks.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::IsTerminal;
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, Result};
+use procfs::process::{FDTarget, Process};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major};
+use rustix::net::{SocketAddrUnix, SocketType, getpeername, sockopt};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use tessellate_linux::calls::Fd;
+
+use crate::Obstacles;
+
+/// The major number of `/dev/null`, `/dev/urandom` and their like.
+const MEMORY_DEVICES: u32 = 1;
+
+/// See [`AdoptedFiles`](tessellate_origin::AdoptedFiles).
+#[derive(Default)]
+pub struct Descriptors {
+    pub given: Vec<(i32, OwnedFd)>,
+    pub own: Vec<(Fd, OwnedFd)>,
+    pub close_on_exec: Vec<Fd>,
+    pub has_locks: bool,
+}
+
+struct Open {
+    number: i32,
+    file: OwnedFd,
+    target: FDTarget,
+    inode: (u64, u64),
+}
+
+pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors> {
+    let handle = pidfd_open(Pid::from_raw(process.pid).expect("it exists"), PidfdFlags::empty())?;
+    let (mut descriptors, mut all) = (Descriptors::default(), Vec::new());
+    for entry in process.fd()? {
+        let (number, target) = entry.map(|entry| (entry.fd, entry.target))?;
+        let file = pidfd_getfd(&handle, number, PidfdGetfdFlags::empty());
+        let file = file.with_context(|| format!("cannot take its descriptor {number}"))?;
+        let inode = fstat(&file).map(|status| (status.st_dev, status.st_ino))?;
+        all.push(Open { number, file, target, inode });
+        descriptors.note(process.pid, number, obstacles)?;
+    }
+    let own_pipes = own_pipes(process, &all)?;
+    let mut outside = BTreeSet::new();
+    for open in &all {
+        let is_own_pipe = matches!(open.target, FDTarget::Pipe(it) if own_pipes.contains(&it));
+        match leads_outside(open)? {
+            Some(true) if !is_own_pipe => _ = outside.insert(open.inode),
+            Some(_) => {}
+            None => {
+                let name = fs::read_link(format!("/proc/{}/fd/{}", process.pid, open.number))?;
+                obstacles.add(format!("its descriptor {} is {}", open.number, name.display()));
+            }
+        }
+    }
+    for Open { number, file, inode, .. } in all {
+        // Any launcher can open `/dev/null` again, whoever else has it.
+        let is_shared = outside.contains(&inode) && !is_memory_device(&file)?;
+        match is_shared || outside.contains(&inode) && number <= libc::STDERR_FILENO {
+            true => descriptors.given.push((number, file)),
+            false => descriptors.own.push((Fd(number), file)),
+        }
+    }
+    Ok(descriptors)
+}
+
+impl Descriptors {
+    fn note(&mut self, pid: i32, number: i32, obstacles: &mut Obstacles) -> Result<()> {
+        for line in fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?.lines() {
+            match line.split_once(":\t") {
+                Some(("flags", flags)) if i32::from_str_radix(flags, 8)? & libc::O_CLOEXEC != 0 => {
+                    self.close_on_exec.push(Fd(number));
+                }
+                Some(("lock", it)) if it.contains("FLOCK") || it.contains("OFDLCK") => {
+                    self.has_locks = true
+                }
+                // Such a one belongs to the process, and not to the open file.
+                Some(("lock", _)) => {
+                    obstacles.add(format!("its descriptor {number} has an fcntl lock"))
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether a launcher must be given it, as it is its standard streams. `None` if a job cannot have it.
+fn leads_outside(Open { number, file, target, .. }: &Open) -> Result<Option<bool>> {
+    Ok(match FileType::from_raw_mode(fstat(file)?.st_mode) {
+        _ if matches!(target, FDTarget::AnonInode(_)) => None,
+        _ if *number <= libc::STDERR_FILENO || file.is_terminal() => Some(true),
+        FileType::Fifo => Some(true),
+        FileType::RegularFile | FileType::Directory | FileType::Symlink => Some(false),
+        FileType::Socket => is_connection(file).then_some(false),
+        _ => is_memory_device(file)?.then_some(false),
+    })
+}
+
+fn is_memory_device(file: &OwnedFd) -> Result<bool> {
+    let status = fstat(file)?;
+    Ok(FileType::from_raw_mode(status.st_mode).is_char_device()
+        && major(status.st_rdev) == MEMORY_DEVICES)
+}
+
+/// A peer without a name may be the other end of a pair, which would have to roll back with it.
+fn is_connection(socket: &OwnedFd) -> bool {
+    let is_named = |peer| !SocketAddrUnix::try_from(peer).is_ok_and(|it| it.is_unnamed());
+    sockopt::socket_type(socket) == Ok(SocketType::STREAM)
+        && getpeername(socket).ok().flatten().is_some_and(is_named)
+}
+
+/// The inodes of those of which it has both ends, and no other process has either.
+fn own_pipes(process: &Process, all: &[Open]) -> Result<BTreeSet<u64>> {
+    let ends = |access| {
+        let ends = all
+            .iter()
+            .filter(|it| fcntl_getfl(&it.file).is_ok_and(|it| it & OFlags::ACCMODE == access));
+        BTreeSet::from_iter(ends.filter_map(|open| pipe(&open.target)))
+    };
+    let mut own = &ends(OFlags::RDONLY) & &ends(OFlags::WRONLY);
+    if !own.is_empty() {
+        let both = [process.pid, std::process::id() as i32];
+        let others =
+            procfs::process::all_processes()?.flatten().filter(|it| !both.contains(&it.pid));
+        for entry in others.flat_map(|other| other.fd()).flatten().flatten() {
+            pipe(&entry.target).inspect(|inode| _ = own.remove(inode));
+        }
+    }
+    Ok(own)
+}
+
+fn pipe(target: &FDTarget) -> Option<u64> {
+    if let FDTarget::Pipe(inode) = target { Some(*inode) } else { None }
+}
+
+pub fn working_directory(pid: i32) -> Result<OwnedFd> {
+    Ok(rustix::fs::open(format!("/proc/{pid}/cwd"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}

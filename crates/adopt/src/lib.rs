@@ -1,0 +1,115 @@
+//! Stops a process that was started natively, and reads from it what a checkpoint holds.
+//!
+//! The [`Original`] is only read, and runs on when it is dropped or this process dies. Once a job
+//! has a checkpoint of it, it is turned into a [`Proxy`] for that job.
+//!
+//! - `process` checks and reads what belongs to the process as a whole, and `threads` the rest.
+//! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
+//! - `descriptors` has its open files.
+
+mod descriptors;
+mod layout;
+mod original;
+mod pages;
+mod process;
+mod proxy;
+mod threads;
+mod vdso;
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+pub use original::Original;
+pub use pages::{Content, Pages};
+pub use process::Command;
+pub use proxy::{Proxy, serve_as_proxy};
+use tessellate_origin::{AdoptedFiles, AdoptedProcess};
+use tessellate_types::{CpuModel, Region, Span};
+use tessellate_wire::ThreadImage;
+
+pub struct Snapshot {
+    pub command: Command,
+    pub process: AdoptedProcess,
+    /// Its descriptors that lead outside the job.
+    pub given: Vec<(i32, OwnedFd)>,
+    pub files: AdoptedFiles,
+    pub image: Image,
+}
+
+/// What the nodes need.
+pub struct Image {
+    pub threads: Vec<ThreadImage>,
+    pub cpu_time: Duration,
+    pub regions: Vec<Region>,
+    pub heap: Span,
+    /// What every worker must reserve above its window.
+    pub high_spans: Vec<Span>,
+    pub pages: Pages,
+    /// It has chosen code for this CPU, and may have made arrays with an entry for each of these.
+    pub cpu_model: CpuModel,
+    pub cpus: u32,
+}
+
+/// Whatever cannot be carried over. The user hears of as many at once as can be found.
+#[derive(Default)]
+struct Obstacles(Vec<String>);
+
+impl Obstacles {
+    fn add(&mut self, what: impl Into<String>) {
+        let what = what.into();
+        if !self.0.contains(&what) {
+            self.0.push(what);
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(self.0.is_empty(), "{}", self.0.join("; "));
+        Ok(())
+    }
+}
+
+/// Call it before starting any thread, and keep the original on this one.
+pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
+    let mut obstacles = Obstacles::default();
+    let process = process::open(pid)?;
+    let mut original = Original::freeze(&process)?;
+    process::check(&process, &mut obstacles)?;
+    let mut layout = layout::read(&process, &mut obstacles)?;
+    let descriptors = descriptors::take(&process, &mut obstacles)?;
+    threads::check(&original, &mut obstacles)?;
+    // Only now is it safe to have it make system calls.
+    obstacles.check()?;
+
+    let (adopted, heap) = process::read(&process, &mut original, &mut obstacles)?;
+    layout.extend_stack(adopted.limits[libc::RLIMIT_STACK as usize][0]);
+    let mut pages = Pages::find(&process, File::try_clone(&original.memory)?, &layout)?;
+    vdso::replace(&original, &mut layout, &mut pages)?;
+    let threads = threads::read(&process, &mut original, &mut pages)?;
+    let high_spans = layout.high_spans(heap, &mut obstacles);
+    obstacles.check()?;
+
+    let (command, stat) = (Command::of(&process)?, process.stat()?);
+    let files = AdoptedFiles {
+        own: descriptors.own,
+        close_on_exec: descriptors.close_on_exec,
+        has_locks: descriptors.has_locks,
+        mapped: layout.files,
+        cwd: descriptors::working_directory(pid)?,
+        umask: process.status()?.umask.unwrap_or_default(),
+        limit: adopted.limits[libc::RLIMIT_NOFILE as usize][0],
+        image: command.image(stat.startstack),
+    };
+    let image = Image {
+        threads,
+        cpu_time: process::cpu_time(&stat),
+        regions: Vec::from_iter(layout.areas.iter().map(|area| area.region)),
+        heap,
+        high_spans,
+        pages,
+        cpu_model: tessellate_sys::cpu::detect(),
+        cpus: process::cpus()?,
+    };
+    Ok((original, Snapshot { command, process: adopted, given: descriptors.given, files, image }))
+}

@@ -1,0 +1,141 @@
+//! The native process, while all of its threads stand still.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use procfs::process::{MMapPath, Process};
+use rustix::process::{Pid, Signal, kill_process};
+use tessellate_sys::frozen::{Freezing, Frozen};
+use tessellate_types::{Addr, Span};
+use zerocopy::{FromBytes, IntoBytes};
+
+pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// Code may keep data this far below its stack pointer.
+const RED_ZONE: u64 = 128;
+/// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
+const MOST_NUDGES: u32 = 5000;
+const NUDGE: Duration = Duration::from_micros(50);
+
+pub struct Original {
+    pub(crate) pid: Pid,
+    /// The main one is first.
+    pub(crate) threads: Vec<Frozen>,
+    pub(crate) memory: File,
+    pub(crate) vdso: Span,
+    /// An instruction for it to make our calls with.
+    pub(crate) syscall: Addr,
+    is_held_back: bool,
+}
+
+impl Original {
+    pub(crate) fn freeze(process: &Process) -> Result<Original> {
+        let path = format!("/proc/{}/mem", process.pid);
+        let memory = File::options().read(true).write(true).open(path).map_err(explain)?;
+        let vdso = process.maps()?.into_iter().find(|map| map.pathname == MMapPath::Vdso);
+        let (start, end) = vdso.context("it has no vDSO")?.address;
+        let mut original = Original {
+            pid: Pid::from_raw(process.pid).expect("it exists"),
+            threads: Vec::new(),
+            memory,
+            vdso: Span { start: Addr(start), end: Addr(end) },
+            syscall: Addr::NULL,
+            is_held_back: false,
+        };
+        let code = original.read(original.vdso)?;
+        let offset = code.array_windows().position(|bytes| *bytes == SYSCALL);
+        original.syscall = Addr(start) + offset.context("its vDSO makes no system call")? as u64;
+
+        // Until the last has stopped, threads may make more.
+        let (mut seen, mut new) = (BTreeSet::new(), vec![process.pid]);
+        while !new.is_empty() {
+            seen.extend(new.iter().copied());
+            // All at once, or each would wait for a core behind those that still run.
+            let stopping = Vec::from_iter(new.iter().map(|&id| (id, Freezing::begin(id))));
+            for (id, thread) in stopping {
+                match thread.and_then(|thread| original.leave_vdso(thread.finish()?)) {
+                    Ok(thread) => original.threads.push(thread),
+                    Err(_) if id != process.pid && has_ended(process, id) => {}
+                    Err(error) => return Err(explain(error)),
+                }
+            }
+            let all = process.tasks()?.flatten().map(|task| task.tid);
+            new = all.filter(|id| !seen.contains(id)).collect();
+        }
+        ensure!(original.threads.iter().all(Frozen::is_64_bit), "it is running 32-bit code");
+        Ok(original)
+    }
+
+    /// The kernel's vDSO cannot come along, so no thread may be in the middle of it.
+    fn leave_vdso(&self, mut thread: Frozen) -> io::Result<Frozen> {
+        for _ in 0..MOST_NUDGES {
+            if !self.vdso.contains(Addr(thread.registers().rip)) {
+                return Ok(thread);
+            }
+            thread.run_while(|| sleep(NUDGE))?;
+        }
+        Err(io::Error::other(format!("thread {} does not leave the vDSO", thread.id)))
+    }
+
+    pub(crate) fn read(&self, span: Span) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; span.len() as usize];
+        self.memory.read_exact_at(&mut bytes, span.start.0).map(|()| bytes)
+    }
+
+    /// Room for a call's arguments, where a signal's frame would go.
+    pub(crate) fn scratch(&self, thread: usize, len: usize) -> Span {
+        let top = self.threads[thread].registers().rsp - RED_ZONE;
+        Span::at(Addr((top - len as u64) & !15), len as u64)
+    }
+
+    /// Has a thread make a call that only fills in a `T`, whose address `arguments` is given.
+    pub(crate) fn ask<T: FromBytes + IntoBytes, const N: usize>(
+        &mut self,
+        thread: usize,
+        number: i64,
+        arguments: impl FnOnce(u64) -> [u64; N],
+    ) -> Result<T> {
+        let scratch = self.scratch(thread, size_of::<T>());
+        let before = self.read(scratch).context("a thread's stack is full")?;
+        let outcome = self.threads[thread].call(self.syscall, number, &arguments(scratch.start.0));
+        let answer = self.read(scratch);
+        self.memory.write_all_at(&before, scratch.start.0)?;
+        outcome.with_context(|| format!("it could not make system call {number}"))?;
+        Ok(T::read_from_bytes(&answer?).expect("it has that size"))
+    }
+
+    /// From now on it does not run on if we die, since a job may have a checkpoint of it.
+    pub fn hold_back(&mut self) -> Result<()> {
+        self.is_held_back = true;
+        Ok(kill_process(self.pid, Signal::STOP)?)
+    }
+}
+
+impl Drop for Original {
+    fn drop(&mut self) {
+        if self.is_held_back {
+            let _ = kill_process(self.pid, Signal::CONT);
+        }
+        // If it has been killed, its main thread can be waited for only after the others.
+        while self.threads.pop().is_some() {}
+    }
+}
+
+fn has_ended(process: &Process, id: i32) -> bool {
+    let stat = process.task_from_tid(id).and_then(|task| task.stat());
+    !stat.is_ok_and(|stat| !matches!(stat.state, 'Z' | 'X'))
+}
+
+fn explain(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::PermissionDenied => anyhow!(
+            "you may not trace it. That takes kernel.yama.ptrace_scope=0 and a process that has not \
+             forbidden it, or else CAP_SYS_PTRACE"
+        ),
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,196 @@
+//! What belongs to the process as a whole.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use procfs::Current;
+use procfs::process::{Process, Stat, Status};
+use rustix::time::{ClockId, clock_gettime};
+use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, SigInfo, TimerSetting};
+use tessellate_origin::AdoptedProcess;
+use tessellate_sys::outsiders;
+use tessellate_types::{Addr, Span, Tid};
+use zerocopy::FromBytes;
+
+use crate::{Obstacles, Original};
+
+const TICK: Duration = Duration::from_millis(10);
+/// The job will have ours, so the process must too.
+const SURROUNDINGS: [(&str, &str); 6] = [
+    ("root", "root directory"),
+    ("ns/mnt", "mount namespace"),
+    ("ns/pid", "pid namespace"),
+    ("ns/net", "network namespace"),
+    ("ns/user", "user namespace"),
+    ("ns/time", "time namespace"),
+];
+
+/// What it was started with.
+pub struct Command {
+    pub program: PathBuf,
+    pub args: Vec<OsString>,
+    pub env: Vec<OsString>,
+    pub working_directory: PathBuf,
+}
+
+impl Command {
+    pub(crate) fn of(process: &Process) -> Result<Command> {
+        let strings = |name| -> Result<Vec<OsString>> {
+            let bytes = fs::read(format!("/proc/{}/{name}", process.pid))?;
+            let all =
+                bytes.strip_suffix(b"\0").into_iter().flat_map(|it| it.split(|&byte| byte == 0));
+            Ok(all.map(|it| OsString::from_vec(it.into())).collect())
+        };
+        let (program, working_directory) = (process.exe()?, process.cwd()?);
+        Ok(Command {
+            program,
+            args: strings("cmdline")?,
+            env: strings("environ")?,
+            working_directory,
+        })
+    }
+
+    pub(crate) fn image(&self, stack_pointer: u64) -> Image {
+        let bytes = |all: &[OsString]| all.iter().cloned().map(OsString::into_vec).collect();
+        Image { args: bytes(&self.args), env: bytes(&self.env), stack_pointer: Addr(stack_pointer) }
+    }
+}
+
+/// Makes the checks that need not disturb it.
+pub fn open(pid: i32) -> Result<Process> {
+    let process = Process::new(pid).ok().context("there is no such process")?;
+    let (its, ours) = (process.status()?, Process::myself()?.status()?);
+    ensure!(its.tgid == pid, "that is a thread of process {}", its.tgid);
+    ensure!(
+        identity(&its) == identity(&ours),
+        "it has another user or other groups: run this as they are"
+    );
+    ensure!(its.tracerpid == 0, "process {} is tracing it", its.tracerpid);
+    ensure!(!its.state.starts_with('Z'), "its main thread has exited");
+    ensure!(!its.state.starts_with('T'), "it is stopped: let it go on first, as with `bg`");
+    Ok(process)
+}
+
+fn identity(status: &Status) -> ([u32; 4], &[u32]) {
+    ([status.ruid, status.euid, status.rgid, status.egid], &status.groups)
+}
+
+pub fn check(process: &Process, obstacles: &mut Obstacles) -> Result<()> {
+    let (its, ours) = (format!("/proc/{}", process.pid), "/proc/self");
+    let inode =
+        |of: &str, name| fs::metadata(format!("{of}/{name}")).ok().map(|it| (it.dev(), it.ino()));
+    for (_, what) in SURROUNDINGS.iter().filter(|(name, _)| inode(&its, name) != inode(ours, name))
+    {
+        obstacles.add(format!("it has another {what} than this command"));
+    }
+    if fs::read(format!("{its}/timers")).is_ok_and(|timers| !timers.is_empty()) {
+        obstacles.add("it has a timer from timer_create");
+    }
+    for task in process.tasks()? {
+        let task = task?;
+        if filters(&format!("{its}/task/{}", task.tid))? != filters(ours)? {
+            obstacles.add("it has a seccomp filter");
+        }
+    }
+    let stats = procfs::process::all_processes()?.flatten().filter_map(|other| other.stat().ok());
+    for child in stats.filter(|stat| stat.ppid == process.pid) {
+        obstacles.add(format!("it has a child process, {} ({})", child.pid, child.comm));
+    }
+    Ok(())
+}
+
+fn filters(task: &str) -> Result<Vec<String>> {
+    let status = fs::read(format!("{task}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    Ok(status.lines().filter(|line| line.starts_with("Seccomp")).map(Into::into).collect())
+}
+
+/// Also returns its `brk` heap.
+pub fn read(
+    process: &Process,
+    original: &mut Original,
+    obstacles: &mut Obstacles,
+) -> Result<(AdoptedProcess, Span)> {
+    let stat = process.stat()?;
+    let action = |signal| original.ask(0, libc::SYS_rt_sigaction, |to| [signal as u64, 0, to, 8]);
+    let actions = (1..=LAST_SIGNAL).map(action).collect::<Result<_>>()?;
+    for kind in [libc::ITIMER_VIRTUAL, libc::ITIMER_PROF] {
+        if !timer(original, kind)?.first.is_zero() {
+            obstacles.add("it has a timer on its CPU time");
+        }
+    }
+    // If the alarm goes off while we look, it must be in one of these and not in both.
+    let (alarm, pending) = loop {
+        let (before, alarm) = (pending(original)?, timer(original, libc::ITIMER_REAL)?);
+        if pending(original)? == before {
+            break (alarm, before);
+        }
+    };
+    // The proxy would pass it on again.
+    for (_, info) in pending.iter().filter(|(_, info)| outsiders::SIGNALS.contains(&info.signal)) {
+        obstacles.add(format!("signal {} is pending", info.signal));
+    }
+    let name = |id| -> Result<_> {
+        let name = fs::read(format!("/proc/{}/task/{id}/comm", process.pid))?;
+        Ok((Tid(id), name.strip_suffix(b"\n").unwrap_or(&name).to_vec()))
+    };
+    let adopted = AdoptedProcess {
+        pid: Tid(process.pid),
+        group: Tid(stat.pgrp),
+        session: Tid(stat.session),
+        threads: original.threads.iter().map(|thread| name(thread.id)).collect::<Result<_>>()?,
+        actions,
+        alarm,
+        pending,
+        limits: tessellate_sys::child::limits(process.pid),
+        children_cpu: CpuTimes {
+            user: ticks(stat.cutime as u64),
+            system: ticks(stat.cstime as u64),
+        },
+    };
+    ensure!(!adopted.limits.is_empty(), "its limits cannot be read");
+    let end = original.threads[0].call(original.syscall, libc::SYS_brk, &[0])?;
+    Ok((adopted, Span { start: Addr(stat.start_brk.unwrap_or(end)), end: Addr(end) }))
+}
+
+fn pending(original: &Original) -> Result<Vec<(Option<Tid>, SigInfo)>> {
+    let own = original.threads.iter().map(|thread| (thread, Some(Tid(thread.id))));
+    let mut all = Vec::new();
+    for (thread, receiver) in own.chain([(&original.threads[0], None)]) {
+        for bytes in thread.pending_signals(receiver.is_none())? {
+            all.push((receiver, SigInfo::read_from_prefix(&bytes).expect("it is shorter").0));
+        }
+    }
+    Ok(all)
+}
+
+fn timer(original: &mut Original, kind: i32) -> Result<TimerSetting> {
+    let times: [[u64; 2]; 2] = original.ask(0, libc::SYS_getitimer, |to| [kind as u64, to])?;
+    let [interval, mut first] = times.map(|[s, us]| Duration::new(s, us as u32 * 1000));
+    // It has just expired, and starts again only when its signal is taken.
+    if first.is_zero() && !interval.is_zero() {
+        first = interval;
+    }
+    if !first.is_zero() {
+        first += Duration::try_from(clock_gettime(ClockId::Monotonic))?;
+    }
+    Ok(TimerSetting { first, is_absolute: true, interval })
+}
+
+/// Rounded up, so that its clock does not go back.
+pub fn cpu_time(stat: &Stat) -> Duration {
+    ticks(stat.utime + stat.stime + 2)
+}
+
+fn ticks(count: u64) -> Duration {
+    TICK.mul_f64(count as f64)
+}
+
+pub fn cpus() -> Result<u32> {
+    Ok(procfs::CpuInfo::current()?.num_cores() as u32)
+}

@@ -1,0 +1,124 @@
+//! Makes a native process the job's first checkpoint.
+//!
+//! The workers load that before it is committed. So if anything is going to fail, the original is still there.
+
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Result, anyhow, ensure};
+use tessellate_adopt::{Content, Image, Pages};
+use tessellate_linux::Cluster;
+use tessellate_net::{Packing, pack};
+use tessellate_origin::AdoptedFiles;
+use tessellate_sys::cpu;
+use tessellate_types::{Author, Checkpoint, CpuModel, Extent, NodeId, Size};
+use tessellate_wire::{Chunk, Index, NodeImage, Placement, Plan, SavedPages};
+
+use super::deal::Hand;
+use super::{await_loaded, begin_loading, make_origin, plan};
+use crate::commit::{Manifest, SavedNode, Scribe, Stage};
+use crate::driver::Driver;
+use crate::epoch::job::Job;
+use crate::epoch::supervisor::Supervisor;
+use crate::{Adoptee, tell_user};
+
+pub const FIRST: Checkpoint = Checkpoint(1);
+
+/// Returns once the original is gone, and the workers have only to start its threads.
+pub fn adopt(
+    (adoptee, files, image): (&Adoptee, AdoptedFiles, Image),
+    driver: &mut Driver,
+    job: &Arc<Job>,
+    supervisor: &mut Supervisor,
+    scribe: &mut Scribe,
+) -> Result<(Plan, Vec<Hand>)> {
+    ensure!(scribe.check_machines()?, "a checkpoint needs nodes on two machines");
+    let (mut plan, models) = plan::gather(&driver.recipe, job, supervisor, scribe, None)?;
+    fit(&mut plan.cluster, &image, &models)?;
+    let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
+    ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
+    plan::announce(&plan, job, supervisor)?;
+
+    let nodes = save(image, &plan, scribe)?;
+    let hands = begin_loading(job, nodes.clone(), &scribe.members, &scribe.catalog()?);
+    await_loaded(supervisor)?;
+
+    let origin = make_origin(driver, job, scribe.client.epoch, None, &plan.cluster)?;
+    origin.adopt_files(files)?;
+    let cut = origin.cut().map_err(|why| anyhow!(why.0))?;
+    let saved = scribe.store_bulk(FIRST, |sink| cut.save(sink))?;
+    let manifest =
+        Manifest { cluster: plan.cluster.clone(), time: job.mesh.now(), origin: saved, nodes };
+    adoptee.hand_over(|| scribe.commit(FIRST, &Stage::Running(&manifest)))?;
+
+    driver.board.tally.lock().note_commit(&manifest);
+    origin.committed(&manifest.origin);
+    driver.on_commit();
+    let threads: usize = hands.iter().map(|hand| hand.threads.len()).sum();
+    let (pid, size) = (origin.pid().0, Size(manifest.resident_bytes()));
+    tell_user(format_args!("adopted process {pid}, with {threads} thread(s) and {size}"));
+    Ok((plan, hands))
+}
+
+/// The process has seen this machine, and may rely on that as a job does on its former nodes.
+fn fit(cluster: &mut Cluster, image: &Image, nodes: &[CpuModel]) -> Result<()> {
+    let former = cpu::common(std::slice::from_ref(&image.cpu_model));
+    cluster.cpu_model =
+        former.and_then(|it| cpu::carry_over(&it, nodes)).map_err(|why| anyhow!(why))?;
+    cluster.cpus = cluster.cpus.min(image.cpus);
+    let (threads, most) = (image.threads.len(), cluster.most_threads as usize);
+    ensure!(
+        threads <= most,
+        "it has {threads} threads, and the nodes allow {most}: raise `ulimit -u`"
+    );
+    Ok(())
+}
+
+/// It starts gathered, like any job, if that leaves it room to grow. Otherwise each node gets a share.
+fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
+    let Image { threads, mut cpu_time, mut regions, heap, pages, .. } = image;
+    let fits_one = pages.resident_bytes() <= plan.capacities[0].memory_bytes / 2;
+    let used = if fits_one && plan.placement == Placement::Auto { 1 } else { scribe.members.len() };
+    let extents = pages.extents();
+    let mut shares = extents.chunks(extents.len().div_ceil(used));
+
+    let parts = thread::scope(|scope| {
+        let (pages, nodes) = (&pages, (0..plan.nodes).map(NodeId));
+        let shares = nodes.map(|node| (node, shares.next().unwrap_or_default()));
+        let writers = Vec::from_iter(
+            shares.map(|(node, it)| scope.spawn(move || write(scribe, node, pages, it))),
+        );
+        writers
+            .into_iter()
+            .map(|it| it.join().expect("a panic ends us"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    let node = |(index, part): (usize, SavedPages)| {
+        let own = threads.iter().skip(index).step_by(used).filter(|_| index < used);
+        let (regions, cpu_time) = (std::mem::take(&mut regions), std::mem::take(&mut cpu_time));
+        let image = NodeImage { threads: own.cloned().collect(), regions, heap, cpu_time };
+        SavedNode { name: scribe.members[index].name.clone(), image, part }
+    };
+    Ok(parts.into_iter().enumerate().map(node).collect())
+}
+
+fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Result<SavedPages> {
+    let mut writer = scribe.writer_at(node.index(), FIRST, Author::Node(node))?;
+    let mut index = Index::default();
+    for &extent in extents {
+        let Content { pages, stored, bytes } = pages.read(extent)?;
+        if !pages.is_empty() {
+            let (packing, bytes) = pack(&bytes).unwrap_or((Packing::None, bytes));
+            let block = writer.append(&bytes)?;
+            index.chunks.insert(extent, Chunk { pages, stored, packing, block });
+        }
+    }
+    let block = writer.append(&postcard::to_stdvec(&index)?)?;
+    writer.finish()?;
+    Ok(SavedPages {
+        index: block,
+        segments: [block.segment].into(),
+        resident_bytes: index.resident_bytes(),
+        written_bytes: block.offset,
+    })
+}

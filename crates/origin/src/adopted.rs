@@ -1,0 +1,53 @@
+//! What an origin takes over from a process that was started natively.
+
+use std::os::fd::OwnedFd;
+
+use anyhow::Result;
+use tessellate_linux::calls::{CpuTimes, Fd, Image, Limit, SigAction, SigInfo, TimerSetting};
+use tessellate_types::Tid;
+
+use crate::Origin;
+
+/// For [`Host::adopting`](crate::Host::adopting).
+pub struct AdoptedProcess {
+    pub pid: Tid,
+    pub group: Tid,
+    pub session: Tid,
+    /// Each with its name.
+    pub threads: Vec<(Tid, Vec<u8>)>,
+    /// By signal, from the first.
+    pub actions: Vec<SigAction>,
+    /// On `CLOCK_MONOTONIC`, which the job clock starts from.
+    pub alarm: TimerSetting,
+    /// Each for one thread, or for any.
+    pub pending: Vec<(Option<Tid>, SigInfo)>,
+    pub limits: Vec<Limit>,
+    pub children_cpu: CpuTimes,
+}
+
+pub struct AdoptedFiles {
+    /// Those that the job can open or make again by itself, and its connections. The host has the others.
+    pub own: Vec<(Fd, OwnedFd)>,
+    /// Among all of them.
+    pub close_on_exec: Vec<Fd>,
+    pub has_locks: bool,
+    /// Their ids are their places here.
+    pub mapped: Vec<AdoptedMapping>,
+    pub cwd: OwnedFd,
+    pub umask: u32,
+    pub limit: u64,
+    pub image: Image,
+}
+
+pub struct AdoptedMapping {
+    pub reader: OwnedFd,
+    pub writer: Option<OwnedFd>,
+    pub is_shared: bool,
+}
+
+impl Origin {
+    /// For the first epoch of a host that is adopting, before any call.
+    pub fn adopt_files(&self, files: AdoptedFiles) -> Result<()> {
+        self.0.files.adopt(self.0.pid, files)
+    }
+}

@@ -1,0 +1,56 @@
+//! Takes over the open files of a process that was started natively.
+
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result};
+use rustix::fs::{FileType, fstat};
+use tessellate_types::{FileId, Tid};
+
+use super::mapped::Mapped;
+use super::sockets::Endpoint;
+use super::{Description, Files, Inode};
+use crate::adopted::{AdoptedFiles, AdoptedMapping};
+use crate::given::is_same;
+
+impl Files {
+    pub(crate) fn adopt(&self, process: Tid, files: AdoptedFiles) -> Result<()> {
+        let table = self.table(process).ok().context("the job has ended")?;
+        let mut table = table.lock();
+        let mut by_inode = BTreeMap::<Inode, Vec<Arc<Description>>>::new();
+        for (fd, real) in files.own {
+            let known = by_inode.entry(Inode::of(&fstat(&real)?)).or_default();
+            let file = match known.iter().find(|it| is_same(it, &real).is_ok_and(|it| it)) {
+                Some(duplicate) => duplicate.clone(),
+                None => self.describe_adopted(real)?,
+            };
+            known.push(file.clone());
+            table.put(fd, file, false);
+        }
+        files.close_on_exec.into_iter().for_each(|fd| table.set_close_on_exec(fd..=fd));
+        (table.cwd, table.umask) = (Description::new(files.cwd)?, files.umask);
+        table.limit = files.limit;
+
+        let mut mapped = BTreeMap::new();
+        for (id, AdoptedMapping { reader, writer, is_shared }) in (0..).zip(files.mapped) {
+            let (reader, writer) = (Description::new(reader)?, writer.map(Description::new));
+            let file = Mapped { reader, writer: writer.transpose()?, was_shared: is_shared };
+            mapped.insert(FileId(id), file);
+        }
+        let next = mapped.len() as u32;
+        self.mapped.restore(mapped, next);
+        self.has_locks.store(files.has_locks, Relaxed);
+        *self.image.lock() = files.image;
+        Ok(())
+    }
+
+    fn describe_adopted(&self, real: OwnedFd) -> Result<Arc<Description>> {
+        if !FileType::from_raw_mode(fstat(&real)?.st_mode).is_socket() {
+            return Ok(Description::new(real)?);
+        }
+        self.network.was_used.store(true, Relaxed);
+        Ok(Endpoint::of_connection(real)?)
+    }
+}
