@@ -14,7 +14,9 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_open, pidfd_send_signal, setrlimit,
+};
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
 
@@ -59,6 +61,9 @@ pub fn serve(
     store: Option<Store>,
 ) -> Result<Infallible> {
     let mut gate = Gate::new(listener, credentials.clone())?;
+    // Workers inherit it. One that many nodes turn to has two connections to each.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     let (workers, endings) = Default::default();
     let daemon = Arc::new(Daemon { credentials, store, workers, endings });
     loop {

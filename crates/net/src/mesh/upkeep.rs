@@ -29,6 +29,10 @@ const PROBE_TICKS: u32 = 4;
 /// TCP backs off for ever longer, and a middlebox may have forgotten the connection.
 const REDIAL_TICKS: u32 = 12;
 const REPORT_TICKS: u32 = 32;
+/// A connection must be quiet for a tick, and for another for each so many of the limit, before it
+/// is closed: 8 s by default. The home of a hot page serves its peers in turn, so its idlest
+/// connection is the very one that it needs next.
+const CONNECTIONS_PER_QUIET_TICK: u32 = 8;
 
 #[derive(Default)]
 struct Vigil {
@@ -96,13 +100,15 @@ impl Shared {
 
     /// The tree's own connections stay, since a death is noticed by their breaking.
     fn close_the_idlest(&self, vigils: &FxHashMap<usize, Vigil>) {
-        let excess = vigils.len().saturating_sub(self.membership.limits.connections.into());
+        let limit = self.membership.limits.connections;
+        let excess = vigils.len().saturating_sub(limit.into());
         if excess == 0 {
             return;
         }
+        let ticks = u32::from(limit) / CONNECTIONS_PER_QUIET_TICK;
         let mut idle: Vec<_> = (vigils.iter())
             .map(|(&index, vigil)| (vigil.quiet, &self.channels[index]))
-            .filter(|(quiet, channel)| *quiet > 0 && !self.is_neighbour(channel.route.peer))
+            .filter(|(quiet, channel)| *quiet > ticks && !self.is_neighbour(channel.route.peer))
             .collect();
         idle.sort_unstable_by_key(|&(quiet, _)| Reverse(quiet));
         let rested = idle.iter().filter(|(_, it)| it.outbox.lock().rest(&it.tally));
