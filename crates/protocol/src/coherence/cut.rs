@@ -38,10 +38,14 @@ impl<C> Shard<C> {
     }
 
     /// Makes a cut. No thread runs, no page is split and no transfer is under way on any node until all have done so,
-    /// and the host write-protects every resident page meanwhile.
+    /// and have write-protected the extents that are passed to `protect`. No others can be written.
     ///
     /// `can_reuse` says whether the host still has what it preserved of an extent before.
-    pub fn cut(&mut self, can_reuse: impl Fn(Extent) -> bool) -> Vec<ExtentSnapshot> {
+    pub fn cut(
+        &mut self,
+        can_reuse: impl Fn(Extent) -> bool,
+        mut protect: impl FnMut(Extent),
+    ) -> Vec<ExtentSnapshot> {
         let mut snapshots = Vec::new();
         assert!(self.awaits_nothing(), "a cut during a transfer");
         for (&extent, stable) in &mut self.stable_states {
@@ -51,8 +55,11 @@ impl<C> Shard<C> {
             let pages = has.dirty();
             let unchanged = pages == last.pages && !last.changed && can_reuse(extent);
             let owed = !unchanged && !pages.is_empty();
-            stable.last_cut =
-                LastCut { pages, owed, changed: false, write_tracked: has.writable & has.resident };
+            let write_tracked = has.writable & has.resident;
+            if !last.write_tracked.covers(write_tracked) {
+                protect(extent);
+            }
+            stable.last_cut = LastCut { pages, owed, changed: false, write_tracked };
             if !pages.is_empty() {
                 snapshots.push(ExtentSnapshot { extent, pages, unchanged });
             }

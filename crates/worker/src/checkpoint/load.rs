@@ -11,7 +11,7 @@ use tessellate_store::Home;
 use tessellate_types::{Extent, NodeId, PAGE_SIZE, PageSet, Segment};
 use tessellate_wire::{Chunk, Index, Load, Share};
 
-use super::{Parts, in_parallel};
+use super::{Parts, try_in_parallel};
 use crate::mailbox::{Mail, Mailbox};
 use crate::memory::{MOST_NEEDED_PAGES, Memory, ROOM_RETRY};
 use crate::messages::{Content, unpack};
@@ -73,8 +73,8 @@ pub fn load(
         Ok(())
     };
     let groups = [(loaders, own), (sharing_loaders, shared_out)];
-    in_parallel(groups.len(), &groups, |(threads, chunks)| {
-        in_parallel(*threads, chunks, load_one)
+    try_in_parallel(groups.len(), &groups, |(threads, chunks)| {
+        try_in_parallel(*threads, chunks, load_one)
     })?;
     Ok(reader.damaged())
 }

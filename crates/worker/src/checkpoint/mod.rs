@@ -1,13 +1,14 @@
 //! This node's part in saving and restoring the job: see [`tessellate_wire::Step`].
 
 mod backlog;
+mod cut;
 mod load;
 mod save;
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use save::Saving;
@@ -27,6 +28,10 @@ use crate::usage::Accounting;
 
 /// What is left in flight once threads have stopped takes a round trip or two.
 const SETTLE_POLL: Duration = Duration::from_micros(100);
+/// With no more pages than this on their way to each node, the pause need not wait long for them.
+const DRAINED_PAGES: u64 = 256;
+/// The program's own misses may keep more than that in flight.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The parts of the node that have something to save or to restore.
 pub struct Parts {
@@ -67,6 +72,7 @@ impl Checkpointer {
             Step::Begin(checkpoint) => {
                 let writer = self.store.writer(checkpoint).map_err(|error| error.to_string());
                 self.round = Some((checkpoint, writer));
+                drain(memory);
                 report(relay, Progress::Begun);
             }
             Step::Stop => report(relay, Progress::Stopped { sent: threads.stop_all() }),
@@ -92,6 +98,7 @@ impl Checkpointer {
             Step::Resume => {
                 self.round = None;
                 memory.refuse_offers(false);
+                memory.set_draining(false);
                 threads.resume_all();
             }
             Step::Shares(shares) => self.shares = shares,
@@ -109,14 +116,14 @@ impl Checkpointer {
         probe_in_turn(link, checkpoint);
         // An uncommitted checkpoint's segments may be collected at any time.
         let previous = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
-        let previous = previous.map(|(_, index)| index.worth_keeping()).unwrap_or_default();
+        let previous = previous.map(|(_, index)| index).unwrap_or_default();
 
         let started = writer.map(|writer| {
             let saving = Arc::new(Saving::new(writer));
             let copies = saving.clone();
             let saver = Arc::new(move |extent, pages, content| copies.add(extent, pages, content));
-            let snapshots = memory.cut(saver, |extent| previous.has(extent));
-            (saving, snapshots)
+            memory.begin_saving(saver);
+            (saving, cut::cut(memory, link.cores.allowed().len(), &previous))
         });
         let (regions, heap) = mappings.authority.lock().save();
         let threads = threads.parked_threads();
@@ -126,12 +133,23 @@ impl Checkpointer {
         let last_saved = self.last_saved.clone();
         link.spawn("saver", move || {
             let saved = started.and_then(|(saving, snapshots)| {
+                let snapshots = snapshots.concat();
                 let (index, part) = saving.finish(link, memory, &snapshots, previous, &replica)?;
-                *last_saved.lock() = Some((checkpoint, index));
+                *last_saved.lock() = Some((checkpoint, index.worth_keeping()));
                 Ok(part)
             });
             report(relay, Progress::Saved(saved));
         });
+    }
+}
+
+/// The pause waits for every page in flight, and prefetches can fill a link for seconds. So they
+/// end first, while threads still run.
+fn drain(memory: &Memory) {
+    memory.set_draining(true);
+    let began = Instant::now();
+    while memory.frames.awaited() > DRAINED_PAGES && began.elapsed() < DRAIN_PATIENCE {
+        thread::sleep(10 * SETTLE_POLL);
     }
 }
 
@@ -146,8 +164,16 @@ fn report(relay: &Relay, progress: Progress) {
     relay.answer(Answer::Checkpoint(progress));
 }
 
-/// Does `work` for each item on several threads, and stops at an error.
-fn in_parallel<T: Sync>(
+fn in_parallel<T: Sync>(threads: usize, items: &[T], work: impl Fn(&T) + Sync) {
+    let work = |item: &T| {
+        work(item);
+        Ok(())
+    };
+    try_in_parallel(threads, items, work).expect("the work cannot fail");
+}
+
+/// Does `work` for each item on several threads, this among them, and stops at an error.
+fn try_in_parallel<T: Sync>(
     threads: usize,
     items: &[T],
     work: impl Fn(&T) -> Result<(), String> + Sync,
@@ -156,7 +182,8 @@ fn in_parallel<T: Sync>(
     let take = || next.lock().next();
     thread::scope(|scope| {
         let run = || std::iter::from_fn(take).try_for_each(&work);
-        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(run)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+        let others: Vec<_> = (1..threads).map(|_| scope.spawn(run)).collect();
+        run()?;
+        others.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })
 }

@@ -10,7 +10,7 @@ use tessellate_types::{Extent, PAGE_SIZE, PageSet};
 use tessellate_wire::{Chunk, Index, SavedPages};
 
 use super::backlog::Backlog;
-use super::in_parallel;
+use super::try_in_parallel;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::messages::Content;
@@ -94,7 +94,7 @@ impl Saving {
             for _ in 0..2 * savers {
                 scope.spawn(|| self.waiting.serve(|copied| self.write(copied)));
             }
-            let saved = in_parallel(savers, &changed, |snapshot| {
+            let saved = try_in_parallel(savers, &changed, |snapshot| {
                 let extent = snapshot.extent;
                 self.waiting.await_fewer_than(savers);
                 memory.step(extent, |shard, host| shard.preserve(host, extent));

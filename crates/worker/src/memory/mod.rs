@@ -32,12 +32,10 @@ use shard::ShardState;
 use smallvec::SmallVec;
 use tessellate_policy::Lap;
 use tessellate_policy::contention::FREE;
-use tessellate_protocol::coherence::{ExtentSnapshot, Goal, Holdings, Message, Shard};
+use tessellate_protocol::coherence::{Goal, Holdings, Message, Shard};
 use tessellate_sys::Window;
 use tessellate_trace::Work;
-use tessellate_types::{
-    Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region, USER_SPACE,
-};
+use tessellate_types::{Addr, Extent, JobTime, NodeId, PAGE_SIZE, Page, PageSet, Region};
 use tessellate_wire::{Placement, Plan};
 use timers::Timers;
 use unsettled::Unsettled;
@@ -70,6 +68,8 @@ pub struct Memory {
     timers: Timers,
     /// So that no transfer starts while a cut is being made. Read under a shard's lock.
     refusing_offers: AtomicBool,
+    /// While the links empty before a checkpoint's pause, only pages that are needed are fetched.
+    draining: AtomicBool,
     saving: Mutex<Option<Saver>>,
 }
 
@@ -103,6 +103,7 @@ impl Memory {
             timers: Timers::new(link.cores),
             bulk: BulkQueue::new(link, stats),
             refusing_offers: AtomicBool::new(false),
+            draining: AtomicBool::new(false),
             saving: Mutex::new(None),
         }
     }
@@ -140,6 +141,9 @@ impl Memory {
 
     /// Starts to fetch pages that nobody waits for yet. Returns those that it asked for.
     pub fn prefetch(&'static self, extent: Extent, goal: Goal, pages: PageSet) -> PageSet {
+        if self.is_draining() {
+            return PageSet::EMPTY;
+        }
         let asked = self.step(extent, |shard, host| shard.prefetch(host, extent, goal, pages));
         self.stats.prefetch_requests.add((!asked.is_empty()).into());
         asked
@@ -242,6 +246,14 @@ impl Memory {
         self.refusing_offers.load(SeqCst)
     }
 
+    pub fn set_draining(&self, is_draining: bool) {
+        self.draining.store(is_draining, SeqCst);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(SeqCst)
+    }
+
     pub fn owned_markers(&self) -> Vec<Page> {
         let of_shard = |shard: &mut Shard<Content>| Vec::from_iter(shard.owned_markers());
         (0..SHARDS).flat_map(|index| self.with_shard(index, of_shard)).collect()
@@ -251,12 +263,9 @@ impl Memory {
         self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
     }
 
-    /// See [`Shard::cut`].
-    pub fn cut(&self, saving: Saver, can_reuse: impl Fn(Extent) -> bool) -> Vec<ExtentSnapshot> {
+    /// A cut is about to be made.
+    pub fn begin_saving(&self, saving: Saver) {
         *self.saving.lock() = Some(saving);
-        // One walk of the page tables, and one interruption of the other cores.
-        self.window.write_protect(USER_SPACE);
-        self.shards.iter().flat_map(|shard| shard.lock().protocol.cut(&can_reuse)).collect()
     }
 
     /// Every snapshot of the cut has been preserved.

@@ -86,7 +86,7 @@ impl Prefetcher {
         region: Region,
     ) -> FaultPlan {
         let (instruction, page) = (Addr(registers.rip), fault.addr.page());
-        if !self.link.plan.shortcuts.read_ahead {
+        if !self.link.plan.shortcuts.read_ahead || self.memory.is_draining() {
             return self.plan_access(fault, region, page.span());
         }
         let is_squeezed = self.memory.is_squeezed(page.extent(), region);

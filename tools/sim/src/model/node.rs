@@ -96,8 +96,8 @@ impl Memory {
         self.frames.keys().take_while(|unit| !unit.is_part()).chain(&self.markers).copied()
     }
 
-    pub fn protect_all(&mut self, oracle: &mut Oracle) {
-        for (&page, frame) in &mut self.frames {
+    pub fn protect_all(&mut self, oracle: &mut Oracle, extent: Extent) {
+        for (&page, frame) in self.frames.iter_mut().filter(|(page, _)| page.extent() == extent) {
             oracle.on_unmap(page, std::mem::replace(&mut frame.access, Access::Read));
             oracle.on_map(page, frame.words, Access::Read);
         }

@@ -166,9 +166,11 @@ impl Step<'_> {
         // The worker forgets the chunks of segments that are mostly dead.
         kept.retain(|_, _| self.driver.pick(4) < 3);
 
-        memory.protect_all(self.oracle);
         checkpointer.has_cut = true;
-        checkpointer.snapshots = shard.cut(|extent| kept.contains_key(&extent));
+        checkpointer.snapshots = shard.cut(
+            |extent| kept.contains_key(&extent),
+            |extent| memory.protect_all(self.oracle, extent),
+        );
         let changed = checkpointer.snapshots.iter().filter(|snapshot| !snapshot.unchanged);
         checkpointer.unvisited = changed.map(|snapshot| snapshot.extent).collect();
         checkpointer
