@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Cheap checkpoints gain nothing by being further apart, and output waits for them.
 const SHORTEST: Duration = Duration::from_secs(60);
-/// So at most a twentieth of the job's time is spent saving.
-const REST_PER_COST: u32 = 19;
+/// So at most a twentieth of the job's time is lost to saving.
+const PERIOD_PER_COST: u32 = 20;
 /// One slow checkpoint must not put a day's work at risk.
 const LONGEST: Duration = Duration::from_secs(3600);
 
@@ -18,12 +18,23 @@ pub enum Pace {
     Automatic,
 }
 
+/// The times of a checkpoint that was committed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timing {
+    /// From its beginning to its commit. The program runs for most of that.
+    pub took: Duration,
+    /// What the program lost: the time until its threads went on, and then the most that saving
+    /// took from any node.
+    pub cost: Duration,
+}
+
 impl Pace {
-    /// `cost` is how long the last one took, from stopping the threads to its commit.
-    pub(crate) fn interval_after(self, cost: Duration) -> Duration {
+    pub(crate) fn interval_after(self, last: Timing) -> Duration {
         match self {
             Pace::Fixed(interval) => interval,
-            Pace::Automatic => (cost * REST_PER_COST).clamp(SHORTEST, LONGEST),
+            Pace::Automatic => {
+                (last.cost * PERIOD_PER_COST).saturating_sub(last.took).clamp(SHORTEST, LONGEST)
+            }
         }
     }
 }
@@ -35,9 +46,12 @@ mod tests {
     #[test]
     fn only_an_automatic_pace_follows_the_cost() {
         let after = |pace: Pace| {
-            [0, 10, 1000].map(|it| pace.interval_after(Duration::from_secs(it)).as_secs())
+            [[0, 0], [10, 10], [100, 10], [100, 2], [1000, 1000]].map(|times| {
+                let [took, cost] = times.map(Duration::from_secs);
+                pace.interval_after(Timing { took, cost }).as_secs()
+            })
         };
-        assert_eq!(after(Pace::Automatic), [60, 190, 3600]);
-        assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 3]);
+        assert_eq!(after(Pace::Automatic), [60, 190, 100, 60, 3600]);
+        assert_eq!(after(Pace::Fixed(Duration::from_secs(5))), [5; 5]);
     }
 }

@@ -1,5 +1,6 @@
 //! The file that `--stats` names. Pipelines read it: add fields freely, but rename none.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -12,7 +13,10 @@ use tessellate_wire::{Decision, NodeStats};
 
 use crate::board::Board;
 use crate::commit::Manifest;
+use crate::pace::Timing;
 use crate::pool::Name;
+
+const MOST_LISTED_CHECKPOINTS: usize = 100;
 
 /// What this launcher has seen, in all its epochs.
 pub struct Tally {
@@ -25,12 +29,21 @@ pub struct Tally {
     /// Before the first commit, this is when the launcher started.
     pub last_commit: Instant,
     checkpoint_bytes: u64,
+    /// The latest ones.
+    checkpoints: VecDeque<Value>,
 }
 
 impl Default for Tally {
     fn default() -> Tally {
-        let (nodes, pauses, recoveries) = Default::default();
-        Tally { nodes, pauses, recoveries, last_commit: Instant::now(), checkpoint_bytes: 0 }
+        let (nodes, pauses, recoveries, checkpoints) = Default::default();
+        Tally {
+            nodes,
+            pauses,
+            recoveries,
+            checkpoints,
+            last_commit: Instant::now(),
+            checkpoint_bytes: 0,
+        }
     }
 }
 
@@ -46,7 +59,20 @@ impl Tally {
 
     pub fn note_commit(&mut self, manifest: &Manifest) {
         self.last_commit = Instant::now();
-        self.checkpoint_bytes += manifest.nodes.iter().map(|it| it.part.written_bytes).sum::<u64>();
+        self.checkpoint_bytes += manifest.written_bytes();
+    }
+
+    pub fn note_timing(&mut self, manifest: &Manifest, pause: Duration, timing: Timing) {
+        if self.checkpoints.len() == MOST_LISTED_CHECKPOINTS {
+            self.checkpoints.pop_front();
+        }
+        self.checkpoints.push_back(json!({
+            "pause_ms": pause.as_secs_f64() * 1e3,
+            "took_s": timing.took.as_secs_f64(),
+            "cost_s": timing.cost.as_secs_f64(),
+            "heap_bytes": manifest.resident_bytes(),
+            "written_bytes": manifest.written_bytes(),
+        }));
     }
 }
 
@@ -67,6 +93,7 @@ impl StatsFile {
         summary["checkpoints_committed"] = record.checkpoints_committed.into();
         summary["checkpoint_bytes"] = tally.checkpoint_bytes.into();
         summary["checkpoint_pause_ms"] = spread(&tally.pauses, 1e3);
+        summary["checkpoints"] = tally.checkpoints.iter().cloned().collect();
         summary["recoveries"] = record.recoveries.into();
         summary["recovery_s"] = spread(&tally.recoveries, 1.0);
         let text = format!("{summary:#}\n");

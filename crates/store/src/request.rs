@@ -41,7 +41,8 @@ pub enum Request {
     /// Answered with the path of a draft, for a client on this machine to write and sync. It then
     /// sends `()`, which is answered once the draft is the segment.
     Draft(Segment),
-    /// Answered at once. [`Piece`]s follow, which are answered when they end or fail.
+    /// Answered at once. [`Piece`]s follow, which are answered when they end or fail, and
+    /// whenever one is empty.
     Put {
         segment: Segment,
         by: Epoch,
@@ -61,6 +62,7 @@ pub type Piece = Option<ByteBuf>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
+    /// A batch has arrived. The next is sent when the client says `()`.
     Moving,
     Done,
     FailedThere(Cause),

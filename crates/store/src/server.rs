@@ -203,6 +203,9 @@ impl Store {
         let spool = Spool::new(draft.reopen()?)?;
         session.send(&Answer::Ok(()))?;
         while let Some(piece) = session.receive::<Piece>()? {
+            if piece.is_empty() {
+                session.send(&Answer::Ok(()))?;
+            }
             spool.append(&piece)?;
             spool.pace();
         }
@@ -223,8 +226,10 @@ impl Store {
             unreported += bytes.len();
             if unreported >= 4 * PIECE_BYTES {
                 unreported = 0;
-                asker.send(&Answer::Ok(Progress::Moving)).map_err(Cause::from)?;
                 uncache_behind(&file);
+                upload.await_arrival().map_err(Stop::There)?;
+                asker.send(&Answer::Ok(Progress::Moving)).map_err(Cause::from)?;
+                asker.receive::<()>().map_err(Cause::from)?;
             }
             Ok::<(), Stop>(())
         })?;

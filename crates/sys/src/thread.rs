@@ -20,6 +20,11 @@ pub fn mark_latency_critical() {
     set_timer_slack(Duration::from_nanos(1));
 }
 
+/// What the calling thread has used.
+pub fn cpu_time() -> Duration {
+    crate::read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a clock")
+}
+
 /// For bulk work: when it wakes it preempts nobody. Best effort.
 pub fn mark_batch() {
     set_policy(libc::SCHED_BATCH, Duration::ZERO);

@@ -25,6 +25,7 @@ use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorS
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
+    /// Opens a segment, and lets prefetches finish. No more are made until `Resume`.
     Begin(Checkpoint),
     Stop,
     /// How many threads all nodes together said that they have sent to this one.
@@ -95,6 +96,8 @@ pub struct SavedPages {
     pub resident_bytes: u64,
     /// What this checkpoint added to each copy.
     pub written_bytes: u64,
+    /// The node's cores and link that saving took from the program, as time for the whole node.
+    pub cost: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

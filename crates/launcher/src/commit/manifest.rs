@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 use std::ops::Deref;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -66,5 +67,14 @@ impl<Running: Deref<Target = Manifest>> Stage<Running> {
 impl Manifest {
     pub fn resident_bytes(&self) -> u64 {
         self.nodes.iter().map(|node| node.part.resident_bytes).sum()
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.nodes.iter().map(|node| node.part.written_bytes).sum()
+    }
+
+    /// The other nodes may have to wait for the one that lost most.
+    pub fn cost(&self) -> Duration {
+        self.nodes.iter().map(|node| node.part.cost).max().unwrap_or_default()
     }
 }

@@ -149,7 +149,9 @@ impl Job {
 
     /// Has the thread that takes checkpoints look for work.
     pub fn nudge(&self) {
-        let _ = self.post.lock().as_ref().map(|post| post.answers.send(None));
+        if let Some(post) = &*self.post.lock() {
+            let _ = post.answers.send(None);
+        }
     }
 
     pub fn is_traced(&self) -> bool {

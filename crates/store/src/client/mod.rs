@@ -7,7 +7,7 @@ mod writer;
 
 use std::collections::BTreeSet;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use tessellate_net::{Credentials, Limits, Purpose, Session};
@@ -90,14 +90,29 @@ impl Client {
     /// Has one store send a segment straight to another, and returns once that has synced it.
     /// A damaged copy is never passed on, and one at `to` is replaced.
     pub fn copy(&self, segment: Segment, from: &str, to: &str) -> Result<(), Error> {
+        self.copy_paced(segment, from, to, drop)
+    }
+
+    /// The same. `pace` hears how long each batch took to arrive, and nothing is sent until it returns.
+    fn copy_paced(
+        &self,
+        segment: Segment,
+        from: &str,
+        to: &str,
+        pace: impl Fn(Duration),
+    ) -> Result<(), Error> {
         let attempt = || -> Answer<Result<(), Error>> {
             let mut session = self.dial(from)?;
             // Longer than `from` waits for `to`, so that the right one is blamed.
             wait_up_to(&session, TRANSFER_PATIENCE + self.patience)?;
             session.send(&Request::Copy { segment, by: self.epoch, to: to.into() })?;
             loop {
+                let began = Instant::now();
                 match answer(&mut session)? {
-                    Progress::Moving => {}
+                    Progress::Moving => {
+                        pace(began.elapsed());
+                        session.send(&())?;
+                    }
                     Progress::Done => return Ok(Ok(())),
                     Progress::FailedThere(cause) => return Ok(Err(cause.at(to))),
                 }

@@ -37,8 +37,16 @@ impl Upload {
     }
 
     pub fn end(&mut self) -> Answer<()> {
-        self.send_piece()?;
+        if !self.piece.is_empty() {
+            self.send_piece()?;
+        }
         Ok(self.session.send(&Piece::None)?)
+    }
+
+    /// Waits until the pieces that have been sent are off the network.
+    pub fn await_arrival(&mut self) -> Answer<()> {
+        self.session.send(&Some(Bytes::new(&[])))?;
+        answer(&mut self.session)
     }
 
     /// Waits until the store has synced it.

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_net::Session;
@@ -92,8 +93,13 @@ impl Writer {
     /// Returns once this store and `replica` have both synced the segment. If the error names the
     /// replica, it can be called again with another. Nothing may be appended meanwhile or later.
     pub fn finish(&self, replica: &str) -> Result<(), Error> {
+        self.finish_paced(replica, drop)
+    }
+
+    /// The same, with the `pace` of [`Client::copy_paced`].
+    pub fn finish_paced(&self, replica: &str, pace: impl Fn(Duration)) -> Result<(), Error> {
         self.publish().map_err(|cause| cause.at(&self.store))?;
-        self.client.copy(self.segment, &self.store, replica)
+        self.client.copy_paced(self.segment, &self.store, replica, pace)
     }
 
     fn publish(&self) -> Answer<()> {

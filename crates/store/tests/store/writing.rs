@@ -1,7 +1,9 @@
+use std::cell::Cell;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
+use std::time::Duration;
 
 use tessellate_store::{Author, Cause, Checkpoint, Error, Reader};
 
@@ -39,6 +41,21 @@ fn a_block_may_be_empty_or_larger_than_any_message() {
         let block = site.put(0, checkpoint, &content).unwrap();
         assert!(Reader::new(client(0), site.catalog()).read(&block).unwrap() == content);
     }
+}
+
+#[test]
+fn the_second_copy_goes_no_faster_than_its_writer_lets_it() {
+    let site = Site::of(2);
+    let writer = site.home(0, 0).writer(Checkpoint(1)).unwrap();
+    writer.append(&data(1, 9 << 20)).unwrap();
+    let batches = Cell::new(0);
+    let rest = |_| {
+        thread::sleep(Duration::from_millis(300));
+        assert_eq!(site.segments(1), []);
+        batches.set(batches.get() + 1);
+    };
+    writer.finish_paced(&site.stores[1], rest).unwrap();
+    assert_eq!((batches.get(), site.segments(1)), (2, vec![writer.segment()]));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! This node's part in saving and restoring the job: see [`tessellate_wire::Step`].
 
 mod backlog;
+mod cost;
 mod cut;
 mod load;
 mod save;
@@ -119,7 +120,7 @@ impl Checkpointer {
         let previous = previous.map(|(_, index)| index).unwrap_or_default();
 
         let started = writer.map(|writer| {
-            let saving = Arc::new(Saving::new(writer));
+            let saving = Arc::new(Saving::new(writer, link));
             let copies = saving.clone();
             let saver = Arc::new(move |extent, pages, content| copies.add(extent, pages, content));
             memory.begin_saving(saver);

@@ -1,6 +1,6 @@
 use std::sync::OnceLock;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessellate_net::{Packing, pack};
@@ -10,7 +10,8 @@ use tessellate_types::{Extent, PAGE_SIZE, PageSet};
 use tessellate_wire::{Chunk, Index, SavedPages};
 
 use super::backlog::Backlog;
-use super::try_in_parallel;
+use super::cost::Cost;
+use super::in_parallel;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::messages::Content;
@@ -35,6 +36,7 @@ pub struct Saving {
     /// Known once the cut is made.
     packs: OnceLock<bool>,
     waiting: Backlog<Copied>,
+    cost: Cost,
     /// The first error spoils the checkpoint, but never disturbs the job.
     chunks: Mutex<Result<Vec<(Extent, Chunk)>, String>>,
 }
@@ -46,15 +48,18 @@ struct Copied {
 }
 
 impl Saving {
-    pub(super) fn new(writer: Writer) -> Saving {
+    pub(super) fn new(writer: Writer, link: &Link) -> Saving {
         let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING, DISK_PATIENCE));
-        Saving { writer, packs, waiting, chunks: Mutex::new(Ok(Vec::new())) }
+        let cost = Cost::new(link.cores.allowed().len());
+        Saving { writer, packs, waiting, cost, chunks: Mutex::new(Ok(Vec::new())) }
     }
 
     pub fn add(&self, extent: Extent, pages: PageSet, content: Content) {
+        let began = Instant::now();
         if self.waiting.push(Copied { extent, pages, content }).is_err() {
             *self.chunks.lock() = Err("a node's disk is stuck".into());
         }
+        self.cost.add_core(began.elapsed());
     }
 
     fn write(&self, Copied { extent, pages, content }: Copied) {
@@ -77,12 +82,7 @@ impl Saving {
     }
 
     /// Saves whatever the guest has not already forced out.
-    fn save_changed(
-        &self,
-        link: &Link,
-        memory: &'static Memory,
-        snapshots: &[ExtentSnapshot],
-    ) -> Result<(), String> {
+    fn save_changed(&self, link: &Link, memory: &'static Memory, snapshots: &[ExtentSnapshot]) {
         let changed: Vec<_> = snapshots.iter().filter(|snapshot| !snapshot.unchanged).collect();
         let pages: u64 = changed.iter().map(|snapshot| u64::from(snapshot.pages.count())).sum();
         let is_large = pages * PAGE_SIZE >= LEAST_PACKED_BYTES;
@@ -92,18 +92,19 @@ impl Saving {
         thread::scope(|scope| {
             // Savers keep half of them busy, and the rest are for copies that the guest forces.
             for _ in 0..2 * savers {
-                scope.spawn(|| self.waiting.serve(|copied| self.write(copied)));
+                scope.spawn(|| {
+                    self.waiting.serve(|copied| self.write(copied));
+                    self.cost.add_core(tessellate_sys::thread::cpu_time());
+                });
             }
-            let saved = try_in_parallel(savers, &changed, |snapshot| {
+            in_parallel(savers, &changed, |snapshot| {
                 let extent = snapshot.extent;
                 self.waiting.await_fewer_than(savers);
                 memory.step(extent, |shard, host| shard.preserve(host, extent));
                 self.writer.pace();
-                Ok(())
             });
             // Each extent was last copied before its own turn ended, so no more can come.
             self.waiting.close();
-            saved
         })
     }
 
@@ -117,7 +118,7 @@ impl Saving {
         replica: &str,
     ) -> Result<(Index, SavedPages), String> {
         tessellate_sys::thread::mark_batch();
-        self.save_changed(link, memory, snapshots)?;
+        self.save_changed(link, memory, snapshots);
         memory.end_saving();
 
         let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;
@@ -135,11 +136,18 @@ impl Saving {
 
         let bytes = postcard::to_stdvec(&index).expect("an index can be serialized");
         let block = self.writer.append(&bytes).map_err(|error| error.to_string())?;
-        self.writer.finish(replica).map_err(|error| error.to_string())?;
+        let give_way = |took| thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
+        self.writer.finish_paced(replica, give_way).map_err(|error| error.to_string())?;
 
         let mut segments = index.segments();
         segments.insert(block.segment);
         let resident_bytes = index.resident_bytes();
-        Ok((index, SavedPages { index: block, segments, resident_bytes, written_bytes }))
+        let cost = self.cost.total();
+        Ok((index, SavedPages { index: block, segments, resident_bytes, written_bytes, cost }))
     }
+}
+
+/// A core is idle for want of pages, or other nodes are asking for them faster than they can be sent.
+fn wants_link(link: &Link, memory: &Memory) -> bool {
+    link.cores.has_free() && memory.frames.awaited() > 0 || link.mesh.is_congested()
 }

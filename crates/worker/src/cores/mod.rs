@@ -96,7 +96,7 @@ impl Cores {
         self.steers.store(count == self.allowed.len() && count > 1, SeqCst);
     }
 
-    fn has_free(&self) -> bool {
+    pub fn has_free(&self) -> bool {
         self.free.load(SeqCst) > 0
     }
 

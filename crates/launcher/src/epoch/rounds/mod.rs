@@ -21,6 +21,7 @@ use super::job::{Event, Job, Post};
 use crate::Pace;
 use crate::board::{Answer, Board, Order, Wish};
 use crate::commit::{Lost, Scribe, is_refusal};
+use crate::pace::Timing;
 use crate::record::Deposed;
 
 /// After the program was found in a state that cannot be saved.
@@ -45,7 +46,7 @@ pub struct Rounds {
     budgets: Vec<u64>,
     pace: Pace,
     /// Of the last checkpoint that was committed in this epoch.
-    cost: Duration,
+    timing: Timing,
     /// The number of the last attempt.
     attempt: Checkpoint,
     /// The last checkpoint that was committed in this epoch.
@@ -81,7 +82,7 @@ impl Rounds {
             cluster,
             budgets,
             pace,
-            cost: Duration::ZERO,
+            timing: Timing::default(),
             attempt,
             base: None,
         }
@@ -219,7 +220,7 @@ impl Rounds {
         loop {
             self.rest(Duration::ZERO)?;
             let is_wanted = self.job.wants_checkpoint.load(Ordering::Relaxed);
-            let usual = self.pace.interval_after(self.cost);
+            let usual = self.pace.interval_after(self.timing);
             let interval = if is_wanted { usual.min(SOON) } else { usual };
             let (order, left) = (self.board.next_order(), interval.saturating_sub(since.elapsed()));
             if order.is_some() || left.is_zero() {

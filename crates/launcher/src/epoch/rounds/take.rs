@@ -12,6 +12,7 @@ use crate::board::Wish;
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::epoch::job::Event;
+use crate::pace::Timing;
 use crate::pool::Member;
 
 /// The job at one moment, while its pages are being saved.
@@ -34,6 +35,7 @@ impl Rounds {
         self.attempt.0 += 1;
         let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
         let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
+        let began = Instant::now();
         self.tell_all(Step::Begin(self.attempt));
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         let started = Instant::now();
@@ -43,10 +45,12 @@ impl Rounds {
             self.tell_all(Step::Resume);
             self.board.tally.lock().pauses.push(started.elapsed());
         }
-        let saved = self.save(snapshot?).and_then(|manifest| self.check_room(wish, &manifest));
-        if saved.is_ok() {
-            self.cost = started.elapsed();
-        }
+        let (pause, until_resumed) = (started.elapsed(), began.elapsed());
+        let saved = self.save(snapshot?).and_then(|manifest| {
+            self.timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
+            self.board.tally.lock().note_timing(&manifest, pause, self.timing);
+            self.check_room(wish, &manifest)
+        });
         if is_held && saved.is_err() {
             self.tell_all(Step::Resume);
         }

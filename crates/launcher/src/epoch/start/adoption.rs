@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use tessellate_adopt::{Content, Image, Pages};
@@ -120,5 +121,6 @@ fn write(scribe: &Scribe, node: NodeId, pages: &Pages, extents: &[Extent]) -> Re
         segments: [block.segment].into(),
         resident_bytes: index.resident_bytes(),
         written_bytes: block.offset,
+        cost: Duration::ZERO,
     })
 }
