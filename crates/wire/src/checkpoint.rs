@@ -23,9 +23,14 @@ use tessellate_linux::Thread;
 use tessellate_store::Catalog;
 use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorState};
 
+/// With no more than this in flight on each link, a checkpoint's pause need not wait long for it.
+pub const DRAINED_BYTES: u64 = 1 << 20;
+/// How long threads run on while the links drain. Their own misses may keep the links full.
+pub const DRAIN_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// Opens a segment, and lets prefetches finish. No more are made until `Resume`.
+    /// Opens a segment, and lets prefetches and large reads finish. No more are made until `Resume`.
     Begin(Checkpoint),
     Stop,
     /// How many threads all nodes together said that they have sent to this one.

@@ -13,7 +13,9 @@ pub mod tree;
 
 use std::time::Duration;
 
-pub use checkpoint::{Load, NodeImage, Progress, SavedPages, Share, Step, ThreadImage};
+pub use checkpoint::{
+    DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages, Share, Step, ThreadImage,
+};
 pub use index::{Chunk, Index};
 use serde::{Deserialize, Serialize};
 pub use shortcuts::{Consistency, Placement, Shortcuts};

@@ -14,8 +14,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use save::Saving;
 use tessellate_store::{Home, Writer};
-use tessellate_types::Checkpoint;
-use tessellate_wire::{Answer, Index, NodeImage, Progress, Share, Step};
+use tessellate_types::{Checkpoint, PAGE_SIZE};
+use tessellate_wire::{
+    Answer, DRAIN_PATIENCE, DRAINED_BYTES, Index, NodeImage, Progress, Share, Step,
+};
 
 use crate::directory::Directory;
 use crate::guest::HostThreads;
@@ -29,10 +31,6 @@ use crate::usage::Accounting;
 
 /// What is left in flight once threads have stopped takes a round trip or two.
 const SETTLE_POLL: Duration = Duration::from_micros(100);
-/// With no more pages than this on their way to each node, the pause need not wait long for them.
-const DRAINED_PAGES: u64 = 256;
-/// The program's own misses may keep more than that in flight.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The parts of the node that have something to save or to restore.
 pub struct Parts {
@@ -149,7 +147,7 @@ impl Checkpointer {
 fn drain(memory: &Memory) {
     memory.set_draining(true);
     let began = Instant::now();
-    while memory.frames.awaited() > DRAINED_PAGES && began.elapsed() < DRAIN_PATIENCE {
+    while memory.frames.awaited() * PAGE_SIZE > DRAINED_BYTES && began.elapsed() < DRAIN_PATIENCE {
         thread::sleep(10 * SETTLE_POLL);
     }
 }

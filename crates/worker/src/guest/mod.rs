@@ -144,6 +144,9 @@ impl Guest {
         trace::emit(|| Event::Arrival { thread: self.tid });
         loop {
             self.mailbox.admission().pause();
+            if std::mem::take(&mut self.origin.has_read_in_bulk) {
+                self.let_links_drain();
+            }
             if self.mailbox.status.is_raised(Interrupt::Stop) {
                 self.save_child();
                 threads.park(&self.mailbox, self.capture(thread.clone()));
@@ -168,6 +171,14 @@ impl Guest {
                 return;
             }
         }
+    }
+
+    /// A read cannot be given up half way, so a checkpoint's pause would wait for this thread's next.
+    fn let_links_drain(&mut self) {
+        const POLL: Duration = Duration::from_millis(10);
+        while self.services.faults.memory.is_draining()
+            && self.sleep_until(Some(self.link.now() + POLL)).is_ok()
+        {}
     }
 
     /// A stand-in's undo log cannot move, nor can a separate child, so they ignore any request.

@@ -12,7 +12,7 @@ pub use lines::Lines;
 pub use loans::Loans;
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, Caller, Located, ProcessCall, Reply};
+use tessellate_linux::calls::{Call, Caller, FileReply, Located, ProcessCall, Reply};
 use tessellate_protocol::loan::Attempt;
 use tessellate_types::{Addr, NodeId, Tid};
 use tessellate_wire::{CallId, ToLauncher};
@@ -23,6 +23,9 @@ use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::messages::unpack;
 use crate::stats::Stats;
 use crate::threads::ThreadTable;
+
+/// Smaller replies cross a link in about a millisecond.
+const LEAST_BULK_BYTES: usize = 128 << 10;
 
 /// What all of the node's threads call through.
 pub struct Origin {
@@ -40,11 +43,13 @@ pub struct OriginClient {
     /// The last thread that this one made over a line, which the launcher takes to start here, and
     /// how many pokes the node had missed before that.
     announced: Option<(Tid, u64)>,
+    /// A large reply has come over the network since this was last cleared.
+    pub has_read_in_bulk: bool,
 }
 
 impl OriginClient {
     pub fn new(origin: &'static Origin, mailbox: Rc<Mailbox>) -> OriginClient {
-        OriginClient { origin, mailbox, announced: None }
+        OriginClient { origin, mailbox, announced: None, has_read_in_bulk: false }
     }
 
     pub fn call(&mut self, caller: Caller, call: Call) -> Reply {
@@ -106,7 +111,11 @@ impl OriginClient {
             cancel();
             self.mailbox.wait()
         });
-        unpack!(mail, Mail::Origin(reply) => reply)
+        let reply = unpack!(mail, Mail::Origin(reply) => reply);
+        if let Ok(Reply::File(FileReply::Data { bytes, .. })) = &reply {
+            self.has_read_in_bulk |= bytes.len() >= LEAST_BULK_BYTES;
+        }
+        reply
     }
 
     pub fn read_located(&self, located: &Located, range: Range<u64>) -> Option<Vec<u8>> {

@@ -1,11 +1,12 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use tessellate_origin::Cut;
 use tessellate_types::{JobTime, NodeId};
-use tessellate_wire::{NodeImage, Progress, Step};
+use tessellate_wire::{DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step};
 
 use super::{Delayed, Over, Rounds};
 use crate::board::Wish;
@@ -38,6 +39,7 @@ impl Rounds {
         let began = Instant::now();
         self.tell_all(Step::Begin(self.attempt));
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
+        self.drain(began);
         let started = Instant::now();
         let snapshot = self.cut(&replicas);
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
@@ -55,6 +57,13 @@ impl Rounds {
             self.tell_all(Step::Resume);
         }
         saved
+    }
+
+    /// Threads finish the reads that they have begun, while others still run.
+    fn drain(&self, began: Instant) {
+        while self.job.mesh.backlog() > DRAINED_BYTES && began.elapsed() < DRAIN_PATIENCE {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
