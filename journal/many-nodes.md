@@ -53,7 +53,7 @@ been an idle job. It is not done where there are more nodes than `--connections`
 ## Closing, and back-pressure
 
 A stream is right over any series of connections, so closing needs no agreement: it is a break after which nobody dials.
-The cap is soft. Only a connection that has been quiet for a quarter of a second is closed, and never one of the tree's.
+The cap is soft. Only a connection that has been quiet for a quarter of a second ([now 8 s](a-thousand-nodes-on-machines.md)) is closed, and never one of the tree's.
 
 Handlers send, so sending cannot wait. A receiver cannot stop reading either, since acknowledgements are in the same
 stream. What is left is to delay the *request*, which is a few words where its answer is 256 KiB, and which the protocol

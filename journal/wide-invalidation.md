@@ -42,7 +42,7 @@ At 32 sharers, flat and fan-out 32 send the same recalls, so the loopback row sh
 is the gain clearly beyond it. On 8 cores a tree can hardly gain more: each of 500 processes must wake and drop a page
 whoever tells it, and the tree only spreads the sending. The target of 15 round trips for 500 sharers is therefore
 **missed here**, at about 21. The tree's own path is 5 hops, or 2.5 round trips, against 3 hops when flat, and no node
-sends more than 22 recalls. What that gives on separate machines remains to be measured.
+sends more than 22 recalls. On separate machines [it takes 8 to 10](a-thousand-nodes-on-machines.md).
 
 The fan-out is 32. At 500 sharers its median was the lowest on both links, it keeps a cluster of 32 flat, and it reaches
 1,000 nodes in two levels. Fan-out 8 adds a level, which is a round trip. A tree is made no wider than its depth
