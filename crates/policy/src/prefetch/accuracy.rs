@@ -186,9 +186,7 @@ impl Accuracy {
 
 impl Watch {
     fn is_of(&self, page: Page, now: JobTime) -> bool {
-        // The page after a slice may be for another of the node's threads, which are seconds apart.
-        let is_slice = matches!(self.source.1, Kind::Slice(_));
-        self.page == page && now.since(self.began) < RECENT * if is_slice { 8 } else { 1 }
+        self.page == page && now.since(self.began) < RECENT
     }
 }
 

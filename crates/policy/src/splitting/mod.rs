@@ -41,8 +41,6 @@ const LEAST_ALLOWANCE: f64 = 0.75;
 const FIRST_TERM: Duration = Duration::from_secs(2);
 const MOST_RENEWALS: u32 = 3;
 const MOST_FAILURES: u32 = 5;
-/// A node that misses this many parts for the first time is going through the whole page.
-const MOST_FIRST_MISSES: u32 = 96;
 /// For one shard: about as many as a node's threads can be waiting for.
 const MOST_COPIES: usize = 32;
 /// A page that has not been fought over for this long is forgotten.
@@ -65,7 +63,6 @@ struct Record {
     evidence: Duration,
     /// The parts that those waits were for.
     missed: [PageSet; PART_EXTENTS],
-    first_misses: u32,
     /// When this node learnt that it was split, until it finds it whole.
     split_at: Option<JobTime>,
     /// While it is split: how many threads may be waiting, on average.
@@ -220,12 +217,11 @@ impl Splitting {
         })
     }
 
-    /// A thread has waited for parts. Returns whether to join their page.
+    /// A thread has waited for parts that this node has missed before. Returns whether to join their page.
     pub fn on_part_wait(
         &mut self,
         page: Page,
         [waited, usual]: [Duration; 2],
-        is_repeat: bool,
         now: JobTime,
     ) -> bool {
         self.on_found_split(page, now);
@@ -233,10 +229,6 @@ impl Splitting {
         if record.has_jump_slots {
             record.waits.last = now;
             return false;
-        }
-        if !is_repeat {
-            record.first_misses += 1;
-            return record.first_misses.is_multiple_of(MOST_FIRST_MISSES);
         }
         let limit = TRIAL_COST + (usual * TRIAL_MISSES).mul_f64(record.allowance);
         record.waits.add(waited, limit, record.allowance, now) >= limit
@@ -249,6 +241,6 @@ impl Record {
             true => (MOST_FAILURES.min(self.failures + 1), 0),
             false => (0, MOST_RENEWALS.min(self.renewals + 1)),
         };
-        (self.waits, self.evidence, self.first_misses) = Default::default();
+        (self.waits, self.evidence) = Default::default();
     }
 }

@@ -8,7 +8,7 @@ const MS: Duration = Duration::from_millis(1);
 type Judge = fn(&mut Splitting, Duration, JobTime) -> bool;
 const FALSE: Judge =
     |policy, waited, now| policy.on_page_wait(PAGE.addr(), [waited, MS], Some(true), now);
-const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, [waited, MS / 4], true, now);
+const PARTS: Judge = |policy, waited, now| policy.on_part_wait(PAGE, [waited, MS / 4], now);
 
 struct Node {
     policy: Splitting,
@@ -123,13 +123,6 @@ fn a_page_that_nobody_wrote_is_not_falsely_shared() {
     policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
     policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
     assert_eq!(policy.is_bystander(PAGE.addr(), &[1; 4096]), Some(false));
-}
-
-#[test]
-fn a_node_that_goes_through_the_whole_page_has_it_joined() {
-    let first: Judge =
-        |policy, waited, now| policy.on_part_wait(PAGE, [waited, MS / 4], false, now);
-    assert_eq!(Node::new().wait(first, MS), Some(MOST_FIRST_MISSES));
 }
 
 #[test]

@@ -265,7 +265,7 @@ impl Faults {
     /// Threads that queue for a mutex in a split page would be served sooner if it were whole.
     pub fn on_lock_wait(&self, word: Addr, waited: Duration) {
         if self.parts.memory.window.split().contains(word.page()) {
-            self.parts.splitter.on_part_wait(word.page(), waited, true);
+            self.parts.splitter.on_part_wait(word.page(), waited);
         }
     }
 

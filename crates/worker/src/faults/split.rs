@@ -118,8 +118,8 @@ pub fn pin_parts(
     let pins = pins?;
     if pins.waited.is_zero() {
         fetch_ahead();
-    } else if ahead.is_none() {
-        splitter.on_part_wait(page, pins.waited, is_repeat);
+    } else if is_repeat && ahead.is_none() {
+        splitter.on_part_wait(page, pins.waited);
     }
     Ok((!pins.were_unpopulated).then_some(pins))
 }

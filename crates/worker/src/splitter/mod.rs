@@ -101,16 +101,11 @@ impl Splitter {
         shard.splitting().on_page_wait(addr, [waited, usual], is_bystander, self.link.now())
     }
 
-    /// `is_repeat` says that this node has missed these parts before.
-    pub fn on_part_wait(&self, page: Page, waited: Duration, is_repeat: bool) {
+    /// A thread has waited for parts that this node has missed before.
+    pub fn on_part_wait(&self, page: Page, waited: Duration) {
         let (now, usual) =
             (self.link.now(), Duration::from_nanos(self.usual_wait_ns.load(Relaxed)));
-        if self.memory.shard(page.extent()).splitting().on_part_wait(
-            page,
-            [waited, usual],
-            is_repeat,
-            now,
-        ) {
+        if self.memory.shard(page.extent()).splitting().on_part_wait(page, [waited, usual], now) {
             self.suggest(Join(page));
         }
     }
