@@ -122,14 +122,15 @@ impl Controller {
         }
         let window = std::mem::take(&mut self.window);
         let (threads, cores) = (window.demand / window.seconds, self.cores(self.width));
-        // Once they are spread, threads that wait for pages will want cores too.
+        // Once they are spread, threads that wait for pages will want cores too. One may be their parent.
         let threads = if self.width > 1 { threads.max(all.busy.into()) } else { threads };
-        if threads < WORTHWHILE * cores {
+        let is_crowded =
+            if self.width > 1 { threads > cores + 1.0 } else { threads >= WORTHWHILE * cores };
+        if !is_crowded {
             return None;
         }
         let is_enough = |&width: &usize| {
-            WORTHWHILE * self.cores(width) >= threads.max(all.busy.into())
-                && self.fits(all.owned_bytes)
+            self.cores(width) + 1.0 >= threads.max(all.busy.into()) && self.fits(all.owned_bytes)
         };
         let width = (self.width + 1..self.nodes.len()).find(is_enough).unwrap_or(self.nodes.len());
         let may_go = self.width > 1 || self.begin_trial_if_due(&window, width, all);

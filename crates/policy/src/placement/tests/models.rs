@@ -238,7 +238,7 @@ fn threads_get_no_more_nodes_than_they_can_fill() {
     let mut job = Job::on(32);
     job.run(Phase { threads: 33.0, ..COMPUTE });
     job.run(Phase { threads: 64.0, ..COMPUTE });
-    assert_eq!(job.widths, [4, 7]);
+    assert_eq!(job.widths, [4, 8]);
 }
 
 #[test]
