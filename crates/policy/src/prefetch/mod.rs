@@ -8,7 +8,6 @@
 
 mod accuracy;
 mod history;
-mod sequels;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +15,6 @@ use std::time::Duration;
 
 use accuracy::{Accuracy, Kind};
 pub use history::History;
-pub use sequels::Sequels;
 use tessellate_types::{Access, Addr, EXTENT_PAGES, JobTime, Page};
 
 use crate::splitting::REACH;

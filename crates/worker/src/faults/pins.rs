@@ -9,7 +9,6 @@ use tessellate_linux::calls::Caller;
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_policy::contention::Streak;
 use tessellate_policy::is_large_input;
-use tessellate_policy::prefetch::Sequels;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
@@ -23,7 +22,7 @@ use crate::memory::{Memory, ROOM_RETRY};
 use crate::messages::{Content, unpack};
 use crate::origin::OriginClient;
 use crate::placement::Meter;
-use crate::prefetch::{fetch_sequel, may_fill_ahead};
+use crate::prefetch::may_fill_ahead;
 use crate::splitter::Splitter;
 use crate::stats::Stats;
 
@@ -86,7 +85,6 @@ pub struct Pinner {
     /// Names the thread to the origin.
     caller: Caller,
     streak: Streak,
-    sequels: Sequels,
     pub(super) last_fault: Addr,
     /// Whether the fault being served is part of a loop that only waits for another node's store.
     pub(super) is_spinning: bool,
@@ -108,7 +106,6 @@ impl Pinner {
             mailbox,
             caller,
             streak: Streak::default(),
-            sequels: Sequels::default(),
             last_fault: Addr::NULL,
             is_spinning: false,
             shares_pins: false,
@@ -246,9 +243,6 @@ impl Pinner {
                 let page = need.extent.page(need.pages.slots().next().unwrap_or(0));
                 let doing = if is_fought { Doing::FoughtPage } else { Doing::Page };
                 let _shown = self.mailbox.status.show(doing, self.exactly(page).in_guest());
-                if link.plan.shortcuts.read_ahead {
-                    fetch_sequel(memory, self.sequels.on_miss((page, access), is_fought, began));
-                }
                 meanwhile();
                 let mail = self
                     .mailbox
@@ -258,7 +252,6 @@ impl Pinner {
                 trace::since(began, || Event::Miss { thread, addr, access, ticket: ticket.0 });
                 let ended = link.now();
                 self.streak.on_arrival(page, ended);
-                self.sequels.on_arrival(ended);
                 stats.remote_fault(ended.since(began));
                 stats.part_misses.add(need.extent.is_parts().into());
                 pins.waited += ended.since(began);

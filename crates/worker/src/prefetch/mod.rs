@@ -259,22 +259,3 @@ pub fn may_fill_ahead(memory: &'static Memory, page: Page) -> bool {
     let frames = &memory.frames;
     frames.reserved() < frames.marks.roomy() || (1..=UNBROKEN_RUN).all(is_resident)
 }
-
-/// Sends for what followed a miss before, all together.
-pub fn fetch_sequel(memory: &'static Memory, sequel: &[(Page, Access)]) {
-    memory.with_actions(|actions| {
-        for &(page, access) in sequel {
-            let (extent, mut shard) = (page.extent(), memory.shard(page.extent()));
-            // Nodes queue for a page that bounces, and a page that is whole again has no parts.
-            let is_due = match page.is_part() {
-                true => shard.part_use(extent).is_some(),
-                false => !shard.contention().bouncing_pages(extent).contains(page.slot()),
-            };
-            if is_due {
-                shard.step(actions, |shard, host| {
-                    shard.prefetch(host, extent, access.into(), page.as_set())
-                });
-            }
-        }
-    });
-}
