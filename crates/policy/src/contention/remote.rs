@@ -20,8 +20,9 @@ pub struct Counter {
     pub owner: Option<NodeId>,
     /// The word that this node last added to, and what that made it.
     last: Option<(Addr, u64)>,
-    /// Rises when no other node has added to it meanwhile, or other nodes have had copies.
+    /// Rises when other nodes have had copies, and in each round trip in which none has added to it.
     doubt: u32,
+    doubted_at: JobTime,
     /// How many more misses to serve as usual.
     pause: u32,
 }
@@ -32,10 +33,13 @@ impl Counter {
         self.pause == 0
     }
 
-    pub fn on_added(&mut self, word: Addr, [old, new]: [u64; 2]) {
-        match self.last.replace((word, new)) == Some((word, old)) {
-            true => self.on_doubt(),
-            false => self.doubt = self.doubt.saturating_sub(1),
+    /// A node's threads often arrive together, so one addition that follows another shows nothing.
+    pub fn on_added(&mut self, word: Addr, [old, new]: [u64; 2], [began, ended]: [JobTime; 2]) {
+        if self.last.replace((word, new)) != Some((word, old)) {
+            (self.doubt, self.doubted_at) = (self.doubt / 2, ended);
+        } else if began >= self.doubted_at {
+            self.doubted_at = ended;
+            self.on_doubt();
         }
     }
 
@@ -82,7 +86,7 @@ mod tests {
             let is_sent = counter.sends();
             value += others_add + 1;
             if is_sent {
-                counter.on_added(WORD, [value - 1, value]);
+                counter.on_added(WORD, [value - 1, value], [JobTime(0); 2]);
             }
             is_sent
         };

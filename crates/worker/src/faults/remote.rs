@@ -67,7 +67,7 @@ pub fn try_add(
     };
     if let Some(counter) = counter {
         counter.owner = Some(owner);
-        counter.on_added(fault.addr, [old, addition.result(old)]);
+        counter.on_added(fault.addr, [old, addition.result(old)], [began, ended]);
     }
     stats.remote_additions.add(1);
     faults.pace.on_access([began, ended], link.plan.nodes);
