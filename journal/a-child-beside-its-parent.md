@@ -53,7 +53,8 @@ were run in turn, three times each.
 | 2 GiB | 150 | 7.8, 11.3, 15.6 | 6.8, 8.2, 8.7 |
 | 16 GiB | 916 | 12.5, 13.9, 14.6 | 18.0, 18.7, 19.3 |
 
-Nothing is copied in any of these. The last row is worse than before, and we did not find out why: the two builds also differ in other work on the pager. A heap of 240 GB was not tried.
+Nothing is copied in any of these. The last row is worse than before. Those two builds also differ in other work, so it was run again with the commits just before and after this change, which gave
+12.3, 19.1 and 20.7 against 19.8, 22.6 and 24.9. So there may be a few milliseconds in it, which the load did not let us tell apart or explain. A heap of 240 GB was not tried.
 
 Single runs of a child that stays:
 
@@ -84,6 +85,7 @@ It then took 51 s, against 6 s natively, though the host's load also differed.
 
 - **`SIGSTOP`** is an answer to a thread's request for its signals: it sleeps until it is poked again. The origin remembers which threads it has told, so one that misses `SIGCONT` while it migrates is poked when it arrives.
 - **Timers on CPU clocks** run at the origin, which cannot read those clocks. It asks a thread for a reading at the earliest moment at which the timer could be due. So they may be late, but are never early.
+- **A timer's signal could miss its unblocking.** One POSIX test sleeps exactly as long as its timer, unblocks the signal and expects it at once. It failed in a tenth to a third of its runs, depending on the load, since the poke was still on its way. A thread now remembers when the last timer that it set with a delay is due, and asks the origin before it changes its mask after that. It then passed 400 times of 400.
 - **Priority-inheritance mutexes** are built on plain futexes, since all threads have one priority.
 - **A `timerfd`** is a real one, with its setting on the job clock kept beside it. The kernel's own account of a timer cannot be read at one instant, so a checkpoint made from that could count an expiry twice.
 - **System V semaphores** are the origin's and not the machine's. The machine's could be seen by other programs, but no rollback could undo them, and a requeue would lose them. A program that uses a key is told.

@@ -17,6 +17,25 @@ static void a_due_timer_is_pending(void) {
     OK(timer_delete(timer));
 }
 
+static atomic_long expiries;
+
+HANDLER(count) { expiries++; }
+
+static void a_due_timer_is_delivered_when_unblocked(void) {
+    timer_t timer;
+    handle(SIGALRM, count, 0);
+    OK(timer_create(CLOCK_MONOTONIC, NULL, &timer));
+    for (long round = 1; round < 100; round++) {
+        long ns = round * MS / 100;
+        change_mask(SIG_BLOCK, SIGALRM);
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {0, ns}}, NULL));
+        sleep_ns(ns + MS / 1000);
+        change_mask(SIG_UNBLOCK, SIGALRM);
+        CHECK_EQ(expiries, round);
+    }
+    OK(timer_delete(timer));
+}
+
 // SIGURG is ignored, so once it is unblocked no more of it is queued, or counted.
 static void ignored_expiries_leave_the_overrun(void) {
     timer_t timer;
@@ -34,5 +53,6 @@ static void ignored_expiries_leave_the_overrun(void) {
 
 int main(void) {
     RUN(a_due_timer_is_pending());
+    RUN(a_due_timer_is_delivered_when_unblocked());
     RUN(ignored_expiries_leave_the_overrun());
 }

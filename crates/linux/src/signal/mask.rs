@@ -43,6 +43,10 @@ pub fn sigprocmask(
 ) -> SysResult {
     check_set_size(size)?;
     let previous = cx.thread.signals.mask;
+    // The thread may know that its timer has expired before the poke for that has come.
+    if cx.thread.signals.timer_due.take_if(|due| *due <= cx.machine.now()).is_some() {
+        look_for_pending(cx)?;
+    }
     if let Some(set) = cx.machine.read_optional(set)? {
         cx.thread.signals.set_mask(match how {
             libc::SIG_BLOCK => previous | set,
@@ -55,11 +59,15 @@ pub fn sigprocmask(
     Ok(0)
 }
 
-pub fn sigpending(cx: &mut Context, to: Addr, size: usize) -> SysResult {
+fn look_for_pending(cx: &mut Context) -> SysResult<SigSet> {
     let pending: SigSet = cx.query(ProcessCall::Pending)?;
     // The poke for one of these may still be on its way.
     cx.thread.signals.maybe_pending |= pending;
-    let blocked = pending & cx.thread.signals.mask;
+    Ok(pending)
+}
+
+pub fn sigpending(cx: &mut Context, to: Addr, size: usize) -> SysResult {
+    let blocked = look_for_pending(cx)? & cx.thread.signals.mask;
     cx.machine.write(to, blocked.as_bytes().get(..size).ok_or(Errno::EINVAL)?)?;
     Ok(0)
 }

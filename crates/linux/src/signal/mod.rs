@@ -15,7 +15,7 @@ pub(crate) use delivery::{deliver_fault, deliver_pending};
 use serde::{Deserialize, Serialize};
 use stack::AltStack;
 pub use stack::StackRecord;
-use tessellate_types::Addr;
+use tessellate_types::{Addr, JobTime};
 
 use crate::Errno;
 use crate::calls::{LAST_SIGNAL, ProcessCall, SigAction, SigSet};
@@ -45,6 +45,8 @@ pub(crate) struct ThreadSignals {
     /// Includes every signal that the origin is holding for this thread and has poked it about.
     maybe_pending: SigSet,
     stack: AltStack,
+    /// When the last timer that this thread set is sure to have expired.
+    pub timer_due: Option<JobTime>,
 }
 
 impl ThreadSignals {

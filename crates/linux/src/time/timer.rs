@@ -48,7 +48,12 @@ fn swap(cx: &mut Context, timer: TimerId, new: Option<TimerSetting>) -> SysResul
             let clocks = Some(CpuClocks { process, thread });
             Ok(cx.query(ProcessCall::SwapTimer { timer, new, clocks })?)
         }
-        reading => Ok(reading?),
+        reading => {
+            if let Some(new) = new.filter(|new| !new.is_absolute && !new.first.is_zero()) {
+                cx.thread.signals.timer_due = Some(cx.machine.now() + new.first);
+            }
+            Ok(reading?)
+        }
     }
 }
 
