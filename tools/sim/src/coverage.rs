@@ -64,6 +64,15 @@ pub enum Mark {
     FutexMissedOwner,
     WaitersMovedWithPage,
 
+    OwnerGuessed,
+    OwnerMisguessed,
+    AddedToPage,
+    AddedToPart,
+    AddedAtStoppedNode,
+    AddedWhileSaving,
+    AdditionDeclined,
+    AdditionWithoutRights,
+
     RightsRevoked,
     RightsLostInFault,
     AccessRefused,
@@ -95,6 +104,8 @@ pub enum Mark {
     JoinedForRequeue,
     JoinedForCut,
     PartsDiscarded,
+    PartsPrefetched,
+    FilledToSplit,
 
     HeldUpByPause,
     HeldUpByBrokenLink,

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tessellate_protocol::Ticket;
-use tessellate_protocol::coherence::{Goal, HomeEntries, Message};
+use tessellate_protocol::coherence::{HomeEntries, Message, Need};
 use tessellate_protocol::mapping::{Asker, Reply, Request};
 use tessellate_types::{Extent, NodeId, Page, PageSet, Span};
 
@@ -59,7 +59,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Disturbance {
     Migrate(ThreadId, NodeId),
-    Prefetch(NodeId, Goal, Extent, PageSet),
+    Prefetch(NodeId, Need),
     DropSpares(NodeId, Extent, PageSet),
     ForgetRights(NodeId),
     Split(NodeId, Page),

@@ -110,7 +110,12 @@ impl Step<'_> {
         }
     }
 
-    fn fill(&mut self, node: NodeId, extent: Extent, need: PageSet) -> Result<(), NoRoom> {
+    pub(super) fn fill(
+        &mut self,
+        node: NodeId,
+        extent: Extent,
+        need: PageSet,
+    ) -> Result<(), NoRoom> {
         let rights = &self.nodes[node.index()].memory.rights;
         let content: Content = pages_of(extent, need | self.driver.want())
             .filter(|page| self.plan.pages.binary_search(page).is_ok())

@@ -1,15 +1,15 @@
-//! A thread's futex calls.
+//! A thread's futex calls, and its additions that take the same way.
 
 use tessellate_protocol::Ticket;
 use tessellate_protocol::futex::{self, Answer, End, Op, Requeue, Sleeper};
-use tessellate_types::Addr;
+use tessellate_types::{Addr, NodeId};
 
 use super::thread::{State, owner_of, ticket};
 use super::{Cluster, Event, Step, ThreadId};
 use crate::coverage::Mark;
 
-/// A wake has one answer, so its ticket can be used again. A wait's cannot.
-const WAKE_SERIAL: u32 = u32::MAX;
+/// A wake or an addition has one answer, so its ticket can be used again. A wait's cannot.
+const ONE_ANSWER: u32 = u32::MAX;
 
 impl Cluster {
     /// Whether this is the time-out of a wait that is already over.
@@ -31,7 +31,7 @@ impl Step<'_> {
     ) {
         let (ticket, sleeper) = (self.wait_ticket(id), Sleeper::default());
         self.threads[id].state = State::Sleeping { sleeper, timed_out: false, bound_for: None };
-        self.threads[id].must_fill = false;
+        self.threads[id].must_fetch = false;
         if timed {
             self.driver.post(Event::TimeOut(ticket));
         }
@@ -41,7 +41,36 @@ impl Step<'_> {
     pub(super) fn wake(&mut self, id: ThreadId, word: Addr, count: u32, bitset: u32) {
         self.threads[id].state = State::Waking;
         let neighbours_first = id.is_multiple_of(2);
-        self.futex(ticket(id, WAKE_SERIAL), word, Op::Wake { count, bitset, neighbours_first });
+        self.futex(ticket(id, ONE_ANSWER), word, Op::Wake { count, bitset, neighbours_first });
+    }
+
+    pub(super) fn send_increment(&mut self, id: ThreadId, word: Addr, guess: Option<NodeId>) {
+        let (node, ticket) = (self.threads[id].node, ticket(id, ONE_ANSWER));
+        let is_split = self.nodes[node.index()].shard.uses_parts(word.page());
+        let place = if is_split { word.in_parts() } else { word };
+        // There may be fewer nodes after a restart.
+        let guess = guess.filter(|guess| guess.0 < self.node_count());
+        if let Some(guess) = guess {
+            let has = self.nodes[guess.index()].shard.holdings(place.page().extent());
+            let is_right = has.owned.contains(place.page().slot());
+            self.driver.note(if is_right { Mark::OwnerGuessed } else { Mark::OwnerMisguessed });
+        }
+        self.threads[id].state = State::Adding;
+        let add = Op::Add { amount: 1, len: 4 };
+        self.oracle.on_futex(node, ticket, word, add);
+        self.call(node, &[place.page().extent()], |shard, host| {
+            shard.send_to_owner(host, ticket, place, add, guess)
+        });
+    }
+
+    fn end_increment(&mut self, id: ThreadId, answer: Answer) {
+        if let Answer::Added { old, .. } = answer {
+            self.threads[id].register = old as u32;
+            return self.retire(id);
+        }
+        self.driver.note(Mark::AdditionDeclined);
+        self.threads[id].must_fetch = true;
+        self.make_ready(id);
     }
 
     pub(super) fn requeue(&mut self, id: ThreadId, requeue: Requeue, to: Addr) {
@@ -81,7 +110,8 @@ impl Step<'_> {
         let id = owner_of(answered);
         let is_current = answered == self.wait_ticket(id);
         match &mut self.threads[id].state {
-            State::Waking if answered == ticket(id, WAKE_SERIAL) => self.retire(id),
+            State::Waking if answered == ticket(id, ONE_ANSWER) => self.retire(id),
+            State::Adding if answered == ticket(id, ONE_ANSWER) => self.end_increment(id, answer),
             State::Sleeping { sleeper, .. } if is_current => {
                 let step = sleeper.on_answer(answer);
                 let moved = matches!(answer, Answer::Queued { hops: 1.., .. });
@@ -111,7 +141,7 @@ impl Step<'_> {
         };
         thread.waits += 1;
         thread.node = bound_for.unwrap_or(thread.node);
-        thread.must_fill = end == End::Unpopulated;
+        thread.must_fetch = end == End::Unpopulated;
 
         self.driver.note(match end {
             End::Woken if sleeper.is_leaving() => Mark::WokenWhileLeaving,

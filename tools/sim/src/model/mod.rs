@@ -27,7 +27,7 @@ use restart::Loader;
 pub use round::Fate;
 use round::Launcher;
 use split::Conversion;
-use tessellate_protocol::coherence::{Action, Body, CENTRAL, Goal, Message, Shard};
+use tessellate_protocol::coherence::{Action, Body, CENTRAL, Goal, Message, Need, Shard};
 use tessellate_types::{Addr, Extent, FanOut, NodeId, Page, PageSet, WINDOW};
 use thread::{Thread, owner_of};
 
@@ -146,7 +146,12 @@ impl Step<'_> {
             Event::Coherence { from, to, message } => self.receive(from, to, message),
             Event::HomeEntries { to, batch, .. } => self.nodes[to.index()].shard.take_over(batch),
             Event::Mapping { to, note, .. } => self.on_note(to, note),
-            Event::Adopt { to, extent, pages, .. } => self.prefetch(to, Goal::Adopt, extent, pages),
+            Event::Adopt { to, extent, pages, .. } => {
+                self.prefetch(
+                    to,
+                    Need { extent, goal: Goal::Adopt, pages: PageSet::EMPTY, want: pages },
+                );
+            }
             Event::Run(id) => self.run(id),
             Event::Unpin(node, ticket) => self.release(node, ticket),
             Event::Timer(node, extent) => {
@@ -166,9 +171,7 @@ impl Step<'_> {
             Event::Disturb(Disturbance::Checkpoint) => self.begin_round(),
             Event::Disturb(Disturbance::Crash) => self.crash(),
             Event::Disturb(Disturbance::Migrate(id, to)) => self.migrate(id, to),
-            Event::Disturb(Disturbance::Prefetch(node, goal, extent, pages)) => {
-                self.prefetch(node, goal, extent, pages);
-            }
+            Event::Disturb(Disturbance::Prefetch(node, need)) => self.prefetch(node, need),
             Event::Disturb(Disturbance::DropSpares(node, extent, pages)) => {
                 self.drop_spares(node, extent, pages);
             }
@@ -216,12 +219,13 @@ impl Step<'_> {
         }
     }
 
-    fn prefetch(&mut self, node: NodeId, goal: Goal, extent: Extent, pages: PageSet) {
+    fn prefetch(&mut self, node: NodeId, need: Need) {
         if self.nodes[node.index()].checkpointer.refusing_offers {
             return self.driver.note(Mark::OfferRefused);
         }
-        let asked =
-            self.call(node, &[extent], |shard, host| shard.prefetch(host, extent, goal, pages));
+        let asked = self.call(node, &[need.extent], |shard, host| shard.prefetch_need(host, need));
+        let needs_several = (asked & need.pages).count() > 1;
+        self.driver.note_if(need.extent.is_parts() && needs_several, Mark::PartsPrefetched);
         self.driver.note_if(!asked.is_empty(), Mark::Prefetched);
     }
 

@@ -2,7 +2,7 @@
 
 use tessellate_protocol::futex::{ANY_BITSET, Requeue};
 use tessellate_protocol::mapping::Request;
-use tessellate_types::{Access, Addr};
+use tessellate_types::{Access, Addr, NodeId};
 
 /// Each instruction on one word leaves the word's old value in the thread's register.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -11,6 +11,8 @@ pub enum Op {
     Swap(Addr, u32),
     CompareSwap(Addr, u32, u32),
     Increment(Addr),
+    /// The same, but if it faults it is sent to the word's owner, by way of a guess at who that is.
+    RemoteIncrement(Addr, Option<NodeId>),
     /// Stores one more than the register: the second half of an increment that needs a lock.
     StoreNext(Addr),
     /// Loads some words and increments others, all at one moment.
@@ -49,6 +51,7 @@ impl Op {
             Op::Swap(word, _)
             | Op::CompareSwap(word, ..)
             | Op::Increment(word)
+            | Op::RemoteIncrement(word, _)
             | Op::StoreNext(word) => vec![(word, Access::Write)],
             Op::Wide(ref words) => words.clone(),
             Op::Requeue(requeue, to) => vec![(requeue.from, Access::Read), (to, Access::Read)],

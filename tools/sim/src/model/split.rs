@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use tessellate_protocol::coherence::{Outcome, PinSet, conversion_needs};
-use tessellate_types::{NodeId, Page};
+use tessellate_types::{Backing, NodeId, Page};
 
-use super::node::ModelHost;
+use super::node::{ModelHost, Node};
 use super::thread::State;
 use super::{Event, Step, ThreadId};
 use crate::coverage::Mark;
@@ -65,7 +65,11 @@ impl Step<'_> {
         let Converter { queue, pins } = &self.nodes[me.index()].converter;
         let conversion @ (Conversion::Split(page) | Conversion::Join(page)) = queue[0];
         let needs = Vec::from_iter(conversion_needs::<ModelHost>(page));
-        if let Some(&need) = needs.get(pins.len()) {
+        let pinned = pins.len();
+        if pinned == 1 && conversion == Conversion::Split(page) {
+            self.fill_to_split(me, page);
+        }
+        if let Some(&need) = needs.get(pinned) {
             let ticket = self.unused_ticket(me, CONVERTER);
             self.nodes[me.index()].converter.pins.add(need.extent, ticket);
             return self.acquire(me, ticket, need);
@@ -79,6 +83,18 @@ impl Step<'_> {
         self.driver.note_if(is_done, mark);
         self.driver.note_if(is_done && self.oracle.has_waiters(page), Mark::ConvertedWithWaiters);
         self.end_conversion(me);
+    }
+
+    /// Only content can be split. If there is no room for it, the page stays as it is.
+    fn fill_to_split(&mut self, me: NodeId, page: Page) {
+        let Node { shard, memory, .. } = &*self.nodes[me.index()];
+        let region = memory.rights.at(page.addr());
+        if region.is_some_and(|region| region.mapping.backing == Backing::Zeroes)
+            && shard.holdings(page.extent()).unpopulated().contains(page.slot())
+        {
+            let is_filled = self.fill(me, page.extent(), page.as_set()).is_ok();
+            self.driver.note_if(is_filled, Mark::FilledToSplit);
+        }
     }
 
     pub(super) fn on_converter_resolved(&mut self, me: NodeId, outcome: Outcome) {

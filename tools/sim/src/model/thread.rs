@@ -22,8 +22,8 @@ pub struct Thread {
     pub split: Vec<Page>,
     /// How many futex waits it has ended.
     pub waits: u32,
-    /// Its last wait was answered `Unpopulated`.
-    pub must_fill: bool,
+    /// Its wait was answered `Unpopulated`, or its addition `Declined`.
+    pub must_fetch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -39,6 +39,7 @@ pub enum State {
         bound_for: Option<NodeId>,
     },
     Waking,
+    Adding,
     Changing(Change),
     Parked,
     Finished,
@@ -56,7 +57,7 @@ impl Thread {
             pins,
             split: Vec::new(),
             waits: 0,
-            must_fill: false,
+            must_fetch: false,
         }
     }
 }
@@ -93,10 +94,16 @@ impl<'a> Step<'a> {
         }
         let faults = match op {
             Op::Requeue(..) => true,
-            Op::Wait { .. } | Op::Wake { .. } => thread.must_fill,
+            Op::Wait { .. } | Op::Wake { .. } => thread.must_fetch,
             _ => !words.iter().all(|(word, access)| memory.is_usable(*word, *access)),
         };
         let has_pins = !thread.pins.is_empty();
+        if let Op::RemoteIncrement(word, guess) = *op
+            && faults
+            && !thread.must_fetch
+        {
+            return self.send_increment(id, word, guess);
+        }
         if faults || has_pins {
             if !self.pin_pages(id) {
                 return;
@@ -147,7 +154,7 @@ impl<'a> Step<'a> {
     /// Goes on to the next instruction that another thread could notice.
     pub(super) fn retire(&mut self, id: ThreadId) {
         let (thread, program) = (&mut self.threads[id], &self.plan.threads[id].1);
-        thread.must_fill = false;
+        thread.must_fetch = false;
         let mut distance = 1;
         loop {
             thread.next = thread.next.strict_add_signed(distance);

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tessellate_protocol::coherence::{CENTRAL, Goal, LONGEST_HOLD};
+use tessellate_protocol::coherence::{CENTRAL, Goal, LONGEST_HOLD, Need};
 use tessellate_types::{NodeId, Page, PageSet};
 
 use super::Random;
 use super::schedule::{Entry, Schedule, Time};
 use crate::coverage::{Coverage, Mark};
+use crate::model::page::PARTS;
 use crate::model::{Cluster, Disturbance, Driver, Event, Plan};
 
 /// The usual time that a message takes.
@@ -151,10 +152,8 @@ impl Weather {
             self.post(Event::Disturb(migrate));
         }
         if self.random.random_bool(self.climate.prefetch) {
-            let goal = [Goal::Read, Goal::Write, Goal::Adopt][self.pick(3)];
-            let (node, page) = (self.any_node(), self.any_page());
-            let pages = page.as_set() | self.want();
-            self.post(Event::Disturb(Disturbance::Prefetch(node, goal, page.extent(), pages)));
+            let prefetch = Disturbance::Prefetch(self.any_node(), self.any_need());
+            self.post(Event::Disturb(prefetch));
         }
         if self.random.random_bool(self.climate.evict) {
             let (node, page) = (self.any_node(), self.any_page());
@@ -192,6 +191,18 @@ impl Weather {
 
     fn any_page(&mut self) -> Page {
         *self.pages.choose(&mut self.random).expect("a plan has pages")
+    }
+
+    /// For a page or for some of its parts, with or without any that a holder must give up.
+    fn any_need(&mut self) -> Need {
+        let (page, nth) = (self.any_page(), self.pick(3 * PARTS.len()));
+        let (extent, units, goals) = match PARTS.get(nth) {
+            Some(&parts) => (page.part_extents()[nth], parts, 2),
+            None => (page.extent(), page.as_set(), 3),
+        };
+        let goal = [Goal::Read, Goal::Write, Goal::Adopt][self.pick(goals)];
+        let want = units | self.want();
+        Need { extent, goal, pages: want & self.some_pages(0.5), want }
     }
 
     fn some_pages(&mut self, chance: f64) -> PageSet {

@@ -197,7 +197,7 @@ impl<'a> Writer<'a> {
         vec![match kind.expect("the first weight is never zero") {
             0 => Op::Load(self.any_word()),
             1 => Op::Swap(self.scratch_word(), self.random.random_range(0..2)),
-            2 => Op::Increment(self.counted_word()),
+            2 => self.increment(),
             3 => self.wide(),
             4 => self.futex(),
             5 => Op::Change(self.change()),
@@ -206,6 +206,16 @@ impl<'a> Writer<'a> {
                 return program::locked_increment(mutex, self.count(counter));
             }
         }]
+    }
+
+    fn increment(&mut self) -> Op {
+        let guess = NodeId(self.random.random_range(0..self.plan.budgets.len() as u16));
+        let guess = self.random.random_bool(0.7).then_some(guess);
+        match self.random.random_range(0..5) {
+            0 | 1 => Op::Increment(self.counted_word()),
+            2 => Op::RemoteIncrement(self.scratch_word(), guess),
+            _ => Op::RemoteIncrement(self.counted_word(), guess),
+        }
     }
 
     /// It is skipped if any word is not mapped, so it keeps to scratch words or to counters.

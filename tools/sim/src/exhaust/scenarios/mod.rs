@@ -2,11 +2,12 @@
 //!
 //! It matters little where a page has its home, since messages to oneself are reordered too.
 
+mod additions;
 mod checkpoints;
 mod crowds;
 mod split_pages;
 
-use tessellate_protocol::coherence::{CENTRAL, Goal};
+use tessellate_protocol::coherence::{CENTRAL, Goal, Need};
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::Request::{Exposed, Protect, Replace};
 use tessellate_types::Access::{Read, Write};
@@ -36,6 +37,7 @@ pub fn scenarios() -> Vec<Scenario> {
         crowds::all(),
         checkpoints::all(),
         split_pages::all(),
+        additions::all(),
     ]
     .concat()
 }
@@ -115,8 +117,8 @@ fn evictions() -> Vec<Scenario> {
             .reaching([Adopted, AdoptedWhileShared, SpareDropped]),
         shared("adoption-of-optional-pages", 3)
             .wanting(P_AND_Q)
-            .disturbed(Prefetch(NodeId(1), Goal::Adopt, P.page().extent(), P_AND_Q))
-            .disturbed(Prefetch(NodeId(2), Goal::Read, P.page().extent(), P_AND_Q))
+            .disturbed(prefetch_pages(1, Goal::Adopt, P_AND_Q))
+            .disturbed(prefetch_pages(2, Goal::Read, P_AND_Q))
             .disturbed(drop_spare(2))
             .thread(0, [Increment(Q)])
             .thread(2, [Increment(P)])
@@ -320,7 +322,11 @@ fn shared(name: &'static str, nodes: u16) -> Scenario {
 }
 
 fn prefetch(node: u16, goal: Goal) -> Disturbance {
-    Prefetch(NodeId(node), goal, P.page().extent(), P.page().as_set())
+    prefetch_pages(node, goal, P.page().as_set())
+}
+
+fn prefetch_pages(node: u16, goal: Goal, want: PageSet) -> Disturbance {
+    Prefetch(NodeId(node), Need { extent: P.page().extent(), goal, pages: PageSet::EMPTY, want })
 }
 
 fn drop_spare(node: u16) -> Disturbance {

@@ -1,12 +1,13 @@
 //! A page may be split or joined at any moment.
 
-use tessellate_protocol::coherence::Goal;
+use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_protocol::futex::Requeue;
 use tessellate_protocol::mapping::Request::Exposed;
-use tessellate_types::{Addr, NodeId};
+use tessellate_types::{Addr, NodeId, PageSet};
 
 use super::{P, Scenario, prefetch};
 use crate::coverage::Mark::*;
+use crate::model::page::PARTS;
 use crate::model::program::Op::{self, Change, Increment, Load, Swap};
 use crate::model::program::{announce, timed_wait, wait, wake};
 use crate::model::{Disturbance, Fate};
@@ -75,6 +76,24 @@ pub fn all() -> Vec<Scenario> {
             .thread(1, [Increment(P)])
             .total(P, 1)
             .reaching([JoinedForCut, Committed]),
+        in_parts("parts-fetched-ahead", 3)
+            .disturbed(fetch_parts(1, Goal::Write))
+            .disturbed(fetch_parts(2, Goal::Read))
+            .thread(0, [Increment(P)])
+            .thread(1, [Increment(NEXT)])
+            .total(P, 1)
+            .total(NEXT, 1)
+            .reaching([PartsPrefetched]),
+        in_parts("parts-fetched-ahead-of-a-cut", 2)
+            .rounds([Fate::Committed])
+            .disturbed(fetch_parts(1, Goal::Write))
+            .thread(0, [Increment(P)])
+            .total(P, 1)
+            .reaching([PartsPrefetched, JoinedForCut, Committed]),
+        Scenario::new("split-of-an-untouched-page", 2, &[P])
+            .disturbed(split(1))
+            .thread(0, [Increment(P), Change(Exposed(P.page().span()))])
+            .reaching([FilledToSplit, Split, PartsDiscarded]),
         whole("splits-and-joins-on-three-nodes", 3)
             .disturbed(split(1))
             .disturbed(join(2))
@@ -87,18 +106,24 @@ pub fn all() -> Vec<Scenario> {
     ]
 }
 
-fn whole(name: &'static str, nodes: usize) -> Scenario {
+pub(super) fn whole(name: &'static str, nodes: usize) -> Scenario {
     Scenario::new(name, nodes, &[P]).first(0, [Swap(P, 0)])
 }
 
-fn in_parts(name: &'static str, nodes: usize) -> Scenario {
+pub(super) fn in_parts(name: &'static str, nodes: usize) -> Scenario {
     whole(name, nodes).prepared(split(0))
 }
 
-fn split(node: u16) -> Disturbance {
+pub(super) fn split(node: u16) -> Disturbance {
     Disturbance::Split(NodeId(node), P.page())
 }
 
-fn join(node: u16) -> Disturbance {
+pub(super) fn join(node: u16) -> Disturbance {
     Disturbance::Join(NodeId(node), P.page())
+}
+
+/// Needs the parts of both `P` and `NEXT`.
+fn fetch_parts(node: u16, goal: Goal) -> Disturbance {
+    let need = Need { extent: P.part().extent(), goal, pages: PARTS[0], want: PageSet::EMPTY };
+    Disturbance::Prefetch(NodeId(node), need)
 }
