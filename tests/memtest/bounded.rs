@@ -120,4 +120,5 @@ fn cluster_splitting_pages_at_random() {
     let stats =
         passes_on_cluster(&format!("--nodes 4 --placement spread --split-at-random {churn}"));
     assert!(stats.part_misses > 0 && stats.checkpoints_committed > 0, "{stats:?}");
+    assert!(stats.remote_additions > 0, "{stats:?}");
 }

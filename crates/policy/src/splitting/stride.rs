@@ -183,6 +183,11 @@ impl Stream {
 }
 
 impl Stride {
+    /// For testing: one that needs no evidence, and is worth splitting pages for.
+    pub fn after(last: Addr, step: u64, count: u64) -> Stride {
+        Stride { first: last + step, step, count, is_interleaved: true, is_in_same_page: true }
+    }
+
     /// How many parts on either side of an element probably belong to the same task, or to the
     /// node's other threads.
     pub fn reach(self) -> u32 {

@@ -3,7 +3,7 @@
 use tessellate_figures::Doing;
 use tessellate_protocol::futex::{Answer, Op};
 use tessellate_sys::{Addition, Cause, PageFault};
-use tessellate_types::{Access, Registers};
+use tessellate_types::{Access, NodeId, Registers};
 
 use super::{Faults, Parts};
 use crate::mailbox::Mail;
@@ -28,7 +28,8 @@ pub fn try_add(
         return false;
     };
     let (page, extent, began) = (place.page(), place.page().extent(), link.now());
-    if faults.pace.is_hasty(began)
+    let is_at_random = !link.plan.shortcuts.split_on_evidence;
+    if faults.pace.is_hasty(began) && !is_at_random
         || faults.pinner.region_allowing(fault.addr, Access::Write, false).is_err()
     {
         return false;
@@ -39,10 +40,13 @@ pub fn try_add(
         let mut shard = memory.shard(extent);
         // With a copy here the owner would decline, and one that is on its way saves the trouble.
         let is_near = (shard.holdings(extent).held | shard.asked(extent)).contains(page.slot());
-        if !shard.contention().sends(page, began) || is_near {
-            return false;
-        }
-        let owner = shard.contention().counter(page).and_then(|counter| counter.owner);
+        let owner = match is_at_random {
+            true if rand::random() => Some(NodeId(rand::random_range(0..link.plan.nodes))),
+            false if shard.contention().sends(page, began) && !is_near => {
+                shard.contention().counter(page).and_then(|counter| counter.owner)
+            }
+            _ => return false,
+        };
         let add = Op::Add { amount: addition.amount(), len: addition.word.len() as u8 };
         shard.step(actions, |shard, host| shard.send_to_owner(host, ticket, place, add, owner));
         true

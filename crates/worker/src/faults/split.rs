@@ -10,6 +10,9 @@ use super::{Faults, Miss, Parts, Pins};
 use crate::mailbox::Patience;
 use crate::splitter::Ahead;
 
+/// In the test mode, one fault in this many is taken for part of a stride.
+const RANDOM_STRIDES: u32 = 16;
+
 /// For a fault of the guest's own code. Returns false if the page has been joined or discarded.
 pub fn serve(
     faults: &mut Faults,
@@ -60,6 +63,10 @@ fn stride(
     is_here: bool,
 ) -> Option<Stride> {
     let (Parts { link, splitter, .. }, instruction) = (faults.parts, Addr(registers.rip));
+    if !link.plan.shortcuts.split_on_evidence && rand::random_ratio(1, RANDOM_STRIDES) {
+        let (step, count) = (rand::random_range(1..PAGE_SIZE), rand::random_range(1..=4));
+        return Some(Stride::after(fault.addr, step, count));
+    }
     let on_step = |step| splitter.walkers.lock().on_step(step);
     faults.strides.on_fault(instruction, fault.addr, is_here, link.now(), on_step)
 }
