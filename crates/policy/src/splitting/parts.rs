@@ -25,6 +25,8 @@ pub struct PartUse {
     regretted: PageSet,
     /// Those that a thread here is striding towards, and has not reached.
     pub expected: PageSet,
+    /// The page was split only because a store lay partly in a neighbour that was.
+    pub is_for_straddle: bool,
 }
 
 impl PartUse {

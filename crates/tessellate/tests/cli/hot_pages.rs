@@ -2,6 +2,8 @@
 
 use tessellate_harness::{Build, Run, Stats, repository};
 
+use crate::support::guest;
+
 fn spread(options: &str, command: &str) -> Stats {
     let (name, arguments) = command.split_once(' ').unwrap();
     let source = repository().join("workloads").join(name).with_extension("c");
@@ -35,6 +37,15 @@ fn a_page_of_counters_is_split_and_then_hardly_missed() {
 fn arrays_of_results_survive_cuts_and_migrations() {
     let stats = spread("--checkpoint-every 200ms --migrate-every 20ms", "results 16 8000 1000");
     assert!(stats.checkpoints_committed > 0 && stats.split_pages > 0, "{stats:?}");
+}
+
+#[test]
+fn unaligned_stores_do_not_spread_a_split_through_an_array() {
+    let options = ["--nodes", "4", "--placement", "spread"];
+    let outcome = Run::tessellate(options, guest("sweep-from-split-page")).finish().unwrap();
+    assert!(outcome.succeeded(), "{outcome}");
+    let stats = outcome.stats().unwrap();
+    assert!((1..100).contains(&stats.split_pages), "{stats:?}");
 }
 
 #[test]

@@ -4,10 +4,11 @@ use smallvec::SmallVec;
 use tessellate_policy::splitting::{Stride, neighbours};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{Cause, PageFault};
-use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, PageSet, Region, Registers, Span};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span};
 
 use super::{Faults, Miss, Parts, Pins};
 use crate::mailbox::Patience;
+use crate::memory::Locked;
 use crate::splitter::Ahead;
 
 /// In the test mode, one fault in this many is taken for part of a stride.
@@ -84,9 +85,24 @@ pub fn split_neighbour(
     }
     let (page, is_near_end) = (fault.addr.page(), fault.addr.offset_in_page() >= PAGE_SIZE / 2);
     let other = if is_near_end { page.span().end } else { page.addr() - 1 };
-    let may_store = faults.pinner.region_allowing(other, Access::Write, false).is_ok();
-    Ok(may_store
-        && faults.parts.splitter.split(&faults.mailbox, other.page(), Patience::UntilWanted)?)
+    let Parts { memory, splitter, .. } = *faults.parts;
+    if is_only_passed_through(&mut memory.shard(page.extent()), page)
+        || faults.pinner.region_allowing(other, Access::Write, false).is_err()
+        || !splitter.split(&faults.mailbox, other.page(), Patience::UntilWanted)?
+    {
+        return Ok(false);
+    }
+    let first = other.page().part_extents()[0];
+    memory.shard(first).part_use(first).into_iter().for_each(|used| used.is_for_straddle = true);
+    Ok(true)
+}
+
+/// Whether the page was itself split as a neighbour, and no other node uses it. A loop of unaligned
+/// stores straddles every boundary, and would otherwise split all of its array.
+fn is_only_passed_through(shard: &mut Locked, page: Page) -> bool {
+    let extents = page.part_extents();
+    shard.part_use(extents[0]).is_some_and(|used| used.is_for_straddle)
+        && extents.iter().all(|&extent| shard.holdings(extent).writable == PageSet::ALL)
 }
 
 /// The access that was `made` may be served as another. `span` lies in one page.
