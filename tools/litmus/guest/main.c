@@ -188,5 +188,5 @@ int main(int argc, char **argv) {
     play(0);
     for (int thread = 1; thread < threads; thread++)
         pthread_join(others[thread], NULL);
-    return fflush(stdout) != 0;
+    return fflush(stdout) != 0 || ferror(stdout);
 }
