@@ -114,5 +114,6 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [faults-on-separate-machines](faults-on-separate-machines.md): the same on eight machines
 - [checking-the-new-pager](checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
 - [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
+- [additions-under-review](additions-under-review.md): a split that spread through an array, and checks for additions at an owner
 - [restores-under-review](restores-under-review.md): state that a restore forgot
 - [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug
