@@ -2,10 +2,10 @@
 
 use tessellate_types::Capacity;
 
-use super::phases::{Phase, recognise};
+use super::phases::{Phase, Start, recognise};
+use super::room::{PAGING_SPEED, Room};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
-use crate::Watermarks;
 
 /// What a first trial may lose, times the urgency. Phases that gain have warmed up for about that.
 const FIRST_STAKE: f64 = 0.35;
@@ -20,9 +20,8 @@ const BACK_OFF: f64 = 30.0;
 const DEBT_WEIGHT: f64 = 4.0;
 /// What each thread adds to a warm-up: it leaves with its stack and scratch over one node's link.
 const MOVE: f64 = 0.003;
-/// The speed that is expected of one node with a heap that does not fit it. A node that cannot hold
-/// even this share of the heap is never left with it: all of it would pass through one link.
-const PAGING_SPEED: f64 = 0.25;
+/// The speed of a few nodes is averaged over this long, to outlast their threads' waits for each other.
+const RECENT: f64 = 1.0;
 
 #[derive(Default)]
 pub struct Controller {
@@ -36,6 +35,10 @@ pub struct Controller {
     tried: Option<usize>,
     /// How far the spread job has fallen behind its best lead.
     shortfall: f64,
+    was_just_gathered: bool,
+    recent_speed: f64,
+    /// That, as it was when a trial began from several nodes, until the trial has paid or failed.
+    speed_before: Option<f64>,
     /// What trials have lost, less what they have gained and a share of the time since. It puts off
     /// new phases, or a program of ever new phases would be on trial for ever.
     debt: f64,
@@ -55,68 +58,90 @@ impl Controller {
     }
 
     pub fn on_tick(&mut self, now: &Reading) -> Option<Layout> {
-        self.keep_score(now);
-        let (width, reason) = self.decide(now).filter(|it| it.0 != self.width)?;
+        let room = Room::of(now.all.owned_bytes, &self.nodes);
+        self.keep_score(now, room);
+        let (width, reason) = self.decide(now, room).filter(|it| it.0 != self.width)?;
         (self.width, self.window) = (width, Window::default());
         Some(Layout { width: width as u16, reason })
     }
 
-    fn keep_score(&mut self, now: &Reading) {
+    /// Where the job would be gathered, and the speed that is expected there.
+    fn fallback(&self, room: Room) -> Option<(usize, f64)> {
+        match room.narrowest {
+            1 => Some((1, 1.0)),
+            few if 2 * few <= self.width => Some((few, self.speed_before.unwrap_or(1.0))),
+            _ => room.may_page.then_some((1, PAGING_SPEED)),
+        }
+    }
+
+    fn keep_score(&mut self, now: &Reading, room: Room) {
         let Reading { seconds, all, .. } = now;
-        let (cores, fits) = (self.cores(1), self.fits(all.owned_bytes));
+        let (cores, fits) = (self.cores(1), room.fits_one());
         let speed = self.gauge.read(now, cores);
+        self.recent_speed += (speed.now - self.recent_speed) * (seconds / RECENT).min(1.0);
         self.window.seconds += seconds;
         self.window.demand +=
             seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
         self.window.spots.extend(&all.spots);
 
-        // First misses say nothing if the heap does not fit: one node would have them too.
+        let Some((fallback, expected)) = self.fallback(room) else { return self.shortfall = 0.0 };
+        let is_measured = fallback > 1 && self.speed_before.is_some();
         let gain = match (self.width, fits) {
             // Threads that stall here are waiting for what the last trial took away.
             (1, true) => seconds * (speed.unstalled.min(1.0) - 1.0),
             (1, false) => 0.0,
-            (_, true) => seconds * (speed.now - 1.0),
-            (_, false) => seconds * (speed.warm - PAGING_SPEED).min(speed.now),
+            _ if fits || is_measured => seconds * (speed.now / expected - 1.0),
+            // First misses say nothing if the heap does not fit: fewer nodes would have them too.
+            _ => seconds * (speed.warm - expected).min(speed.now),
         };
         if self.width > 1 {
-            let warm_loss = seconds * (1.0 - speed.warm / if fits { 1.0 } else { PAGING_SPEED });
+            let warm_loss = seconds * (1.0 - speed.warm / expected);
             self.shortfall = (self.shortfall - gain + LASTING_WEIGHT * warm_loss.max(0.0)).max(0.0);
         }
         if let Some(phase) = self.tried {
+            let is_over = self.phases[phase].start == Start::FewNodes && !is_measured;
+            let gain = if is_over { 0.0 } else { gain };
             self.phases[phase].gain += gain;
             self.debt = (self.debt - gain - seconds * STAKED_SHARE).max(0.0);
+            // By now the heap has followed the threads, and that speed is another phase's.
+            if self.phases[phase].gain > self.stake(all) {
+                self.speed_before = None;
+            }
         }
     }
 
-    fn decide(&mut self, now: &Reading) -> Option<(usize, String)> {
-        if !self.fits((now.all.owned_bytes as f64 * PAGING_SPEED) as u64) {
-            self.shortfall = 0.0;
-            return Some((self.nodes.len(), "the heap needs many nodes".into()));
-        }
-        if self.phases.is_empty() && now.has_threads_away {
+    fn decide(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
+        if self.phases.is_empty() && now.has_threads_away && self.width == 1 {
             self.phases.push(Phase::default());
             self.tried = Some(0);
             return Some((self.nodes.len(), "threads were restored there".into()));
         }
-        self.gather_if_behind(&now.all).or_else(|| self.spread_if_crowded(&now.all))
+        if self.width < room.narrowest && (self.width > 1 || !room.may_page) {
+            return Some((room.narrowest, "the heap needs that many nodes".into()));
+        }
+        self.gather_if_behind(&now.all, room).or_else(|| self.spread_if_crowded(&now.all, room))
     }
 
-    fn gather_if_behind(&self, all: &Sample) -> Option<(usize, String)> {
+    fn stake(&self, all: &Sample) -> f64 {
         let (age, gain) =
             self.tried.map_or((0.0, 0.0), |it| (self.phases[it].age, self.phases[it].gain));
         // Not even thrashing is given up before it has cost what moving the threads would.
         let moves = LASTING_WEIGHT * MOVE * f64::from(all.busy);
         let first_stake = FIRST_STAKE * self.urgency(self.width) + moves;
-        let stake = first_stake.max(STAKED_SHARE * (age + gain.max(0.0)));
-        (self.width > 1 && self.shortfall > stake).then(|| {
-            let state =
-                format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);
-            let verb = if gain > 0.0 { "gained" } else { "lost" };
-            (1, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs()))
-        })
+        first_stake.max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
-    fn spread_if_crowded(&mut self, all: &Sample) -> Option<(usize, String)> {
+    fn gather_if_behind(&mut self, all: &Sample, room: Room) -> Option<(usize, String)> {
+        let is_behind = self.width > 1 && self.shortfall > self.stake(all);
+        let (width, _) = self.fallback(room).filter(|_| is_behind)?;
+        (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
+        let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
+        let state = format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);
+        let verb = if gain > 0.0 { "gained" } else { "lost" };
+        Some((width, format!("{state}; in all, spreading {verb} {:.2} s", gain.abs())))
+    }
+
+    fn spread_if_crowded(&mut self, all: &Sample, room: Room) -> Option<(usize, String)> {
         if self.window.seconds < WINDOW.as_secs_f64() {
             return None;
         }
@@ -129,22 +154,34 @@ impl Controller {
         if !is_crowded {
             return None;
         }
-        let is_enough = |&width: &usize| {
-            self.cores(width) + 1.0 >= threads.max(all.busy.into()) && self.fits(all.owned_bytes)
+        let is_enough = |&width: &usize| self.cores(width) + 1.0 >= threads.max(all.busy.into());
+        let filled = (self.width + 1..self.nodes.len()).find(is_enough).unwrap_or(self.nodes.len());
+        let (width, start) = match (self.width, room.narrowest) {
+            (1, 1) => (filled, Some(Start::OneNode)),
+            (1, few) => (few, Some(Start::Paging)),
+            (width, few @ 2..) if (width + 1..=self.nodes.len()).contains(&(2 * few)) => {
+                (filled.max(2 * few), Some(Start::FewNodes))
+            }
+            _ => (filled, None),
         };
-        let width = (self.width + 1..self.nodes.len()).find(is_enough).unwrap_or(self.nodes.len());
-        let may_go = self.width > 1 || self.begin_trial_if_due(&window, width, all);
+        let may_go = start.is_none_or(|start| self.begin_trial_if_due(&window, width, all, start));
         may_go.then(|| (width, format!("{threads:.0} threads want {cores} cores")))
     }
 
-    fn begin_trial_if_due(&mut self, crowded: &Window, width: usize, all: &Sample) -> bool {
-        let (urgency, is_paging) = (self.urgency(width), !self.fits(all.owned_bytes));
-        let Some(index) = recognise(&mut self.phases, &crowded.spots, is_paging) else {
+    fn begin_trial_if_due(
+        &mut self,
+        crowded: &Window,
+        width: usize,
+        all: &Sample,
+        start: Start,
+    ) -> bool {
+        let urgency = self.urgency(width) / self.urgency(self.width);
+        let Some(index) = recognise(&mut self.phases, &crowded.spots, start) else {
             return false;
         };
         let phase = &mut self.phases[index];
         phase.age += crowded.seconds * urgency;
-        let was_just_gathered = std::mem::take(&mut self.shortfall) > 0.0;
+        let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
             None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
             Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
@@ -161,6 +198,7 @@ impl Controller {
         if is_due {
             phase.savings = (phase.savings / 2.0 + phase.gain).max(0.0);
             (phase.tried_at, phase.gain, self.tried) = (Some(phase.age), 0.0, Some(index));
+            self.speed_before = (start == Start::FewNodes).then_some(self.recent_speed.max(1.0));
         }
         is_due
     }
@@ -173,9 +211,5 @@ impl Controller {
 
     fn cores(&self, width: usize) -> f64 {
         self.nodes[..width].iter().map(|node| f64::from(node.cores)).sum()
-    }
-
-    fn fits(&self, bytes: u64) -> bool {
-        bytes <= Watermarks { budget: self.nodes[0].memory_bytes }.low()
     }
 }

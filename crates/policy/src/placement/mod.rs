@@ -10,11 +10,15 @@
 //! A phase is known by the code that it runs, so it is recognised when it comes round again. The
 //! stake grows with a phase's age, so a long phase can afford a long warm-up, and all its failed
 //! trials together still cost a small share of it. Times are in seconds.
+//!
+//! A heap that does not fit one node is gathered on the fewest that hold it. There is no telling how
+//! fast those will be, so a trial that starts from them is compared with what they had been doing.
 
 mod balance;
 mod controller;
 mod fetches;
 mod phases;
+mod room;
 mod sample;
 mod script;
 mod speed;

@@ -26,11 +26,21 @@ impl Profile {
     }
 }
 
+/// Where a phase runs before its trials.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Start {
+    #[default]
+    OneNode,
+    /// On one node, with part of the heap on others.
+    Paging,
+    FewNodes,
+}
+
 #[derive(Default)]
 pub struct Phase {
     profile: Profile,
     /// The same code is another phase once the heap has outgrown one node.
-    is_paging: bool,
+    pub start: Start,
     /// How long its threads have queued for one node's cores, since a trial of it last gained,
     /// times the urgency of spreading them.
     pub age: f64,
@@ -43,18 +53,18 @@ pub struct Phase {
 }
 
 /// Returns the index of the phase in which threads were found at `spots`, which may be a new one.
-pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot], is_paging: bool) -> Option<usize> {
+pub fn recognise(phases: &mut Vec<Phase>, spots: &[Spot], start: Start) -> Option<usize> {
     if spots.is_empty() {
         return None;
     }
     let mut seen = Profile::default();
     seen.add(spots);
-    let candidates = phases.iter().enumerate().filter(|it| it.1.is_paging == is_paging);
+    let candidates = phases.iter().enumerate().filter(|it| it.1.start == start);
     let likeness = candidates.map(|(index, phase)| (index, seen.cosine(&phase.profile)));
     let nearest = likeness.filter(|it| it.1 >= SIMILAR).max_by(|a, b| a.1.total_cmp(&b.1));
     let index = nearest.map_or(phases.len(), |it| it.0);
     if nearest.is_none() {
-        phases.push(Phase { is_paging, ..Phase::default() });
+        phases.push(Phase { start, ..Phase::default() });
     }
     phases[index].profile.add(spots);
     Some(index)

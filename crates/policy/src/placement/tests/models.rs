@@ -23,6 +23,8 @@ struct Phase {
     heap_bytes: u64,
     /// The same share while it is gathered.
     paging_efficiency: f64,
+    /// Whether the efficiency is for two nodes, and falls with the square of their number.
+    has_hot_locks: bool,
 }
 
 const COMPUTE: Phase = Phase {
@@ -35,6 +37,7 @@ const COMPUTE: Phase = Phase {
     repeats: false,
     heap_bytes: 0,
     paging_efficiency: 1.0,
+    has_hot_locks: false,
 };
 const THRASH: Phase = Phase { code: 2, efficiency: 0.005, repeats: true, ..COMPUTE };
 
@@ -74,6 +77,7 @@ impl Job {
         let efficiency = match self.width {
             1 => phase.paging_efficiency,
             _ if spread_for < phase.warm_up => 0.0,
+            width if phase.has_hot_locks => phase.efficiency * (2.0 / width as f64).powi(2),
             _ => phase.efficiency,
         };
         let stalled = if phase.spins { 0.0 } else { threads * (1.0 - efficiency) };
@@ -224,6 +228,18 @@ fn a_heap_of_many_nodes_is_never_gathered() {
     let mut job = Job::on(32);
     job.run(Phase { heap_bytes: 240 * GIB, seconds: 5.0, ..THRASH });
     assert_eq!((job.width, job.widths.len()), (32, 1), "{:?}", job.widths);
+}
+
+#[test]
+fn a_large_heap_stays_on_few_nodes_only_if_those_are_faster() {
+    let large = Phase { threads: 1024.0, heap_bytes: 30 * GIB, seconds: 960.0, ..COMPUTE };
+    let mut job = Job::on(32);
+    let took = job.run(Phase { efficiency: 0.12, repeats: true, has_hot_locks: true, ..large });
+    assert!(took < 320.0 && job.widths.starts_with(&[4, 32, 4]), "{took} {:?}", job.widths);
+
+    let mut job = Job::on(32);
+    let took = job.run(large);
+    assert!(took < 40.0 && job.widths == [4, 32], "{took} {:?}", job.widths);
 }
 
 #[test]
