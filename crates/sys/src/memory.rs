@@ -22,3 +22,12 @@ pub fn bytes_in(text: &str, label: &str) -> Option<u64> {
     let line = text.lines().find_map(|line| line.strip_prefix(label))?;
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
+
+/// Each of glibc's arenas stays as large as it ever was, and by default there are eight for each core.
+pub fn limit_arenas(count: usize) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets a number, which is read whenever a thread wants an arena.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, count as libc::c_int)
+    };
+}
