@@ -105,6 +105,7 @@ impl Futexes<'_> {
             shard.step(actions, |shard, host| shard.futex(host, ticket, word, wake));
             if actions.wakes() > 0 {
                 shard.contention().on_resume(place.page(), Access::Write, self.link.now());
+                shard.contention().on_handover(place, self.link.now());
             }
             is_hot_mutex && actions.wakes() == 0
         });

@@ -1,7 +1,7 @@
 //! How long a node keeps a page that another node is waiting for.
 //!
 //! There is one rule. **A page stays for its minimum residence after a thread here resumes with it,
-//! and after that only while a thread here has a mutex in it locked.**
+//! and after that only while a thread here has a mutex in it locked, or has been woken to lock it.**
 //!
 //! The residence doubles whenever the page is missed or slept on as it leaves, and halves otherwise.
 //! So most pages stay for an instruction or two, and one in constant use gets work done on each visit.
@@ -39,6 +39,8 @@ const COOLED: Duration = Duration::from_secs(2);
 /// A few misses on a slow network. After such a wait in vain, the page's words are not taken for
 /// mutexes again until it has `COOLED`.
 const LONGEST_SECTION: Duration = Duration::from_millis(50);
+/// A woken thread may have to wait for a core, but a miss on a slow network is as long as this.
+const LONGEST_HANDOVER: Duration = Duration::from_millis(2);
 /// For one shard. With all shards, far more pages than can be in flight.
 const TRACKED_PAGES: usize = 16;
 /// A prime, because words share the count: if two are woken in turn, an even number would give
@@ -80,6 +82,8 @@ struct Mutex {
     word: Addr,
     /// It has been seen free since its page came, so whoever has it now is on this node.
     is_ours: bool,
+    /// For a thread here that has been woken to take it.
+    promised_until: JobTime,
 }
 
 impl Contention {
@@ -138,7 +142,10 @@ impl Contention {
             record.slept_at = now;
         }
         if record.mutex(word).is_none() {
-            record.mutexes = [Some(Mutex { word, is_ours: false }), record.mutexes[0]];
+            record.mutexes = [
+                Some(Mutex { word, is_ours: false, promised_until: JobTime(0) }),
+                record.mutexes[0],
+            ];
         }
     }
 
@@ -151,7 +158,18 @@ impl Contention {
         let Some(mutex) = record.mutex(word) else { return false };
         let is_free = !is_here || load(word) == FREE;
         mutex.is_ours |= is_here && is_free;
+        mutex.promised_until = JobTime(0);
         is_hot && is_free
+    }
+
+    /// That wake has found a thread here. Until it has had the mutex in its turn, the page stays.
+    pub fn on_handover(&mut self, word: Addr, now: JobTime) {
+        if let Some(record) = self.find(word.page())
+            && let Visit::Here { since, .. } = record.visit
+            && let Some(mutex) = record.mutex(word)
+        {
+            mutex.promised_until = (now + LONGEST_HANDOVER).min(since + LONGEST_RESIDENCE);
+        }
     }
 
     /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
@@ -207,6 +225,11 @@ impl Contention {
         self.records.iter().any(|it| it.page == page && it.is_hot() && it.mutexes[0].is_some())
     }
 
+    /// The pages of the extent that have such a mutex.
+    pub fn hot_mutexes(&self, extent: Extent) -> PageSet {
+        self.pages_of(extent, |it| it.is_hot() && it.mutexes[0].is_some())
+    }
+
     /// Whether `addr` lies in what seems to be a mutex.
     pub fn is_mutex(&mut self, addr: Addr) -> bool {
         let mut mutexes = self.find(addr.page()).into_iter().flat_map(|it| it.mutexes).flatten();
@@ -224,8 +247,11 @@ impl Contention {
 
     fn track(&mut self, page: Page, now: JobTime) -> &mut Record {
         if self.find(page).is_none() {
-            let worth =
-                |it: &Record| (it.is_hot() && now.since(it.missed_at) < COOLED, it.missed_at);
+            // A mutex that the node is queueing for was missed longer ago than anything else.
+            let worth = |it: &Record| {
+                let is_warm = now.since(it.missed_at) < COOLED;
+                (is_warm && it.mutexes[0].is_some(), is_warm && it.is_hot(), it.missed_at)
+            };
             let coldest = (0..self.records.len()).min_by_key(|&index| worth(&self.records[index]));
             if let Some(index) = coldest.filter(|_| self.records.len() == TRACKED_PAGES) {
                 self.records.swap_remove(index);
@@ -264,7 +290,9 @@ impl Record {
         let Visit::Here { until, locked_since, .. } = &mut self.visit else {
             return Duration::ZERO;
         };
-        let is_locked = |mutex: &Mutex| mutex.is_ours && load(mutex.word) != FREE;
+        let is_locked = |mutex: &Mutex| {
+            mutex.is_ours && (now < mutex.promised_until || load(mutex.word) != FREE)
+        };
         if now < *until || !self.mutexes.iter().flatten().any(is_locked) {
             return until.since(now);
         }

@@ -125,3 +125,16 @@ fn each_of_several_words_that_are_woken_in_turn_gets_fair_wakes() {
         assert!(!was_fair.contains(&false), "one of {words} words would starve its waiters");
     }
 }
+
+#[test]
+fn a_page_waits_a_little_for_a_thread_that_was_woken_to_take_its_mutex() {
+    let mut it = Contention::default();
+    let woken = visit_often(&mut it, 5 * MS, false) + MS;
+    it.on_wait(WORD, CONTENDED, woken);
+    it.on_wake(WORD, |_| FREE);
+    it.on_handover(WORD, woken);
+    assert!(!hold(&mut it, woken + MS, FREE).is_zero());
+    assert!(hold(&mut it, woken + 3 * MS, FREE).is_zero());
+    it.on_wake(WORD, |_| FREE);
+    assert!(hold(&mut it, woken + MS, FREE).is_zero());
+}

@@ -183,6 +183,10 @@ impl Splitting {
         self.records.entry(page).and_modify(|record| record.has_jump_slots = true);
     }
 
+    pub fn has_jump_slots(&self, page: Page) -> bool {
+        self.records.get(&page).is_some_and(|record| record.has_jump_slots)
+    }
+
     /// Whether a page whose term has ended should stay split: its parts are still moving, or it has
     /// been joined and split again since the term began.
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {

@@ -219,8 +219,15 @@ impl Pinner {
         let is_fought = memory.with_actions(|actions| {
             let mut shard = memory.shard(need.extent);
             shard.heat_mut(need.extent).on_fault(need.pages, access, began);
-            // The parts of one access come and go together, so the first stands for all.
-            let counted = if need.extent.is_parts() { need.pages.take(1) } else { need.pages };
+            // The parts of one access come and go together, so one stands for all.
+            let touched = self.last_fault.part();
+            let counted = match need.extent.is_parts() {
+                true if touched.extent() == need.extent && need.pages.contains(touched.slot()) => {
+                    touched.as_set()
+                }
+                true => need.pages.take(1),
+                false => need.pages,
+            };
             for page in pages(need.extent, counted) {
                 // Among many threads one always misses a counter at once, however seldom each uses
                 // it. A longer residence would let only one node work, which a split is meant to end.
