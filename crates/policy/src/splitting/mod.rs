@@ -190,9 +190,9 @@ impl Splitting {
     /// Whether a page whose term has ended should stay split: its parts are still moving, or it has
     /// been joined and split again since the term began.
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
-        self.records
-            .get(&page)
-            .is_some_and(|it| it.split_at.is_some() && now.since(it.waits.last) < FIRST_TERM / 2)
+        let Some(record) = self.records.get(&page) else { return false };
+        let is_moving = now.since(record.waits.last) < FIRST_TERM / 2;
+        record.split_at.is_some_and(|split_at| is_moving || now.since(split_at) < FIRST_TERM)
     }
 
     /// Some node has split the page. Every node that uses it judges the trial for itself.
