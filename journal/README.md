@@ -69,6 +69,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [lock-convoys](lock-convoys.md): one mutex among 32 machines
 - [delegation](delegation.md): bringing the access to the page, and owning a page in parts
 - [split-pages](split-pages.md): owning a falsely shared page in parts, and when that pays
+- [arrays-of-results](arrays-of-results.md): splitting an array ahead of the threads that stride through it, and adding to a counter at its owner
 - [subtraction](subtraction.md): every off switch timed on real programs, and what was kept
 - [translated-code](translated-code.md): checking the parts of a split page inline, in a code cache rather than by patches
 - [deleted-mechanisms](deleted-mechanisms.md): what was taken out because it did not pay
