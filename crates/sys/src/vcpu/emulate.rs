@@ -6,11 +6,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessellate_translate::{Entrance, LONGEST_ACCESS, StringMove, Touch};
-use tessellate_types::{Access, Addr, PAGE_SIZE, Registers};
+use tessellate_types::{Access, Addr, PAGE_SIZE, Registers, USER_SPACE};
 
 use super::translated::Stay;
 use super::{RESUME_FLAG, Trap, Vcpu};
 use crate::{Cause, PageFault, Window, rest_of_page};
+
+const BND_PREFIX: u8 = 0xf2;
 
 impl Vcpu {
     /// Runs an instruction on a copy of its operand, which lies in two pages. The CPU does not make
@@ -56,6 +58,25 @@ impl Vcpu {
         // A kick must not be lost, whereas the fault will come again.
         outcome.and(stored.map_err(Trap::Fault))
     }
+}
+
+/// A call of a library goes through `jmp *slot(%rip)`. Run in the cache, that would leave its thread
+/// there, however seldom it calls. Returns false if it is something else, or its part is absent.
+pub fn jump_through_slot(window: &Window, registers: &mut Registers, code: &[u8]) -> bool {
+    let prefix = usize::from(code.first() == Some(&BND_PREFIX));
+    let [0xff, 0x25, a, b, c, d, ..] = code[prefix..] else { return false };
+    let next = registers.rip + prefix as u64 + 6;
+    let (slot, mut target) =
+        (next.wrapping_add_signed(i32::from_le_bytes([a, b, c, d]).into()), [0; 8]);
+    let is_read =
+        slot.is_multiple_of(8) && window.split().try_read(Addr(slot), &mut target) == Some(Ok(()));
+    let target = Addr(u64::from_le_bytes(target));
+    // The CPU knows best what to make of a wild address.
+    let is_done = is_read && USER_SPACE.contains(target);
+    if is_done {
+        (registers.rip, registers.rflags) = (target.0, registers.rflags & !RESUME_FLAG);
+    }
+    is_done
 }
 
 /// Carries out a `movs` or `stos` until it ends, faults, or has left the split pages behind.

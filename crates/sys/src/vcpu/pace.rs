@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// The gap between faults at which the two cost about the same.
-const BREAK_EVEN: Duration = Duration::from_micros(50);
+const BREAK_EVEN: Duration = Duration::from_micros(20);
 /// More than taking a task or a lock needs, and few enough to pay again after each review.
 pub const BURST: u32 = 16;
 

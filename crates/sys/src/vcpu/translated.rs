@@ -122,6 +122,11 @@ impl Vcpu {
         }
         let mut code = [0; 15];
         let (len, obstacle) = split.fetch_instruction(Addr(registers.rip), &mut code);
+        if !self.is_translating(window)
+            && emulate::jump_through_slot(window, registers, &code[..len])
+        {
+            return Next::Enter(Entrance::Plain(registers.rip));
+        }
         let outcome = match tessellate_translate::remedy(&code[..len], registers) {
             Remedy::WholePage => Err(whole),
             // It has just left the node, or may not be translated.
