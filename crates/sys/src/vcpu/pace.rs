@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-/// The gap between faults at which the two cost about the same.
-const BREAK_EVEN: Duration = Duration::from_micros(20);
+/// The gap between faults at which the two cost about the same. On AMD it is longer still.
+const BREAK_EVEN: Duration = Duration::from_micros(50);
 /// More than taking a task or a lock needs, and few enough to pay again after each review.
 pub const BURST: u32 = 16;
 
