@@ -49,6 +49,10 @@ impl WaitState {
         Waiting { wait_state: self, outer }
     }
 
+    pub fn is_in_call(&self) -> bool {
+        self.wait.load(Relaxed) >> DOING_SHIFT == Doing::Call as u64
+    }
+
     /// For the sampler alone.
     pub fn sample(&self, now: JobTime) -> WaitSample {
         let wait = self.wait.load(Relaxed);

@@ -88,6 +88,8 @@ impl ThreadHandle {
         // At every other stop it may be moved on at once, which needs testing too.
         self.moves.is_multiple_of(2)
             || is_asleep
+            // The origin tries every call at least once, even one that is cancelled.
+            || self.status.wait_state.is_in_call()
             || self.status.stalls() >= TURN_STALLS
             || self.cpu_time() >= TURN_CPU_TIME
     }
