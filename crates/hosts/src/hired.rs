@@ -77,6 +77,7 @@ fn confine(count: usize) -> io::Result<()> {
 /// A store's fence is raised under a lock, which must hold against a daemon on another machine.
 fn check_sharing(probe: &Path) -> Result<()> {
     let directory = probe.parent().unwrap_or(probe).display();
+    tessellate_sys::revalidate_paths([probe]);
     let file = File::options().write(true).open(probe);
     let Ok(file) = file else { bail!("it cannot write in {directory}: {USE_OWN_DISKS}") };
     ensure!(

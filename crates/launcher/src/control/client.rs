@@ -20,6 +20,7 @@ const FRESH_NOTE: Duration = Duration::from_secs(90);
 
 /// Whether a launcher has ever used this directory.
 pub fn is_job(directory: &Path) -> bool {
+    tessellate_sys::revalidate_paths([directory]);
     directory.join(LAST_STATUS).exists()
 }
 

@@ -53,6 +53,7 @@ impl JobDir {
 
     /// For a job whose launcher may be paused, and so still hold the lock.
     pub fn enter(path: &Path) -> Result<JobDir> {
+        tessellate_sys::revalidate_paths([path]);
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
         let writable = made.and_then(|()| Ok(access(path, Access::WRITE_OK)?));
         let opened = writable.and_then(|()| Directory::open(path)).map(JobDir);

@@ -58,6 +58,7 @@ impl Fence {
 
     /// If this passes, any successor will see all that we wrote to the directory before it.
     pub fn check(&self) -> Result<()> {
+        tessellate_sys::revalidate(&self.directory);
         fs::symlink_metadata(&self.link).map(drop).context("another launcher has taken over")
     }
 

@@ -101,6 +101,8 @@ impl JobShelf<'_> {
         let lock =
             File::options().create(true).append(true).mode(0o600).open(self.path.join(LOCK))?;
         lock.lock()?;
+        // Its last holder may be on another machine.
+        tessellate_sys::revalidate(&self.path);
         Ok(lock)
     }
 

@@ -39,6 +39,7 @@ impl Directory {
     /// Makes it if need be, and removes the drafts of any daemon that died.
     pub fn prepare(path: &Path) -> io::Result<Directory> {
         let directory = Directory(path::absolute(path)?);
+        tessellate_sys::revalidate_paths([&*directory.0]);
         make_private(&directory.0.join(DRAFTS))?;
         for draft in fs::read_dir(directory.0.join(DRAFTS))? {
             let path = draft?.path();

@@ -157,6 +157,11 @@ impl<'a> Plan<'a> {
             );
         }
         let last = self.host.take_last_tracker();
+        if last.is_none() {
+            // The launcher that changed them may have been on another machine.
+            let inputs = self.image.into_iter().flat_map(|image| image.inputs.keys());
+            tessellate_sys::revalidate_paths(self.names.keys().chain(inputs).map(|it| &**it));
+        }
         let mut staged = BTreeMap::new();
         for (&key, wanted) in &self.files {
             let file = self.stage(key, wanted, last.as_deref(), source.as_deref_mut(), &*events);
