@@ -173,7 +173,7 @@ impl Request<'_> {
         let (real, peer) =
             self.waiting(file, Timeout::Recv, || sys::accept(file.as_fd(), flags))?;
         let new = Endpoint::connected_to(real, &peer)?;
-        file.change_endpoint(|_| ());
+        // The listener stays as it was. A rollback that is allowed to cross this resets only the new one.
         self.note_traffic(&new, "accepted a connection from", None)?;
         let FileReply::Number(fd) = self.install(new, flags & SOCK_CLOEXEC != 0)? else {
             unreachable!("it gives a number")

@@ -50,7 +50,7 @@ impl Network {
 }
 
 /// Differs after anything that the job does to a socket, and between sockets and launchers.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Version(u64);
 
 impl Version {
@@ -192,14 +192,17 @@ impl Request<'_> {
     fn note_traffic(&self, file: &Description, deed: &str, other: Option<&Address>) -> Outcome<()> {
         let mut heard = None;
         file.change_endpoint(|endpoint| {
-            heard = endpoint.is_heard(other).then(|| endpoint.clone());
+            heard = endpoint.is_heard(other).then(|| endpoint.describe(other));
             endpoint.is_known_outside |= heard.is_some();
         });
-        let (Some(endpoint), Some(Rollback { host, tracker })) = (heard, &self.files.rollback)
-        else {
-            return Ok(());
-        };
-        let what = || format!("has {deed} {}", endpoint.describe(other));
+        let Some(Rollback { host, tracker }) = &self.files.rollback else { return Ok(()) };
+        // Standard error may repeat, whatever it is.
+        let is_stderr =
+            || host.given.get(libc::STDERR_FILENO).is_ok_and(|it| it.inode == file.inode);
+        let inherited =
+            || (file.made.is_none() && !is_stderr()).then(|| "an inherited socket".into());
+        let Some(party) = heard.or_else(inherited) else { return Ok(()) };
+        let what = || format!("has {deed} {party}");
         tracker.used_network(what)?;
         if !self.files.network.was_used.swap(true, Relaxed) {
             let outcome = match host.settings.reset_connections {

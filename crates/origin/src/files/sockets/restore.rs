@@ -1,5 +1,6 @@
 //! What becomes of the sockets that lead outside, when the job goes back to a checkpoint.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -54,9 +55,9 @@ impl SavedEndpoint {
         Ok(SavedEndpoint { has_name: endpoint.has_name(), endpoint, own })
     }
 
-    fn is_still(&self, file: &Description) -> bool {
-        let now = file.endpoint().expect("it leads outside").lock();
-        now.version == self.endpoint.version && !now.is_shared && now.has_name() == self.has_name
+    /// For the socket that has its version.
+    fn is_still(&self) -> bool {
+        !self.endpoint.is_shared && self.endpoint.has_name() == self.has_name
     }
 
     /// Another like it, as far as there can be one.
@@ -148,38 +149,34 @@ fn reset_connection(family: i32) -> Result<OwnedFd> {
 
 /// The last epoch's sockets, until the next has taken those that it can.
 #[derive(Default)]
-pub struct KeptSockets(Mutex<Vec<Arc<Description>>>);
+pub struct KeptSockets(Mutex<HashMap<Version, Arc<Description>>>);
 
 impl Files {
     pub fn keep_sockets(&self) {
         let Some(rollback) = &self.rollback else { return };
+        let versioned =
+            |file: &Arc<Description>| Some((file.endpoint()?.lock().version, file.clone()));
         for table in self.tables.read().values() {
-            let table = table.lock();
             let sockets =
-                table.iter().map(|(_, slot)| &slot.file).filter(|it| it.endpoint().is_some());
-            rollback.host.sockets.0.lock().extend(sockets.cloned());
+                Vec::from_iter(table.lock().iter().filter_map(|it| versioned(&it.1.file)));
+            rollback.host.sockets.0.lock().extend(sockets);
         }
     }
 }
 
 impl KeptSockets {
     /// Closes those that are not as the checkpoint has them. It must come before any name goes back.
-    pub fn keep_only<'a>(&self, saved: impl Iterator<Item = &'a SavedEndpoint> + Clone) {
-        self.0.lock().retain(|file| {
-            let is_wanted = saved.clone().any(|saved| saved.is_still(file));
-            if !is_wanted {
-                // Or its peer would take what it has had so far for the whole.
-                let _ = set_socket_linger(file, Some(Duration::ZERO));
-            }
-            is_wanted
-        });
+    pub fn keep_only<'a>(&self, saved: impl Iterator<Item = &'a SavedEndpoint>) {
+        let wanted: HashSet<_> =
+            saved.filter(|it| it.is_still()).map(|it| it.endpoint.version).collect();
+        for (_, file) in self.0.lock().extract_if(|version, _| !wanted.contains(version)) {
+            // Or its peer would take what it has had so far for the whole.
+            let _ = set_socket_linger(file, Some(Duration::ZERO));
+        }
     }
 
     fn find(&self, saved: &SavedEndpoint) -> Option<Arc<Description>> {
-        let is_it = |file: &&Arc<Description>| {
-            file.endpoint().is_some_and(|it| it.lock().version == saved.endpoint.version)
-        };
-        self.0.lock().iter().find(is_it).cloned()
+        self.0.lock().get(&saved.endpoint.version).cloned()
     }
 
     /// Fails if a socket that the outside knows of is gone, unless that `is_allowed`. Then it

@@ -165,6 +165,33 @@ fn listeners_and_datagram_sockets_are_made_again_at_their_addresses() {
 }
 
 #[test]
+fn a_listener_stays_when_only_what_it_accepted_is_reset() {
+    let mut job = Job::allowing_resets();
+    let listener = job.socket(AF_INET, SOCK_STREAM);
+    job.on(listener, SocketCall::Listen { backlog: 1 });
+    let port = job.port(listener);
+    let connect = || TcpStream::connect(("127.0.0.1", port)).unwrap();
+    // While this is open, no other socket could have the port.
+    let _kept = (connect(), job.accept(listener));
+    job.checkpoint();
+    for _ in 0..2 {
+        let _undone = (connect(), job.accept(listener));
+        job.recover().unwrap();
+    }
+}
+
+#[test]
+fn an_inherited_socket_leads_outside_too_unless_it_is_standard_error() {
+    for number in [2, 5] {
+        let (own, _other) = UnixStream::pair().unwrap();
+        let mut job = Job::start(vec![(number, own.into())]);
+        job.checkpoint();
+        job.put(Fd(number), b"x");
+        assert_eq!(job.recover().is_ok(), number == 2);
+    }
+}
+
+#[test]
 fn a_launcher_that_has_been_replaced_sends_nothing() {
     let mut job = Job::allowing_resets();
     let (fd, server) = job.connect();
