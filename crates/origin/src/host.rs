@@ -156,7 +156,9 @@ impl Host {
     /// Whether it is certain that no other launcher of this job can wake up inside a `write`.
     pub(crate) fn is_only_launcher(&self) -> Result<bool> {
         let of_this_kernel = format!("launcher-{}-", boot_id());
-        let is_unlocked = |path: &Path| File::open(path).is_ok_and(|file| file.try_lock().is_ok());
+        // NFS locks only a file that is open for writing.
+        let open = |path: &Path| File::options().write(true).open(path);
+        let is_unlocked = |path: &Path| open(path).is_ok_and(|file| file.try_lock().is_ok());
         for entry in fs::read_dir(&self.directory)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();

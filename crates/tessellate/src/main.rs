@@ -94,6 +94,10 @@ fn execute(command: Command) -> Result<u8> {
         Command::Agent { launcher, detach } => {
             match tessellate_hosts::serve_agent(launcher, detach)? {}
         }
+        Command::Sweep { doomed, status } => {
+            venue::sweep(&doomed);
+            return Ok(status);
+        }
         Command::AwaitTracer { script } => match tessellate_wrap::await_tracer(&script)? {},
         Command::ForkedChild => tessellate_worker::serve_child()?,
         Command::Proxy { launcher } => return tessellate_adopt::serve_as_proxy(launcher),

@@ -50,7 +50,7 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
         jobs::warn_of_stopped_siblings(&job_dir, &recipe.args);
     }
     site.job_dir = Some(job_dir.clone());
-    tessellate_launcher::run(recipe, &site).inspect(|_| venue::discard(&job_dir))
+    tessellate_launcher::run(recipe, &site).inspect(|status| venue::discard(&job_dir, Some(status)))
 }
 
 pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
@@ -82,7 +82,9 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
     let outcome = tessellate_launcher::run(recipe, &site);
     let is_handed_over = adoptee.is_handed_over();
     adoptee.finish(outcome.as_ref().map_or_else(crate::status_after, |&status| status));
-    own_dir.filter(|_| outcome.is_ok() || !is_handed_over).inspect(|dir| venue::discard(dir));
+    own_dir
+        .filter(|_| outcome.is_ok() || !is_handed_over)
+        .inspect(|dir| venue::discard(dir, outcome.as_ref().ok()));
     if is_handed_over { outcome } else { outcome.with_context(failure) }
 }
 

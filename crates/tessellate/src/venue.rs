@@ -3,7 +3,11 @@
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
@@ -15,6 +19,7 @@ use tessellate_origin::ignored_signals;
 use crate::cli::{Launching, Stopping};
 
 pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Launching {
     /// Those of the host file, or else of the Slurm allocation. `named` is from the other options.
@@ -76,12 +81,29 @@ pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
     parent.unwrap_or(&default).join(format!("{program}-{}", &hash[..16]))
 }
 
-/// For one from [`job_dir_for`], once it is of no more use. What cannot be removed is left.
-pub fn discard(job_dir: &Path) {
+/// For one from [`job_dir_for`], once it is of no more use. Given the `status` to exit with, it may
+/// not return.
+pub fn discard(job_dir: &Path, status: Option<&u8>) {
     // Half of a record must never be found under its name.
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
-    let _ = fs::rename(job_dir, &doomed).and_then(|()| fs::remove_dir_all(&doomed));
+    if fs::rename(job_dir, &doomed).is_ok()
+        && fs::remove_dir_all(&doomed).is_err()
+        && let Some(status) = status
+    {
+        // NFS deletes no file that is open. This closes all of ours, whichever thread has them.
+        let _ =
+            Command::new("/proc/self/exe").arg("sweep").arg(doomed).arg(status.to_string()).exec();
+    }
     tidy_above(job_dir);
+}
+
+/// For `tessellate sweep`. NFS takes a moment to notice a close. What cannot be removed is left.
+pub fn sweep(doomed: &Path) {
+    let began = Instant::now();
+    while fs::remove_dir_all(doomed).is_err() && began.elapsed() < REMOVAL_PATIENCE {
+        sleep(REMOVAL_PATIENCE / 100);
+    }
+    tidy_above(doomed);
 }
 
 /// Removes the directory of default job directories, if this was its last.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tessellate_types::Epoch;
 
-use super::Location;
+use super::saved::{Location, is_silly_name};
 
 const PREFIX: &str = "epoch-";
 const FINISHED: &str = "finished";
@@ -112,7 +112,8 @@ impl Fence {
 
     /// The mark stays, for a launcher that wakes after the job has ended.
     pub fn clear_directory(&self) -> Result<()> {
-        for name in self.list("")?.into_iter().filter(|name| name != FINISHED) {
+        let can_go = |name: &String| name != FINISHED && !is_silly_name(name.as_ref());
+        for name in self.list("")?.into_iter().filter(can_go) {
             remove_if_there(&self.directory.join(name))?;
         }
         Ok(())

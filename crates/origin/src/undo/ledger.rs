@@ -15,7 +15,7 @@ use super::identity::Translation;
 use super::inputs::Identity;
 use super::kept::{Form, Kept};
 use super::log::{Log, Record};
-use super::saved::{Attributes, Entry, Key, Location, Mark};
+use super::saved::{Attributes, Entry, Key, Location, Mark, is_silly_name};
 use crate::files::{Inode, examine};
 
 pub struct Ledger {
@@ -252,7 +252,9 @@ impl Ledger {
     /// Those would go on leading to the old inode after a restore.
     fn has_other_names(&self, file: BorrowedFd) -> Result<bool> {
         let status = fstat(file)?;
+        let is_deleted = Location::shown(file).file_name().is_some_and(is_silly_name);
         let (own, links) = (Inode::of(&status), status.st_nlink as usize);
+        let links = links.saturating_sub(is_deleted.into());
         let names = self.names.keys().filter(|it| !self.touched.contains(it)).chain(&self.touched);
         let inodes = names.filter_map(|name| Some(Inode::of(&name.status().ok()??)));
         Ok(links > 1 && inodes.filter(|&inode| inode == own).take(links).count() < links)

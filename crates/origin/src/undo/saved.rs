@@ -1,7 +1,7 @@
 //! How files and names are described, in the undo log and in images.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -86,7 +86,8 @@ impl Location {
         let location = Location::shown(&file);
         let is_stale = location.0.as_encoded_bytes().ends_with(b" (deleted)")
             && location.status().ok()?.map(|it| it.st_ino) != Some(fs::fstat(file).ok()?.st_ino);
-        (location.is_absolute() && !is_stale).then_some(location)
+        let is_deleted = location.file_name().is_some_and(is_silly_name);
+        (location.is_absolute() && !is_stale && !is_deleted).then_some(location)
     }
 
     /// What `/proc` calls a file, whether or not that is a name.
@@ -98,6 +99,12 @@ impl Location {
     pub fn is_kernels(&self) -> bool {
         self.starts_with("/proc") || self.starts_with("/sys")
     }
+}
+
+/// NFS cannot delete a file that is open. It renames it so, and deletes it when it is closed.
+pub fn is_silly_name(name: &OsStr) -> bool {
+    let digits = name.as_encoded_bytes().strip_prefix(b".nfs");
+    digits.is_some_and(|it| it.len() == 24 && it.iter().all(u8::is_ascii_hexdigit))
 }
 
 /// What a name leads to.

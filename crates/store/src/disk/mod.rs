@@ -43,7 +43,8 @@ impl Directory {
         make_private(&directory.0.join(DRAFTS))?;
         for draft in fs::read_dir(directory.0.join(DRAFTS))? {
             let path = draft?.path();
-            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+            // NFS locks only a file that is open for writing.
+            if File::options().write(true).open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
                 // Its maker may just have removed it.
                 let _ = fs::remove_file(path);
             }

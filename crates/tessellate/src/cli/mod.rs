@@ -121,6 +121,8 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
     #[command(hide = true)]
     HiredNode,
     #[command(hide = true)]
+    Sweep { doomed: PathBuf, status: u8 },
+    #[command(hide = true)]
     Agent {
         launcher: u32,
         #[arg(long)]
