@@ -21,6 +21,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [cpu-features](cpu-features.md): one CPU for a cluster of different ones
 - [process-state](process-state.md): where signals, timers and the list of threads live
 - [descriptor-table](descriptor-table.md): one table of descriptors, on the launching machine
+- [sockets](sockets.md): licence servers, and what a rollback can do about what was already sent
 - [fork-without-forking](fork-without-forking.md): `popen` and `system` in a process that cannot be copied
 - [a-child-beside-its-parent](a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
 - [unlike-linux-in-silence](unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
