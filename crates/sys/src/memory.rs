@@ -7,6 +7,15 @@ pub fn available_bytes() -> Option<u64> {
     bytes_in(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:")
 }
 
+/// How much of a node's memory the guest may fill by default. The rest is for the runtime, page
+/// tables and the page cache. The launcher's buffers and a checkpoint's unwritten pages are no
+/// smaller on a small node.
+pub fn guest_share(bytes: u64) -> u64 {
+    const PERCENT: u64 = 85;
+    const LEAST_REST: u64 = 512 << 20;
+    (bytes.saturating_mul(PERCENT) / 100).min(bytes.saturating_sub(LEAST_REST)).max(bytes / 2)
+}
+
 /// Beyond this, the kernel kills a process of our cgroup.
 pub fn cgroup_bytes() -> Option<u64> {
     crate::limits::cgroup("memory", "memory.limit_in_bytes")

@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tessellate_sys::cpu;
+use tessellate_sys::memory::guest_share;
 
 use crate::chart::{Chart, Row, rate, size};
 use crate::disk::Disk;
@@ -13,8 +14,6 @@ use Severity::{Fault, Note, Warning};
 /// Twice as bad as the worst network that we have measured a job on.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(2);
 const SLOW_LINK: u64 = 50_000_000;
-/// As a launcher leaves to the guest.
-const MEMORY_PERCENT: u64 = 85;
 /// Two copies, of the last checkpoint and of the next.
 const COPIES: u64 = 4;
 const OLDEST_TESTED_KERNEL: [u32; 2] = [6, 1];
@@ -110,9 +109,9 @@ impl Diagnosis {
             self.at(name, Warning, format!("a node may open only {limit} files: {cure}"));
         }
         // A node minds its cgroup by itself, unless the scheduler has said what it may use.
-        let assumed = needs.granted_bytes.map_or(0, share);
+        let assumed = needs.granted_bytes.map_or(0, guest_share);
         if let Some(limit) = machine.cgroup_bytes.filter(|&limit| limit < assumed) {
-            let (limit, safe) = (size(limit), share(limit) >> 20);
+            let (limit, safe) = (size(limit), guest_share(limit) >> 20);
             let text = format!("its cgroup is killed at {limit}: add --memory-per-node {safe}M");
             self.at(name, Warning, text);
         }
@@ -164,7 +163,9 @@ impl Diagnosis {
         let budget = |Row { machine, .. }: &Row| {
             let neighbours = rows.iter().filter(|row| row.machine.boot_id == machine.boot_id);
             let usable = machine.available_bytes.min(machine.cgroup_bytes.unwrap_or(u64::MAX));
-            share((usable / neighbours.count() as u64).min(needs.granted_bytes.unwrap_or(u64::MAX)))
+            guest_share(
+                (usable / neighbours.count() as u64).min(needs.granted_bytes.unwrap_or(u64::MAX)),
+            )
         };
         let total = rows.iter().map(budget).sum();
         let after_loss = total - rows.iter().map(budget).max().unwrap_or(0);
@@ -217,10 +218,6 @@ impl Diagnosis {
         let advice = format!("use --checkpoint-every {}m", (10 * seconds).div_ceil(60));
         self.overall(Note, format!("a full checkpoint should take about {seconds} s: {advice}"));
     }
-}
-
-fn share(bytes: u64) -> u64 {
-    bytes.saturating_mul(MEMORY_PERCENT) / 100
 }
 
 impl fmt::Display for Diagnosis {

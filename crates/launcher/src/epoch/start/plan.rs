@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
 use tessellate_sys::cpu;
+use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Order, Plan};
 
@@ -12,10 +13,6 @@ use crate::commit::Scribe;
 use crate::epoch::job::{Event, Job};
 use crate::epoch::supervisor::Supervisor;
 use crate::{Nodes, Recipe, tell_user};
-
-/// By default the guest may fill this much of a machine's free memory. The rest is for the
-/// runtime, page tables and the page cache.
-const DEFAULT_MEMORY_PERCENT: u64 = 85;
 
 /// Waits to hear what each node offers. Also returns their CPUs.
 pub fn gather(
@@ -59,7 +56,7 @@ fn make(
 ) -> Result<Plan> {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
     let allowed = match &recipe.nodes {
-        Nodes::Hired(venue) => venue.memory_bytes.map(|it| it / 100 * DEFAULT_MEMORY_PERCENT),
+        Nodes::Hired(venue) => venue.memory_bytes.map(guest_share),
         _ => None,
     };
     let budgets: Vec<u64> = (addresses.iter().zip(reports))
@@ -131,7 +128,7 @@ fn fair_share(available_bytes: u64, address: &str, everyone: &[String]) -> u64 {
         address.rsplit_once(':').map(|(host, _port)| host)
     }
     let neighbours = everyone.iter().filter(|other| host(other) == host(address)).count();
-    available_bytes / 100 * DEFAULT_MEMORY_PERCENT / neighbours as u64
+    guest_share(available_bytes) / neighbours as u64
 }
 
 #[cfg(test)]

@@ -142,7 +142,7 @@ fn the_allocation_decides_cores_and_memory() {
     desk.install(&guest("machine"), "machine");
     let run = "salloc --nodes=3 --mem=200M tessellate run -- machine seen";
     desk.assert_ends(start(&slurm, &desk, run), 0);
-    assert_eq!(desk.read("seen"), "3 cores, 510 MiB\n");
+    assert_eq!(desk.read("seen"), "3 cores, 300 MiB\n");
 
     let run = "srun --nodes=2 tessellate run -- true";
     desk.assert_ends(start(&slurm, &desk, run), 125);
@@ -193,6 +193,6 @@ fn the_doctor_examines_the_allocation() {
     desk.assert_ends(start(&slurm, &desk, "salloc --nodes=2 --mem=200M bash script"), 1);
     let out = desk.read("out");
     assert_eq!(out.lines().filter(|line| line.contains(" us ")).count(), 2, "{out}");
-    assert!(out.contains("fault: the nodes' memory holds a heap of 340 MiB"), "{out}");
+    assert!(out.contains("fault: the nodes' memory holds a heap of 200 MiB"), "{out}");
     desk.await_no_process();
 }
