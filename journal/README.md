@@ -99,6 +99,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 
 - [launching](launching.md): Slurm, ssh, time limits, and scripts around a binary
 - [installing](installing.md): one binary for old systems, and the doctor
+- [clusters-as-they-are](clusters-as-they-are.md): what NFS and Slurm's cgroups broke, programs in containers, and a second network
 - [reports](reports.md): finding out what threads wait for, and estimating a speed-up
 - [following-jobs](following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
 - [a-new-user](a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
