@@ -1,5 +1,5 @@
-//! Gives the build a version that changes with any of the runtime's sources. Messages and
-//! checkpoints do not describe themselves, so another build could misread them without noticing.
+//! Gives the build a version that changes with any of the runtime's sources. Messages do
+//! not describe themselves, so another build could misread them without noticing.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};

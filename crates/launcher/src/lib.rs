@@ -45,7 +45,7 @@ pub use run::run;
 pub use signals::{STOPPED, Stopped};
 pub use watch::Watching;
 
-/// The release, and a hash of the sources. Only the same one can share a job.
+/// The release, and a hash of the sources. Launcher and nodes must have the same one.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");
 
 /// The exit status for Tessellate's own failures.

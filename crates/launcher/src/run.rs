@@ -70,7 +70,7 @@ enum Way {
 /// Clears up after an earlier job, unless it has a checkpoint to go on from or files to undo.
 fn make_way(register: &Register, recipe: &Recipe, site: &Site) -> Result<Way> {
     if let Some(entry) = register.read()?
-        && record::was_finished_by_another_build(&entry.bytes)
+        && record::was_finished_in_another_format(&entry.bytes)
     {
         return Ok(Way::Clear(entry.version));
     }

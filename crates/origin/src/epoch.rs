@@ -9,13 +9,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
 use tessellate_types::{Epoch, JobTime, Tid};
 
 use crate::files::{Files, SavedDescriptors};
-use crate::image::{OriginImage, ProcessImage, Sink, Source, VERSION};
+use crate::image::{OriginImage, ProcessImage, Sink, Source};
 use crate::streams::{HeldOutput, ReplayedInput, SavedInput};
 use crate::undo::{self, FilesCut, Tracker};
 use crate::{Events, Host, Origin};
@@ -61,7 +61,7 @@ impl Cut {
             outputs.insert(number, output.save(end, sink).context("saving held output")?);
         }
         let Cut { process, inputs, .. } = self;
-        Ok(OriginImage { version: VERSION, process, files, outputs, inputs })
+        Ok(OriginImage { process, files, outputs, inputs })
     }
 }
 
@@ -117,8 +117,6 @@ impl Origin {
     ) -> Result<Origin> {
         let events: Arc<dyn Events> = events.into();
         let (image, mut source) = from.unzip();
-        let version = image.map_or(VERSION, |image| image.version);
-        ensure!(version == VERSION, "the checkpoint is of format {version}, not {VERSION}");
 
         let fence = Arc::new(host.raise_fence(epoch)?);
         let descriptors = image.map(|image| &image.process.descriptors);

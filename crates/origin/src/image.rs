@@ -11,9 +11,6 @@ use crate::process::Table;
 use crate::streams::{SavedInput, SavedOutput};
 use crate::undo::{Location, SavedFiles};
 
-/// Changes whenever any saved type does.
-pub(crate) const VERSION: u32 = 7;
-
 /// Where a [`Cut`](crate::Cut) puts its bulk.
 pub trait Sink {
     fn append(&mut self, bytes: &[u8]) -> io::Result<Block>;
@@ -26,7 +23,6 @@ pub trait Source {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OriginImage {
-    pub(crate) version: u32,
     pub(crate) process: ProcessImage,
     pub(crate) files: SavedFiles,
     /// By the launcher's number for each stream.

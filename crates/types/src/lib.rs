@@ -27,3 +27,7 @@ pub use text::{Size, columns};
 pub use time::JobTime;
 pub use tree::Tree;
 pub use usage::{Capacity, Overhead, Usage};
+
+/// Builds with the same number can go on with each other's jobs. Raise it if a release would misread what
+/// another has saved. The tests named `format` notice a change of layout, but not one of meaning.
+pub const CHECKPOINT_FORMAT: u32 = 1;

@@ -12,10 +12,12 @@
 //! # anyhow::Ok(())
 //! ```
 //!
-//! The harness knows the runtime only by its command line, as a user does.
+//! The harness knows the runtime only by its command line, as a user does. Only [`Format`] is for
+//! the tests inside a crate.
 
 mod build;
 mod etcd;
+mod format;
 mod mode;
 mod outcome;
 mod paths;
@@ -26,6 +28,7 @@ mod stats;
 
 pub use build::{Build, Linkage};
 pub use etcd::EtcdCluster;
+pub use format::Format;
 pub use mode::Mode;
 pub use outcome::{Outcome, Status, ensure_no_panic};
 pub use paths::{lacks, repository, tessellate_binary};

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessellate_protocol::commit;
 use tessellate_record::{Directory, Etcd};
-use tessellate_types::{Block, JobId};
+use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
 
 pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
@@ -34,7 +34,7 @@ pub type Standing = commit::Record<String, Block>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JobRecord {
-    /// Set when nothing is left to do. It stays first, where any build can read it.
+    /// Set when nothing is left to do. It stays first, where any release can read it.
     pub exit_status: Option<u8>,
     pub job: JobId,
     pub standing: Standing,
@@ -91,21 +91,47 @@ pub fn clear(job_dir: &Path) -> io::Result<()> {
     if is_in(job_dir) { fs::remove_dir_all(job_dir.join(SUBDIRECTORY)) } else { Ok(()) }
 }
 
+/// Whatever the format, it begins with that and with the build that wrote it.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(VERSION, value)).expect("every saved type can be serialized")
+    postcard::to_stdvec(&(CHECKPOINT_FORMAT, VERSION, value))
+        .expect("every saved type can be serialized")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let (build, rest): (&str, _) = postcard::take_from_bytes(bytes)?;
+    let ((format, build), rest): ((u32, &str), _) = postcard::take_from_bytes(bytes)?;
     ensure!(
-        build == VERSION,
-        "it is from Tessellate {build}, and this is {VERSION}: use that build"
+        format == CHECKPOINT_FORMAT,
+        "it is in format {format}, and this release reads format {CHECKPOINT_FORMAT}: use Tessellate {build}"
     );
     Ok(postcard::from_bytes(rest)?)
 }
 
 /// Such a record cannot be read, but it need not stand in a new job's way.
-pub fn was_finished_by_another_build(bytes: &[u8]) -> bool {
-    let start = postcard::from_bytes::<(&str, Option<u8>)>(bytes);
-    start.is_ok_and(|(build, exit_status)| build != VERSION && exit_status.is_some())
+pub fn was_finished_in_another_format(bytes: &[u8]) -> bool {
+    let start = postcard::from_bytes::<(u32, &str, Option<u8>)>(bytes);
+    start.is_ok_and(|(format, _, exit_status)| format != CHECKPOINT_FORMAT && exit_status.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_harness::Format;
+    use tessellate_sys::vdso;
+    use tessellate_types::{EXTENT_PAGES, WINDOW};
+
+    use super::*;
+
+    #[test]
+    fn the_format_of_checkpoints_changes_only_with_its_number() {
+        let saved = Format::default().of::<JobRecord>().of::<crate::commit::Stage>();
+        let saved = saved.of::<tessellate_wire::Index>().of::<tessellate_store::Ledger>();
+        // Our allocator and our vDSO are in the guest's memory, so a job keeps those that it began
+        // with. What they ask of the runtime must therefore last too.
+        saved
+            .constant("WINDOW", WINDOW)
+            .constant("EXTENT_PAGES", EXTENT_PAGES)
+            .constant("PR_WATCH_THREAD", tessellate_allocator::PR_WATCH_THREAD)
+            .constant("ONE_OF_FEW", tessellate_allocator::ONE_OF_FEW)
+            .constant("vDSO", blake3::hash(vdso::image()))
+            .check(CHECKPOINT_FORMAT, "checkpoint");
+    }
 }

@@ -69,3 +69,9 @@ impl Progress {
 fn prefix(number: i32) -> String {
     format!("released-{number}-")
 }
+
+#[test]
+fn the_format_of_notes_changes_only_with_its_number() {
+    let saved = tessellate_harness::Format::default().of::<Note>();
+    saved.check(tessellate_types::CHECKPOINT_FORMAT, "output-progress");
+}

@@ -141,3 +141,9 @@ pub fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     blake3::hash(body).as_bytes().starts_with(checksum).then_some(())?;
     Some((postcard::from_bytes(body).ok()?, rest))
 }
+
+#[test]
+fn the_format_of_the_log_changes_only_with_its_number() {
+    let saved = tessellate_harness::Format::default().of::<Vec<Record>>().of::<Mark>();
+    saved.check(tessellate_types::CHECKPOINT_FORMAT, "undo-log");
+}

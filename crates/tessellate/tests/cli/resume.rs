@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use tessellate_harness::{Build, EtcdCluster, repository};
 use tessellate_launcher::VERSION;
 use tessellate_record::{Directory, Record};
+use tessellate_types::CHECKPOINT_FORMAT;
 
 use crate::bank::{BY_HAND, Bank, Machines};
 use crate::live::{WORKER, signal};
@@ -116,29 +117,30 @@ fn nor_is_one_that_could_not_record_its_end() {
 }
 
 #[test]
-fn another_builds_job_is_refused_until_it_has_finished() {
+fn another_builds_job_is_resumed_unless_its_format_differs() {
     let mut bank = Bank::open(&format!("--nodes 2 {BY_HAND}"));
     let (job_dir, other) = (bank.job_dir.clone(), VERSION.replace('+', "-"));
     let run = ["run", "--job-dir", &job_dir, "true"];
     bank.order("checkpoint");
     bank.kill_launcher();
-    relabel_record(&job_dir, &other);
-    assert_refused(&tessellate(["resume", &job_dir]), 125, &[VERSION, &other]);
-    assert_refused(&tessellate(run), 125, &[VERSION, &other]);
+    relabel_record(&job_dir, 99, &other);
+    assert_refused(&tessellate(["resume", &job_dir]), 125, &["format 99", &other]);
+    assert_refused(&tessellate(run), 125, &["format 99", &other]);
 
-    relabel_record(&job_dir, VERSION);
+    relabel_record(&job_dir, CHECKPOINT_FORMAT as u8, &other);
     bank.resume("");
     signal(bank.launcher.0.id(), Signal::USR2);
     assert!(bank.launcher.0.wait().unwrap().success());
-    relabel_record(&job_dir, &other);
+    relabel_record(&job_dir, 99, &other);
     assert!(tessellate(run).succeeded());
 }
 
-/// A record begins with the length of its build's version, and then that.
-fn relabel_record(job_dir: &str, version: &str) {
+/// A record begins with its format, the length of its build's version, and then that.
+fn relabel_record(job_dir: &str, format: u8, version: &str) {
     let record = Directory::new(&Path::new(job_dir).join("record")).unwrap();
     let mut entry = record.read().unwrap().unwrap();
-    entry.bytes[1..][..VERSION.len()].copy_from_slice(version.as_bytes());
+    entry.bytes[0] = format;
+    entry.bytes[2..][..VERSION.len()].copy_from_slice(version.as_bytes());
     record.swap(entry.version, &entry.bytes).unwrap();
 }
 
