@@ -30,6 +30,7 @@ pub struct Stopped {
     pub status: u8,
     at: Option<Checkpoint>,
     job_dir: PathBuf,
+    was_adopted: bool,
 }
 
 /// For a job that could be resumed.
@@ -41,8 +42,10 @@ pub struct StopRule {
 
 impl StopRule {
     pub fn verdict(&self, board: &Board, status: u8) -> Stopped {
-        let at = board.keeper.record().standing.saved.map(|saved| saved.checkpoint);
-        Stopped { status, at, job_dir: self.job_dir.clone() }
+        let record = board.keeper.record();
+        let at = record.standing.saved.map(|saved| saved.checkpoint);
+        let was_adopted = record.recipe.adopted_spans.is_some();
+        Stopped { status, at, was_adopted, job_dir: self.job_dir.clone() }
     }
 }
 
@@ -106,10 +109,11 @@ fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
 impl fmt::Display for Stopped {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let job_dir = self.job_dir.display();
+        let rerun = if self.was_adopted { "" } else { "the same command or " };
         match self.at {
             Some(at) => write!(
                 f,
-                "stopped at {at}, in {job_dir}: to go on, run the same command or `tessellate \
+                "stopped at {at}, in {job_dir}: to go on, run {rerun}`tessellate \
                  resume {job_dir}`; to discard it, `tessellate remove {job_dir}`"
             ),
             None => f.write_str("stopped before any checkpoint: the same command starts afresh"),

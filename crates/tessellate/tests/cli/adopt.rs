@@ -153,6 +153,7 @@ fn a_signal_to_the_process_stops_the_job_which_can_be_resumed() {
     signal(veteran.process.0.id(), Signal::TERM);
     assert_eq!(launcher.0.wait().unwrap().code(), Some(143), "{}", veteran.read("launcher"));
     assert_eq!(veteran.process.0.wait().unwrap().code(), Some(143));
+    assert!(veteran.read("launcher").contains("to go on, run `tessellate resume"));
     let mut resumed = Command::new(TESSELLATE);
     let resumed =
         resumed.args(["resume", &veteran.job_dir, "--nodes", "2"]).stdin(Stdio::null()).output();
