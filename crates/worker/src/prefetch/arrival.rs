@@ -27,10 +27,14 @@ pub fn fetch_on_arrival(
     let spans = spans.into_iter().filter(|&span| USER_SPACE.covers(span)).map(Span::page_aligned);
     let mut extents: Vec<Extent> = spans.clone().flat_map(Extent::covering).collect();
     extents.dedup();
-    for extent in extents {
-        let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
-        memory.prefetch(extent, Goal::Write, pages);
-    }
+    // In one packet, since the thread is not started until it has gone.
+    memory.with_actions(|actions| {
+        for extent in extents {
+            let pages = spans.clone().map(|span| extent.pages_in(span)).collect();
+            let mut shard = memory.shard(extent);
+            shard.step(actions, |shard, host| shard.prefetch(host, extent, Goal::Write, pages));
+        }
+    });
     if memory.frames.reserved() < memory.frames.marks.low() {
         by_extent(working_set).for_each(|(it, pages)| _ = memory.prefetch(it, Goal::Write, pages));
     }
