@@ -79,8 +79,12 @@ impl Task {
         self.is_victim.store(true, SeqCst);
     }
 
+    pub(super) fn is_current(&self) -> bool {
+        self.thread.id() == thread::current().id()
+    }
+
     pub(super) fn kick(&self) {
-        if self.thread.id() != thread::current().id() {
+        if !self.is_current() {
             self.kicker.kick();
         }
     }
@@ -238,7 +242,7 @@ impl Admission {
         if interrupt::take() {
             interrupt::raise();
         }
-        if !self.task.has_core() && self.cores.has_free() {
+        if !self.task.has_core() && self.cores.listens() {
             self.cores.idle.wake_listener();
         }
     }

@@ -50,7 +50,7 @@ impl Idle {
         }
         loop {
             self.work_until_idle(cores);
-            if cores.has_free() {
+            if cores.listens() {
                 interrupt::accept(true);
                 interrupt::wait(LONGEST_SLEEP);
                 interrupt::accept(false);

@@ -1,6 +1,6 @@
 //! Who runs on the node's cores: the guest threads that the [`Scheduler`] admits, and nobody else.
 //!
-//! No thread is woken to handle a message while cores are busy. An [`interrupt`] borrows a running
+//! No thread is woken to handle a message while any core is busy. An [`interrupt`] borrows a running
 //! guest thread for it, and a thread that waits for a reply looks for it on the core that it has
 //! given up. Only [`idle`] cores run threads of the runtime's own. A saturated node does without most
 //! interrupts, by [`coalescing`] them.
@@ -100,6 +100,13 @@ impl Cores {
         self.free.load(SeqCst) > 0
     }
 
+    /// Whether interrupts are left to the listener. While any thread computes, the kernel may wake
+    /// the listener on that thread's core, where it waits for a tick.
+    fn listens(&self) -> bool {
+        let free = self.free.load(SeqCst);
+        free > 0 && (free == self.allowed.len() || !self.steers.load(Relaxed))
+    }
+
     /// Whether threads are waiting for a core.
     pub fn is_crowded(&self) -> bool {
         self.waiting.load(Relaxed) > 0
@@ -168,7 +175,9 @@ impl Cores {
             if self.is_coalescing() { None } else { self.review(&mut scheduler, &mut victims) };
         drop(scheduler);
         if let Some(Grant { thread, core, has_moved }) = grant {
-            thread.admit((has_moved && self.steers.load(Relaxed)).then(|| self.allowed[core]));
+            // Or the kernel might wake it on a core that we are about to give to another.
+            let is_astray = has_moved || !thread.is_current();
+            thread.admit((is_astray && self.steers.load(Relaxed)).then(|| self.allowed[core]));
         }
         victims.iter().for_each(|victim| victim.kick());
         again.inspect(|&at| self.alarm.set(at));
