@@ -84,6 +84,8 @@ pub struct ThreadImage {
 pub struct NodeImage {
     pub threads: Vec<ThreadImage>,
     pub regions: Vec<Region>,
+    /// Where the program has asked for huge pages.
+    pub huge: Vec<Span>,
     /// Only node 0's counts.
     pub heap: Span,
     /// Its share of what the process has used since the job began.
@@ -109,6 +111,7 @@ pub struct SavedPages {
 pub struct Load {
     /// Those of all the nodes that were saved.
     pub regions: Vec<Region>,
+    pub huge: Vec<Span>,
     pub heap: Span,
     /// What the process had used. Node 0 carries it on.
     pub cpu_time: Duration,

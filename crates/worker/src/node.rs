@@ -123,6 +123,7 @@ impl Node {
             relay,
             mailboxes,
             memory,
+            huge,
             splitter,
             directory,
             mappings,

@@ -19,6 +19,8 @@ const FIRST_KERNEL_TO_MOVE: [u32; 2] = [6, 14];
 
 pub struct Huge {
     kernel: [u32; 2],
+    /// A native program gets them without asking.
+    pub is_default: bool,
     scratch: Reservation,
     /// The part of `scratch` that can have a huge frame.
     aligned: Span,
@@ -39,7 +41,7 @@ impl Huge {
         let aligned = Span::at(start, HUGE_PAGE_SIZE);
         scratch.protect(aligned, libc::PROT_READ | libc::PROT_WRITE).ok()?;
         scratch.advise(aligned, libc::MADV_HUGEPAGE).ok()?;
-        Some(Huge { kernel: version, scratch, aligned })
+        Some(Huge { kernel: version, is_default: setting.contains("[always]"), scratch, aligned })
     }
 
     pub fn can_move(&self) -> bool {

@@ -203,6 +203,11 @@ impl Window {
         self.huge.is_some()
     }
 
+    /// Whether the host gives them to a native program that has not asked.
+    pub fn has_huge_pages_by_default(&self) -> bool {
+        self.huge.as_ref().is_some_and(|huge| huge.is_default)
+    }
+
     /// Tries to put an aligned [`HUGE_PAGE_SIZE`] of writable pages in one frame, which changes
     /// nothing but their speed. It takes about a millisecond.
     pub fn collapse(&self, start: Addr) -> bool {

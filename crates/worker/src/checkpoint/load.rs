@@ -30,6 +30,7 @@ pub fn load(
 ) -> Result<BTreeSet<(Segment, String)>, String> {
     let Parts { link, memory, mailboxes, .. } = *parts;
     parts.mappings.authority.lock().restore(&load.regions, load.heap);
+    load.huge.iter().for_each(|&span| parts.huge.advice.set(span, true));
     if link.id == NodeId(0) {
         *parts.accounting.earlier_cpu_time.lock() = load.cpu_time;
         // Every node is about to touch pages.

@@ -21,6 +21,7 @@ use tessellate_wire::{
 
 use crate::directory::Directory;
 use crate::guest::HostThreads;
+use crate::huge::HugeFrames;
 use crate::link::{Link, Relay};
 use crate::mailbox::Mailboxes;
 use crate::mappings::Mappings;
@@ -38,6 +39,7 @@ pub struct Parts {
     pub relay: Arc<Relay>,
     pub mailboxes: &'static Mailboxes,
     pub memory: &'static Memory,
+    pub huge: &'static HugeFrames,
     pub splitter: &'static Splitter,
     pub directory: &'static Directory,
     pub mappings: &'static Mappings,
@@ -125,9 +127,10 @@ impl Checkpointer {
             (saving, cut::cut(memory, link.cores.allowed().len(), &previous))
         });
         let (regions, heap) = mappings.authority.lock().save();
+        let huge = self.parts.huge.advice.spans();
         let threads = threads.parked_threads();
         let cpu_time = accounting.lifetime_usage().cpu;
-        report(relay, Progress::Cut(NodeImage { threads, regions, heap, cpu_time }));
+        report(relay, Progress::Cut(NodeImage { threads, regions, huge, heap, cpu_time }));
 
         let last_saved = self.last_saved.clone();
         link.spawn("saver", move || {

@@ -1,10 +1,10 @@
 //! Where threads on this node have asked for huge pages.
 //!
-//! Other nodes are not told, and a checkpoint does not hold it: it changes only speed.
+//! It changes only speed, so other nodes are not told until a checkpoint is loaded.
 
 use parking_lot::RwLock;
 use rangemap::RangeSet;
-use tessellate_types::Span;
+use tessellate_types::{Addr, Span};
 
 #[derive(Default)]
 pub struct Advice(RwLock<RangeSet<u64>>);
@@ -17,6 +17,10 @@ impl Advice {
         } else if self.0.read().overlaps(&range) {
             self.0.write().remove(range);
         }
+    }
+
+    pub fn spans(&self) -> Vec<Span> {
+        self.0.read().iter().map(|it| Span { start: Addr(it.start), end: Addr(it.end) }).collect()
     }
 
     pub(super) fn covers(&self, span: Span) -> bool {

@@ -22,6 +22,9 @@ const SAMPLES: u64 = 4;
 const SAMPLE_STEP: u64 = 151;
 /// A mapping this large is a reservation, such as an allocator's. Only a part that is growing will be filled.
 const SPARSE_BYTES: u64 = 1 << 40;
+/// From this size, the host's own setting counts as the program's advice. A smaller mapping may be
+/// one thread's heap, for which a checkpoint should save no more than has changed.
+const LEAST_TABLE_BYTES: u64 = 1 << 30;
 const REVIEWED_AT_ONCE: usize = 128;
 
 pub struct HugeFrames {
@@ -67,7 +70,9 @@ impl HugeFrames {
             return;
         }
         // Then it is no speculation of ours, and costs what it would cost natively.
-        let is_asked_for = self.advice.covers(block);
+        let is_table = (LEAST_TABLE_BYTES..SPARSE_BYTES).contains(&region.span.len());
+        let is_asked_for =
+            self.advice.covers(block) || is_table && memory.window.has_huge_pages_by_default();
         if is_asked_for {
             tracked::stop_tracking(memory, block);
         }

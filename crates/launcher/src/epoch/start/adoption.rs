@@ -97,7 +97,13 @@ fn save(image: Image, plan: &Plan, scribe: &Scribe) -> Result<Vec<SavedNode>> {
     let node = |(index, part): (usize, SavedPages)| {
         let own = threads.iter().skip(index).step_by(used).filter(|_| index < used);
         let (regions, cpu_time) = (std::mem::take(&mut regions), std::mem::take(&mut cpu_time));
-        let image = NodeImage { threads: own.cloned().collect(), regions, heap, cpu_time };
+        let image = NodeImage {
+            threads: own.cloned().collect(),
+            regions,
+            huge: Vec::new(),
+            heap,
+            cpu_time,
+        };
         SavedNode { name: scribe.members[index].name.clone(), image, part }
     };
     Ok(parts.into_iter().enumerate().map(node).collect())

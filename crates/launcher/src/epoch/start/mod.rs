@@ -129,11 +129,12 @@ fn begin_loading(
     catalog: &Catalog,
 ) -> Vec<Hand> {
     let regions: Vec<_> = saved.iter().flat_map(|node| &node.image.regions).copied().collect();
+    let huge = saved.iter().flat_map(|node| &node.image.huge).copied().collect();
     let heap = saved[0].image.heap;
     let cpu_time = saved.iter().map(|node| node.image.cpu_time).sum();
     let hands = deal(saved, &Vec::from_iter(members.iter().map(|member| member.name.clone())));
     job.tell_each(hands.iter().map(|hand| Step::Shares(hand.shares.clone())));
-    let load = Load { regions, heap, cpu_time, catalog: catalog.clone() };
+    let load = Load { regions, huge, heap, cpu_time, catalog: catalog.clone() };
     job.tell_all(Order::Checkpoint(Step::Load(Box::new(load))));
     hands
 }

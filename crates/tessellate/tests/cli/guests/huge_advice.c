@@ -8,7 +8,7 @@
 enum { PAGE = 4096, SIZE = 9 << 20 };
 
 static void rewrite(long round, char *table) {
-    // Each time, since a restore forgets it. A kernel without huge pages refuses.
+    // A kernel without huge pages refuses.
     madvise(table, SIZE, MADV_HUGEPAGE);
     // In no order that a prefetch could follow.
     for (long step = 0; step < SIZE / PAGE; step++) {
