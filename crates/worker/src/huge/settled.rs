@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::{HugeFrames, is_whole};
 use crate::link::Link;
-use crate::memory::Memory;
+use crate::memory::{Memory, block_of};
 
 /// A block must go this long without gaining a page. Short-lived buffers are not worth a copy.
 const TICK: Duration = Duration::from_millis(100);
@@ -33,7 +33,10 @@ pub fn make_huge_pages(link: &Link, memory: &'static Memory, fresh: &HugeFrames)
         {
             let copying = Instant::now();
             memory.window.collapse(block);
-            thread::sleep(copying.elapsed().mul_f64(rest_per_work));
+            // Where the program has asked, the gain is no guess.
+            if !fresh.advice.covers(block_of(block)) {
+                thread::sleep(copying.elapsed().mul_f64(rest_per_work));
+            }
         }
         waiting.extend(changes.blocks);
         thread::sleep(TICK.saturating_sub(began.elapsed()));
