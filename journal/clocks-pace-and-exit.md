@@ -25,6 +25,9 @@ seldom, such as once after joining its threads, still gets the exact figure and 
 
 Natively they take 0.2 and 0.3. Each figure is the mean of 2,000 calls, and those of `clock()` include the first, which opens the connections.
 
+On separate machines about 1 ms apart, a loop of two seconds gave these means for `clock()` and for `getrusage()`: 6.7 and 6.5 microseconds on one node, 5.2 and 5.2 on four, 4.9 and 5.1 on 32, and 6.4 and
+5.8 on 1,000 nodes that shared 32 machines. The calls that renew the sum still wait for it. The slowest took 23 ms on 32 nodes and 60 ms on 1,000.
+
 ## The pace of checkpoints
 
 The default was one a minute, and the guide told users with large heaps to change it. They will not read that before their first run.
@@ -35,7 +38,7 @@ job now waits 19 times as long as its last checkpoint took. The usual formula, t
 failures, needs a rate of failure that we do not know. For one failure a day and a checkpoint of 100 s it gives 69 minutes, where we give 32.
 
 The minute stays as the least, and an hour is the most. Held output waits as long, unless the origin asks for a checkpoint sooner. This was
-reasoned about, and has not been run on a large job.
+only reasoned about. On a large job it proved too cautious, and [was replaced](checkpoints-of-a-large-heap.md#the-pace).
 
 ## The time to exit
 
@@ -50,3 +53,7 @@ in flight. It was not: an exit abandons one, commits only the held output, and r
 We did not repeat the run at 12 GB, so 3 s of the 8 are not explained. Deleting two such files at once took 0.25 and 0.24 s, against 0.25 and
 0.27 s in turn, so we did not make it parallel. Only leaving a process behind would hide it, and a scheduler kills those. It stays as it is.
 The output is released before the stores are emptied, and stores on the nodes' own disks are emptied all at once, with a wait of 2 s at most.
+
+Later we did run 11.5 GB of the stand-in on four nodes of one virtual machine. With 18 GB in the stores, the exit came 1.0, 1.5 and 1.6 s after the last line, and with 1.5 GB in them 0.3 and 0.4 s.
+Natively it took 0.16 s. With 56 GB on eight machines it took 1 to 2 s. So we could not make the 8 s happen again, and changed nothing. The time follows the size of the stores, and a file system that frees
+blocks slowly is our best guess for it. We do not have the program that showed it.
