@@ -87,6 +87,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [main-job](main-job.md): 1,024 threads on 32 machines
 - [scale-before-the-new-pager](scale-before-the-new-pager.md): the figures at `49ee6da`, from one machine to 1,000 nodes
 - [new-pager-on-machines](new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
+- [checkpoints-of-a-large-heap](checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
 - [capacity](capacity.md): a 240 GB heap
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
