@@ -21,14 +21,18 @@ Each node has its own network namespace, which gives it its own NFS client with 
 | Only a file that is open for writing can be locked | A dead daemon's drafts would never be removed, and a dead launcher was taken to be alive | Open them for writing |
 | The launcher and its `srun`s share the first node's cgroup | With a limit of 420 MiB, the kernel killed that node's worker | Leave 512 MiB, or half, if 15% is less |
 
+The wrong answer was found by reading, and its first test passed without the fix. The file was one level below a directory that had changed, so the client looked again by chance. Two levels down, the line is written twice.
+
 To remove the job's directory, we first pointed each of our descriptors into it at `/dev/null`. That took `unsafe`, and it did not work, because a thread that waits in `accept` holds the control socket whatever becomes of its number.
 Now the launcher executes itself again if the removal fails, which closes everything, and tries once more.
 
 About the memory we guessed wrong twice. The first kills were mostly the test's own doing, since its temporary file was in a `/tmp` in memory, which counts against the cgroup. Next we blamed unwritten NFS pages. But the kernel's report
 at a kill showed 12 KiB of those, and a launcher of 84 MiB beside a worker of 346. The runtime's share does not shrink with the node. The change matters only below 3.4 GiB a node.
+Now a heap of 384 MiB, which is killed natively under a limit of 380, gives the right answer on three such nodes with no kill. That is one run, under emulation.
 
 The origin's own tests were run on NFS too, by hand. All but two pass. One takes `flock` and `fcntl` locks on one file, which conflict on NFS for any program. The other is the random model of file operations, which compares
-directory listings and so sees the renamed files. With those hidden from it, it found the mistake about hard links above.
+directory listings and so sees the renamed files. With those hidden from it, it found the mistake about hard links above. It still fails, in a step where a paused launcher on the same client has a deleted file open. The restore
+then cannot remove that file's directory, and sets it aside with a warning. We left that, since nothing is lost.
 
 ## Containers
 
