@@ -55,8 +55,13 @@ pub struct Move {
 /// The moves that even out `busy` threads. None leaves a node where it has a core to itself. Unless
 /// the layout `is_new`, a thread's pages are moved only for an idle core or from a saturated node
 /// to one that is not.
+///
+/// A node with no cores is emptied.
 pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move> {
-    let load = |node: usize, threads: u32| f64::from(threads) / f64::from(nodes[node].cores);
+    let load = |node: usize, threads: u32| match threads {
+        0 => 0.0,
+        _ => f64::from(threads) / f64::from(nodes[node].cores),
+    };
     let mut moves: Vec<Move> = Vec::new();
     loop {
         let by_load = |extra: u32| {
@@ -68,7 +73,10 @@ pub fn balance(mut busy: Vec<u32>, nodes: &[Capacity], is_new: bool) -> Vec<Move
         let from = (0..nodes.len()).max_by(by_load(0)).expect("there is a node");
         let to = (0..nodes.len()).min_by(by_load(1)).expect("there is a node");
         let (here, there) = (load(from, busy[from]), load(to, busy[to] + 1));
-        let is_worth_it = is_new || there <= 1.0 || (there <= SATURATED && here > SATURATED);
+        let is_worth_it = is_new
+            || nodes[from].cores == 0
+            || there <= 1.0
+            || (there <= SATURATED && here > SATURATED);
         if here <= there.max(1.0) || !is_worth_it {
             return moves;
         }

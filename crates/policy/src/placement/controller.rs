@@ -183,6 +183,8 @@ impl Controller {
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
+            // A heap that is growing would soon have every thread waiting for room.
+            None if start == Start::Paging => true,
             None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
             Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
                 phase.age = 0.0;

@@ -30,6 +30,7 @@ use std::time::Duration;
 pub use balance::{Move, Team, balance, deal, spread};
 pub use controller::Controller;
 pub use fetches::Fetches;
+pub use room::Overflow;
 pub use sample::{Reading, Sample, Spot};
 pub use script::Script;
 

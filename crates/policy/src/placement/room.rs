@@ -1,7 +1,8 @@
-//! How many nodes a heap needs.
+//! How many nodes a heap needs, and which of them are too full to run threads.
 
 use tessellate_types::Capacity;
 
+use super::Sample;
 use crate::Watermarks;
 
 /// A heap that is shared among nodes needs this many times its size, for copies and to grow.
@@ -33,5 +34,29 @@ impl Room {
 
     pub fn fits_one(self) -> bool {
         self.narrowest == 1
+    }
+}
+
+/// The nodes whose threads have made pages faster than they could be evicted. Moving those threads
+/// to a node with room is far cheaper than moving all that they will make.
+#[derive(Default)]
+pub struct Overflow(Vec<bool>);
+
+impl Overflow {
+    /// `nodes`, with no cores for those that should have no busy threads.
+    pub fn usable(&mut self, nodes: &[Capacity], samples: &[Sample]) -> Vec<Capacity> {
+        self.0.resize(nodes.len(), false);
+        let mut any_has_room = false;
+        for ((is_over, node), sample) in self.0.iter_mut().zip(nodes).zip(samples) {
+            let marks = Watermarks { budget: node.memory_bytes };
+            let has_room = sample.owned_bytes < marks.tight();
+            *is_over = !has_room && (*is_over || sample.owned_bytes > marks.high());
+            any_has_room |= has_room;
+        }
+        let usable = |(&node, &is_over): (&Capacity, &bool)| match is_over && any_has_room {
+            true => Capacity { cores: 0, ..node },
+            false => node,
+        };
+        nodes.iter().zip(&self.0).map(usable).collect()
     }
 }

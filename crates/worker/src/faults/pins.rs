@@ -26,6 +26,8 @@ use crate::prefetch::may_fill_ahead;
 use crate::splitter::Splitter;
 use crate::stats::Stats;
 
+const LONGEST_ROOM_RETRY: Duration = Duration::from_millis(20);
+
 /// Pages that stay on this node until this is dropped. See [`PinSet`] for what its thread may not do.
 pub struct Pins {
     memory: &'static Memory,
@@ -178,6 +180,7 @@ impl Pinner {
         fills: bool,
         meanwhile: &dyn Fn(),
     ) -> Result<Pins, Miss> {
+        let mut first_refusal = None;
         loop {
             let (set, were_unpopulated, waited, are_fought) = Default::default();
             let mut pins = Pins { memory: self.memory, set, were_unpopulated, waited, are_fought };
@@ -191,7 +194,13 @@ impl Pinner {
             drop(pins);
             match setback {
                 Setback::NoRoom => {
-                    self.mailbox.sleep(patience, Some(self.link.now() + ROOM_RETRY))?
+                    // Hundreds of threads that kept asking would leave the evictor no core.
+                    let _stalled = self.mailbox.status.stall();
+                    let _shown = self.mailbox.status.show(Doing::Page, self.last_fault);
+                    let pause =
+                        (self.link.now().since(*first_refusal.get_or_insert(self.link.now())) / 2)
+                            .clamp(ROOM_RETRY, LONGEST_ROOM_RETRY);
+                    self.mailbox.sleep(patience, Some(self.link.now() + pause))?
                 }
                 Setback::Remapped => {
                     for page in needs.iter().flat_map(|need| pages(need.extent, need.pages)) {

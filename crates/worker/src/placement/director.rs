@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tessellate_policy::placement::{Controller, Layout, Reading, Sample, Script, WINDOW, balance};
+use tessellate_policy::placement::{
+    Controller, Layout, Overflow, Reading, Sample, Script, WINDOW, balance,
+};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::Capacity;
 use tessellate_wire::{Decision, Placement};
@@ -26,6 +28,7 @@ pub struct Director {
     policy: Policy,
     /// As far as balancing goes.
     nodes: Vec<Capacity>,
+    overflow: Overflow,
     latest: Vec<Sample>,
     began: Instant,
     width: u16,
@@ -52,7 +55,19 @@ impl Director {
         };
         let (latest, began) = (vec![Sample::default(); nodes.len()], Instant::now());
         let (width, even_at) = (1, began);
-        Director { link, placer, directory, sampler, policy, nodes, latest, began, width, even_at }
+        Director {
+            link,
+            placer,
+            directory,
+            sampler,
+            policy,
+            nodes,
+            overflow: Overflow::default(),
+            latest,
+            began,
+            width,
+            even_at,
+        }
     }
 
     pub fn on_tick(&mut self, elapsed: Duration) {
@@ -84,7 +99,8 @@ impl Director {
     fn even_out(&mut self, is_new: bool) {
         let width = self.width.into();
         let busy = self.latest[..width].iter().map(|node| node.busy).collect();
-        let moves = balance(busy, &self.nodes[..width], is_new);
+        let moves =
+            balance(busy, &self.overflow.usable(&self.nodes[..width], &self.latest), is_new);
         if is_new || moves.is_empty() || self.even_at.elapsed() >= WINDOW {
             self.even_at = Instant::now();
             moves.into_iter().for_each(|it| self.placer.on_message(PlacementMessage::Move(it)));

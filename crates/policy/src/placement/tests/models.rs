@@ -243,6 +243,19 @@ fn a_large_heap_stays_on_few_nodes_only_if_those_are_faster() {
 }
 
 #[test]
+fn threads_leave_a_node_that_overflows_until_it_has_room_or_none_has() {
+    let (mut overflow, nodes) = (Overflow::default(), with_cores([8, 8]));
+    let mut moved = |percents: [u64; 2]| {
+        let samples =
+            percents.map(|it| Sample { owned_bytes: GIB * it / 100, ..Sample::default() });
+        let moves = balance(vec![50, 50], &overflow.usable(&nodes, &samples), false);
+        moves.iter().map(|it| it.threads).sum::<u32>()
+    };
+    let states = [[90, 10], [96, 10], [85, 10], [85, 80], [70, 10]];
+    assert_eq!(states.map(&mut moved), [0, 50, 50, 0, 0]);
+}
+
+#[test]
 fn threads_are_not_moved_for_little() {
     for busy in [[8, 0], [9, 8], [33, 30], [40, 16]] {
         assert_eq!(balance(busy.into(), &with_cores([8, 8]), false), []);
