@@ -3,7 +3,7 @@
 use tessellate_types::Capacity;
 
 use super::phases::{Phase, Start, recognise};
-use super::room::{PAGING_SPEED, Room};
+use super::room::{PAGING_SPEED, Room, fetch_time};
 use super::speed::{Gauge, WORTHWHILE};
 use super::{Layout, Reading, Sample, Spot, WINDOW};
 
@@ -119,7 +119,7 @@ impl Controller {
         if self.width < room.narrowest && (self.width > 1 || !room.may_page) {
             return Some((room.narrowest, "the heap needs that many nodes".into()));
         }
-        self.gather_if_behind(&now.all, room).or_else(|| self.spread_if_crowded(&now.all, room))
+        self.gather_if_behind(now, room).or_else(|| self.spread_if_crowded(&now.all, room))
     }
 
     fn stake(&self, all: &Sample) -> f64 {
@@ -131,9 +131,15 @@ impl Controller {
         first_stake.max(STAKED_SHARE * (age + gain.max(0.0)))
     }
 
-    fn gather_if_behind(&mut self, all: &Sample, room: Room) -> Option<(usize, String)> {
-        let is_behind = self.width > 1 && self.shortfall > self.stake(all);
-        let (width, _) = self.fallback(room).filter(|_| is_behind)?;
+    fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
+        let (all, (width, _)) = (&now.all, self.fallback(room)?);
+        let fetching = match width == room.narrowest {
+            true => LASTING_WEIGHT * fetch_time(&now.owned_bytes, &self.nodes[..width]),
+            false => 0.0,
+        };
+        if self.width == 1 || self.shortfall <= self.stake(all).max(fetching) {
+            return None;
+        }
         (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);
         let gain = self.tried.map_or(0.0, |it| self.phases[it].gain);
         let state = format!("{:.1} cores useful and {} threads stalled", all.useful, all.stalled);

@@ -10,6 +10,8 @@ const HEADROOM: f64 = 1.5;
 /// The speed that is expected of one node with a heap that does not fit it. A node that cannot hold
 /// even this share of the heap is never left with it: all of it would pass through one link.
 pub const PAGING_SPEED: f64 = 0.25;
+/// Bytes a second that one node takes in: about what ten-gigabit Ethernet carries.
+const FETCH_RATE: f64 = 1e9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -27,7 +29,10 @@ impl Room {
         let is_enough = |&width: &usize| room(width) as f64 >= HEADROOM * heap_bytes as f64;
         let narrowest = match heap_bytes <= room(1) {
             true => 1,
-            false => (2..=nodes.len() / 2).find(is_enough).unwrap_or(nodes.len()),
+            // Each widening moves working sets, so the first goes half way, on a scale of ratios.
+            false => ((nodes.len() - 1).isqrt() + 1..=nodes.len() / 2)
+                .find(is_enough)
+                .unwrap_or(nodes.len()),
         };
         Room { narrowest, may_page: heap_bytes as f64 * PAGING_SPEED <= room(1) as f64 }
     }
@@ -35,6 +40,14 @@ impl Room {
     pub fn fits_one(self) -> bool {
         self.narrowest == 1
     }
+}
+
+/// How long the `gathered` nodes would take to fetch the rest of a large heap. What threads use of a
+/// small one is counted with their own moves.
+pub fn fetch_time(owned_bytes: &[u64], gathered: &[Capacity]) -> f64 {
+    let away: u64 = owned_bytes.iter().skip(gathered.len()).sum();
+    let is_large = away > gathered[0].memory_bytes / 4;
+    if is_large { away as f64 / (gathered.len() as f64 * FETCH_RATE) } else { 0.0 }
 }
 
 /// The nodes whose threads have made pages faster than they could be evicted. Moving those threads

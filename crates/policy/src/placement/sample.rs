@@ -48,6 +48,8 @@ pub struct Reading {
     pub running: f64,
     /// Whether any thread is on another node than the first.
     pub has_threads_away: bool,
+    /// By node.
+    pub owned_bytes: Vec<u64>,
     pub all: Sample,
 }
 
@@ -68,7 +70,8 @@ impl Reading {
             all.owned_bytes += sample.owned_bytes;
             all.spots.extend(&sample.spots);
         }
-        Reading { seconds, running, has_threads_away, all }
+        let owned_bytes = samples.iter().map(|sample| sample.owned_bytes).collect();
+        Reading { seconds, running, has_threads_away, owned_bytes, all }
     }
 }
 

@@ -234,12 +234,22 @@ fn a_heap_of_many_nodes_is_never_gathered() {
 fn a_large_heap_stays_on_few_nodes_only_if_those_are_faster() {
     let large = Phase { threads: 1024.0, heap_bytes: 30 * GIB, seconds: 960.0, ..COMPUTE };
     let mut job = Job::on(32);
-    let took = job.run(Phase { efficiency: 0.12, repeats: true, has_hot_locks: true, ..large });
-    assert!(took < 320.0 && job.widths.starts_with(&[4, 32, 4]), "{took} {:?}", job.widths);
+    let took = job.run(Phase { efficiency: 0.3, repeats: true, has_hot_locks: true, ..large });
+    assert!(took < 320.0 && job.widths.starts_with(&[6, 32, 6]), "{took} {:?}", job.widths);
 
     let mut job = Job::on(32);
     let took = job.run(large);
-    assert!(took < 40.0 && job.widths == [4, 32], "{took} {:?}", job.widths);
+    assert!(took < 40.0 && job.widths == [6, 32], "{took} {:?}", job.widths);
+}
+
+#[test]
+fn a_large_heap_is_not_fetched_for_a_short_phase() {
+    for (heap_bytes, is_gathered) in [(GIB, true), (12 * GIB, false)] {
+        let mut job = Job::on(4);
+        job.run(Phase { heap_bytes, ..COMPUTE });
+        job.run(Phase { heap_bytes, seconds: 0.05, ..THRASH });
+        assert_eq!(job.widths.contains(&1), is_gathered, "{:?}", job.widths);
+    }
 }
 
 #[test]

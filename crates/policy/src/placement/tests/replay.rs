@@ -99,7 +99,7 @@ fn parse(line: &str) -> (bool, Reading) {
     let spots = words.map(|it| Spot(u32::from_str_radix(it, 16).unwrap())).collect();
     let times = Sample { useful, wasted, cold_waits, repeat_waits, ..Sample::default() };
     let all = Sample { awake, stalled, busy, movable, spots, ..times };
-    (nodes > 1.0, Reading { seconds, running, has_threads_away: false, all })
+    (nodes > 1.0, Reading { seconds, running, all, ..Reading::default() })
 }
 
 /// The controller may take so many times as long as the better of a job that stays gathered and one
