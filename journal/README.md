@@ -55,6 +55,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [direct-calls-and-open-heaps](direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
 - [code-as-linked](code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
 - [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
+- [reading-input-directly](reading-input-directly.md): knowing that a node sees the same file as the launcher
 
 ## Speed on several
 
