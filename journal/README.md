@@ -94,6 +94,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
 - [directory-rate-again](directory-rate-again.md): coalescing interrupts and sends on a saturated node, and a miss without allocations
 - [stray-ticks](stray-ticks.md): finding the last waits for the kernel's scheduler, and what is left of a miss in a real program
+- [pager-targets-missed](pager-targets-missed.md): the bottleneck of each, and the designs that were tried against it
 - [working-set](working-set.md): why a thread that kept moving got nowhere, and sending its pages after it
 - [many-nodes](many-nodes.md): the launcher's tree, connections and back-pressure
 - [a-thousand-nodes-on-machines](a-thousand-nodes-on-machines.md): 1,000 nodes on 32 machines, and why a store to 500 sharers took three times too long

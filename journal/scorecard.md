@@ -54,29 +54,32 @@ high. We did not find out how much of the extra time is checked code, spinning, 
 
 ## The pager
 
-At `5fad519`. "One host" here is a quiet Intel host of 32 cores. The machines are those of [Scale](../docs/scale.md).
+At or shortly before `b416a9a`, alternated three times with `49ee6da`. "One host" is an AMD virtual machine of 32 cores, whose other tenants were at times busy. The machines are those
+of [Scale](../docs/scale.md), but with 4 cores each. The barrier and the main job were timed apart. [Another page](pager-targets-missed.md) has each bottleneck, and what was tried against it.
 
 | Case | Target | `49ee6da` | Now | Verdict |
 |---|---|---|---|---|
-| A miss with every core computing, 99th percentile, three runs | 5x the floor | 39 to 42x | 2.1 to 2.4x | **met** |
-| The same with four threads for each core | 5x | 43 to 83x | 2.3 to 3.1x, but 6.6x once for stores | met in the median |
-| An idle miss, median | no worse | 32 to 37 us | 32 to 37 us | met |
-| A migration, three runs | 324 us | 353, 442, 367 | 384, 344, 486 | missed |
-| Reading in order, three runs | 80% of encrypted TCP | 57, 58, 55% | 66, 64, 64% | missed |
+| A miss with every core computing, 99th percentile, in runs of 1 s | 5x the floor | 30 to 46x | 2.4 to 2.8x in three of six, and 8 to 20x in the rest; 2.1 to 2.4x on an Intel host at `5fad519` | met only in half the runs |
+| The same with four threads for each core | 5x | 36 to 71x | 1.9 to 3.5x | **met** |
+| An idle miss, median | no worse | 46 to 67 us | 54 to 95 us | worse |
+| A migration | 360 to 430 us | 525, 557, 518 | 611, 538, 907 | missed |
+| Reading in order | 80% of encrypted TCP | 58, 61, 63% | 60, 69, 51% | missed |
 | The directory on one host, one run of a minute | 1,000,000 a second | [the same, in runs of 4 s](directory-rate-again.md) | 172,000 | missed |
-| The directory on 32 machines, one run of 30 s | 124,000: three quarters of bare messages' 166,000 | 119,000, with prefetches; 126,000 accesses | 93,000; 97,000 accesses | missed, and **worse** |
-| The busiest shard: one host; 32 machines | 2x the mean | 3.2x; 3.2x | 3.4x; 3.9x | missed |
-| A miss in racon, minimap2 and hifiasm on four nodes: median | 200 us | | 335, 457 and 415 us | missed |
-| The same: 99th percentile | 2 ms | | 3.9, 4.2 and 6.9 ms | missed |
-| The stand-in's CPU time with 1,024 threads on one node, three runs | 1.05x native | 1.15, 1.07, 1.18x | 1.10, 0.95, 1.11x | missed |
+| The directory on 32 machines, in runs of 10 s | 157,000: three quarters of bare messages' 210,000 | 159,000, 157,000 and 160,000, with prefetches | 115,000, 118,000 and 103,000 | missed, and **worse** |
+| The busiest shard: one host; 32 machines | 2x the mean | 3.2x; 3.3x | 3.4x; 3.3x | missed |
+| A miss in racon and minimap2 on four nodes: median | 200 us | 199 and 229 us, with nodes mostly idle | 475 and 763 us | [missed](stray-ticks.md) |
+| The same: 99th percentile | 2 ms | 16 and 39 ms | 8.1 and 5.5 ms | missed |
+| The same in hifiasm, on half of a shared host, stopped after 9 s (old) or 20 s | 200 us; 2 ms | 122 us; 9.6 ms | 307 us; 4.1 ms | missed |
+| The stand-in, `--consistency sequential`, 32 nodes of one core | 75% of native | 54, 51, 50% | 56, 52, 55% | missed |
+| The stand-in's CPU time with 1,024 threads on one node | 1.05x native | 1.31, 1.20, 1.18x | 1.07, 1.05, 1.06x | narrowly missed |
+| One mutex on the slow link, millions of operations a second | 15: half of 8 cores' | 37, 45, 44 | 5.3, 5.5, 7.9 | missed, and **worse** |
 | A barrier of 1,024 threads on 32 machines, one run | 20 round trips, or about 30 ms | 43 ms | 101 ms | missed, and **worse** |
 | The main job | no worse; 24x | 103.2, 100.9 s | 104.3, 100.8, 105.8 s | 2% slower, within the noise; 19 to 24x |
-| Off switches; constants in `policy` | 10; 50 | 29; 125 | 8; 77 | met; missed |
-| Lines in `worker` and `policy` | fewer | 11,065 | 12,416, without `translate`, `runahead` and `allocator` | missed |
+| Off switches; constants in `policy` | 10; 50 | 29; 125 | 6; 78 | met; missed |
+| Lines in `worker` and `policy` | fewer | 11,065 | 15,116, without `translate`, `runahead` and `allocator` | missed |
 
 The barrier most likely lost what [delegation](delegation.md) gave it: its counter's page now tours the nodes. Delegation went because [no real program gained](subtraction.md) from it.
 Sending an atomic operation to its page is still the next idea, for this and for [stores that do not wait](new-pager-on-machines.md#what-to-try-next).
-The mutex on the slow link gave another verdict on this host: 11.6 and 13.7 million operations a second, against 8.5 in one run of `49ee6da`.
 
 ## Real programs, in longer runs
 

@@ -38,7 +38,7 @@ four nodes of 8, with 32 threads and `--placement spread`. That host's other ten
 | Median miss, us | 199, 218, 179 | 599, 575, 495 | 703, 485, 461 | 619, 457, 475 |
 | 99th percentile, ms | 16, 17, 16 | 11.6, 11.8, 11.5 | 9.3, 9.4, 8.8 | 9.9, 7.8, 8.1 |
 
-The slowest misses are a quarter shorter. **The programs' own times are within the noise.** The old code's median is low because its nodes are mostly idle, waiting for holds.
+The slowest misses are a quarter shorter. **The programs' own times are within the noise.** A miss between idle nodes pays for the steering: 42 to 46 us, against 35 to 44, on half of a shared host. The old code's median is low because its nodes are mostly idle, waiting for holds.
 
 ## What is left
 
