@@ -44,9 +44,16 @@ pub fn verdict(run: &Run, machines: Machines) -> Verdict {
         options.find(|it| it.1.speed_up() >= 0.9 * most.speed_up()).expect("the last is the most");
     let reason = format!(
         "On {count} of them it should run about {:.1} times as fast as on one. Beyond that, the main \
-         limit is {}. Confirm it with a short run on real machines.",
+         limit is {}. {}",
         enough.speed_up(),
-        most.limit()
+        most.limit(),
+        match run.native_s {
+            Some(_) => "Confirm it with a short run on real machines.",
+            None => {
+                "That may be too hopeful: time the program without Tessellate on as many cores as one \
+                 node had, and give that time to `tessellate report --native`."
+            }
+        }
     );
     Verdict { answer: "More machines should help.", reason, is_gain: Some(true) }
 }

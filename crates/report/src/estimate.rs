@@ -104,11 +104,17 @@ pub fn estimate(run: &Run, machines: Machines) -> Option<Estimate> {
         return None;
     }
     let (trial, share_of_host) = (Machines::of(run), run.share_of_host());
-    let (hub_share, mut estimate) = (run.traffic.hub_share(), Estimate::default());
-    for totals in run.timeline.iter().filter(|it| it.watched_micros > 0) {
-        let span_s = totals.watched_micros as f64 / 1e6 / f64::from(trial.count);
-        Slice { run, trial, totals, span_s, share_of_host, hub_share }
-            .add_to(&mut estimate, machines);
+    let hub_share = run.traffic.hub_share();
+    let slices = |correction| {
+        run.timeline.iter().filter(|it| it.watched_micros > 0).map(move |totals| {
+            let span_s = totals.watched_micros as f64 / 1e6 / f64::from(trial.count);
+            Slice { run, trial, totals, span_s, share_of_host, hub_share, correction }
+        })
+    };
+    let guessed_s = slices(1.0).map(|it| it.ideal_s(trial.cores)).sum();
+    let mut estimate = Estimate::default();
+    for slice in slices(run.native_s.map_or(1.0, |timed_s| ratio(timed_s, guessed_s))) {
+        slice.add_to(&mut estimate, machines);
     }
     Some(estimate)
 }
@@ -120,6 +126,9 @@ struct Slice<'a> {
     span_s: f64,
     share_of_host: f64,
     hub_share: f64,
+    /// A timed native run over what the trial suggests. Cores slow each other down, and more threads
+    /// may do more work, but neither shows in the trial.
+    correction: f64,
 }
 
 impl Slice<'_> {
@@ -147,7 +156,8 @@ impl Slice<'_> {
     fn ideal_s(&self, cores: u32) -> f64 {
         let busy = self.threads(&BUSY);
         // With no thread busy the program is reading, writing or asleep, which no machine speeds up.
-        self.work_s() / busy.clamp(1.0, cores.max(1).into()) + self.span_s * (1.0 - busy).max(0.0)
+        let idle_s = self.span_s * (1.0 - busy).max(0.0);
+        self.correction * (self.work_s() / busy.clamp(1.0, cores.max(1).into()) + idle_s)
     }
 
     /// How many more misses there would be, by the chance that a page was last used elsewhere.
@@ -191,15 +201,18 @@ impl Slice<'_> {
         bytes * (self.hub_share + (1.0 - self.hub_share) / senders) / machines.bytes_per_s
     }
 
-    /// To misses, against one node. A real run would lose that too, in finding out that it should gather.
-    fn lost_s(&self) -> f64 {
-        let has_missed = self.totals.remote_faults > 0 && !self.run.is_always_spread;
-        if has_missed { (self.took_s() - self.ideal_s(self.trial.cores)).max(0.0) } else { 0.0 }
+    /// Against one node. A real run would lose that too, in finding out that it should gather.
+    fn lost_s(&self, machines: Machines) -> f64 {
+        let lost_s = self.took_s() - self.ideal_s(self.trial.cores);
+        match lost_s > 0.0 && !self.run.is_always_spread {
+            true => lost_s + self.added_waits_s(machines) / self.threads(&BUSY).max(1.0),
+            false => 0.0,
+        }
     }
 
     fn add_to(&self, estimate: &mut Estimate, machines: Machines) {
         let (busy, all_cores) = (self.threads(&BUSY), machines.count * machines.cores);
-        let (native_s, lost_s) = (self.ideal_s(machines.cores), self.lost_s());
+        let (native_s, lost_s) = (self.ideal_s(machines.cores), self.lost_s(machines));
         let (waiting_s, sending_s) = (self.spread_s(machines), self.sending_s(machines));
         let spread_s = waiting_s.max(sending_s);
         let is_serial = busy < f64::from(machines.cores) + 0.5;
@@ -215,7 +228,8 @@ impl Slice<'_> {
         } else {
             *(if is_serial { &mut estimate.serial_s } else { &mut estimate.gathered_s }) +=
                 native_s;
-            estimate.gathered_s += lost_s;
+            let is_sharing = !is_serial || self.totals.remote_faults > 0;
+            *(if is_sharing { &mut estimate.gathered_s } else { &mut estimate.serial_s }) += lost_s;
             estimate.spread_s += native_s + lost_s;
         }
         estimate.native_s += native_s;
@@ -286,6 +300,10 @@ mod tests {
         let run = trial(&[totals]);
         let Estimate { native_s, spread_s, .. } = estimate(&run, Machines::of(&run)).unwrap();
         assert_eq!((native_s, spread_s), (1.5, 1.0));
+
+        let timed = Run { native_s: Some(0.75), ..run };
+        let Estimate { native_s, spread_s, .. } = estimate(&timed, Machines::of(&timed)).unwrap();
+        assert_eq!((native_s, spread_s), (0.75, 1.0));
     }
 
     #[test]
@@ -293,7 +311,8 @@ mod tests {
         let mut totals = second(&[(Doing::Computing, 1)], 1000, 0);
         (totals[Doing::Computing], totals[Doing::Page]) = (250_000, 750_000);
         totals.useful_micros = 250_000;
-        let estimate = estimate(&trial(&[totals]), MACHINES).unwrap();
+        let run = trial(&[totals]);
+        let estimate = estimate(&run, Machines::of(&run)).unwrap();
         assert_eq!((estimate.serial_s, estimate.sharing_s()), (0.25, 0.75));
     }
 }

@@ -21,6 +21,8 @@ pub struct Run {
     pub is_always_spread: bool,
     /// For how long the threads were on more than one node.
     pub spread_s: f64,
+    /// On one node's cores without Tessellate, if the user has timed that.
+    pub native_s: Option<f64>,
     /// Between the nodes, if that is known.
     pub round_trip_s: Option<f64>,
     /// Of the last epoch.

@@ -63,7 +63,11 @@ pub fn usage_line(run: &Run) -> String {
 /// Empty if there is no estimate.
 pub fn comparison(run: &Run) -> String {
     estimate(run, Machines::of(run)).map_or(String::new(), |it| {
-        format!("One node without Tessellate would have taken about {}.", time(it.native_s))
+        let native = time(it.native_s);
+        match run.native_s {
+            Some(_) => format!("One node without Tessellate took {native}."),
+            None => format!("One node without Tessellate would have taken {native} or less."),
+        }
     })
 }
 

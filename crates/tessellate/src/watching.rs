@@ -43,6 +43,9 @@ pub struct ReportArguments {
     /// The page that `run --report` wrote, or a running job's directory or Slurm id [default: the only job]
     #[arg(value_name = "FILE|JOB")]
     source: Option<PathBuf>,
+    /// How long the same input takes without Tessellate, on as many cores as one node had
+    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    native: Option<Duration>,
     /// Estimate the speed-up on this many machines [default: 32]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroU32>,
@@ -74,7 +77,8 @@ impl WatchingArguments {
 }
 
 pub fn report(arguments: &ReportArguments) -> Result<()> {
-    let run = load(arguments.source.as_deref())?;
+    let mut run = load(arguments.source.as_deref())?;
+    run.native_s = arguments.native.map(|it| it.as_secs_f64()).or(run.native_s);
     let usual = Machines::like(&run);
     let machines = Machines {
         count: arguments.machines.map_or(usual.count, NonZeroU32::get),
