@@ -150,7 +150,7 @@ fn calls(run: &Run) -> Option<String> {
     let seconds = run.timeline.iter().filter(is_calling).count() as f64 * run.slice_s;
     (seconds > 0.25 * run.wall_s).then(|| {
         format!(
-            "For {} the program mostly waited for files, pipes or other programs. All of that \
+            "For {} the program mostly waited for files, pipes or other programs. Most of that \
              happens on the launching machine, so give that one fast storage.",
             time(seconds)
         )
