@@ -15,7 +15,11 @@ theme:
 extra_css: [docs/site.css]
 markdown_extensions:
   - pymdownx.superfences
-  - toc: { permalink: true, toc_depth: 2 }
+  - toc:
+      permalink: true
+      toc_depth: 2
+      # As GitHub makes them, so that one link serves for both.
+      slugify: !!python/object/apply:pymdownx.slugs.slugify { kwds: { case: lower } }
 not_in_nav: "*"
 validation:
   anchors: warn
