@@ -107,6 +107,8 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [reports](reports.md): finding out what threads wait for, and estimating a speed-up
 - [following-jobs](following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
 - [a-new-user](a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
+- [adopting-a-process](adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
+- [checkpoint-format](checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
 
 ## Proof
 

@@ -55,3 +55,10 @@ mostly barriers and condition variables in that same page, take twice as long wh
 that, but the main job has not been timed since the change.
 
 The next idea is to split such a page in two, the slots and the rest, so that the rest keeps the residence of a whole page.
+
+## hifiasm, and time in translated code
+
+At `36cdfea`, which has both ways, hifiasm on four nodes of 4 cores with default placement took 21.0, 25.3 and 23.4 s with the move, and 21.8, 28.1 and 24.8 s without. That is 4 to 11% more, but on a busy host. Forced to spread, neither ended in 40 s.
+
+One jump through a split slot leaves a thread in translated code until the next review, so 83% of the stand-in's samples were there. I tried doing the jump in the fault handler, unless calls came less than 10 us apart. That left under 4% there, and put 7% more in the kernel.
+Correction took 12.0, 9.0 and 8.6 s, against 20.9, 8.6 and 8.6 s, on half of a shared host whose first pair was disturbed. So it gained nothing on this Intel machine, and was not committed.
