@@ -4,7 +4,6 @@
 //! do. So a thread that expects work soon looks for it for a moment first, but only while the
 //! kernel says that this process's cores have time to spare.
 
-use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +19,6 @@ const IDLE_TICK_MS: u64 = 10;
 const LEAST_IDLE_CORES: f64 = 1.5;
 
 static HAS_IDLE_CORES: AtomicBool = AtomicBool::new(false);
-thread_local!(static TIME_POLLED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 
 /// Until this is called, [`poll`] gives up at once. The calling thread's cores are the process's.
 pub fn allow_polling() -> io::Result<()> {
@@ -43,13 +41,7 @@ pub fn poll(is_ready: &mut dyn FnMut() -> bool) -> bool {
         thread::yield_now();
         ready = is_ready();
     }
-    TIME_POLLED.set(TIME_POLLED.get() + began.elapsed());
     ready
-}
-
-/// How long the calling thread has spent in [`poll`] since it last asked.
-pub fn take_time_polled() -> Duration {
-    TIME_POLLED.take()
 }
 
 fn survey(cores: Vec<usize>) {
