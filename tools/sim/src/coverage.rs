@@ -37,7 +37,7 @@ pub enum Mark {
     NoRoomToAcquire,
     NoRoomToFill,
     SpareDropped,
-    CleanPageUnpopulateded,
+    CleanPageUnpopulated,
     Adopted,
     AdoptedWhileShared,
     Prefetched,

@@ -235,7 +235,7 @@ impl Step<'_> {
             shard.expect_only_reads(host, extent, pages);
             shard.drop_spares(host, extent, pages)
         });
-        self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageUnpopulateded);
+        self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageUnpopulated);
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);
     }
 
