@@ -11,12 +11,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use procfs::process::{MMapPath, Process};
 use rustix::process::{Pid, Signal, kill_process};
 use tessellate_sys::frozen::{Freezing, Frozen};
-use tessellate_types::{Addr, Span};
+use tessellate_types::{Addr, RED_ZONE, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
 pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
-/// Code may keep data this far below its stack pointer.
-const RED_ZONE: u64 = 128;
 /// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
 const MOST_NUDGES: u32 = 5000;
 const NUDGE: Duration = Duration::from_micros(50);

@@ -6,13 +6,13 @@ use std::ops::{Index, IndexMut};
 
 use iced_x86::{Decoder, DecoderOptions};
 use rustc_hash::FxHashMap;
+use tessellate_types::LONGEST_INSTRUCTION;
 
 use crate::decode::Decoded;
 use crate::memory::Memory;
 
 /// About 3 MB, and more than the paths between one program's misses have been seen to need.
 const MOST_INSTRUCTIONS: usize = 16 << 10;
-const LONGEST_INSTRUCTION: usize = 15;
 
 #[derive(Default)]
 pub struct Code {

@@ -2,6 +2,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Addr;
 
+/// In bytes.
+pub const LONGEST_INSTRUCTION: usize = 15;
+/// Code may keep data this far below its stack pointer.
+pub const RED_ZONE: u64 = 128;
+
 /// A stopped thread's general registers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registers {
@@ -57,6 +62,15 @@ impl Registers {
             ..
         } = self;
         [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+    }
+
+    /// As Linux lays them out in a signal frame.
+    #[rustfmt::skip]
+    pub fn in_frame_order(&mut self) -> [&mut u64; 18] {
+        let Registers {
+            r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags, ..
+        } = self;
+        [r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags]
     }
 }
 

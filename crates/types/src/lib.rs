@@ -15,7 +15,9 @@ mod tree;
 mod usage;
 
 pub use address::{Addr, PAGE_SIZE, Span};
-pub use cpu::{CpuModel, CpuidAnswer, Exception, Registers, VectorState};
+pub use cpu::{
+    CpuModel, CpuidAnswer, Exception, LONGEST_INSTRUCTION, RED_ZONE, Registers, VectorState,
+};
 pub use fan_out::FanOut;
 pub use file_version::{FileVersion, Volume};
 pub use ids::{Checkpoint, Epoch, FileId, JobId, NodeId, Tid};

@@ -3,7 +3,7 @@
 
 use std::mem::offset_of;
 
-use tessellate_types::{Addr, Exception, Registers, VectorState};
+use tessellate_types::{Addr, Exception, RED_ZONE, Registers, VectorState};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::stack::{AltStack, StackRecord};
@@ -11,8 +11,6 @@ use crate::calls::{SigAction, SigInfo, SigSet};
 use crate::context::Context;
 use crate::{Errno, Machine};
 
-/// Below the stack pointer, and still the interrupted function's.
-const RED_ZONE: u64 = 128;
 const SA_RESTORER: i32 = 0x0400_0000;
 /// `UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS`.
 const CONTEXT_FLAGS: u64 = 7;
@@ -69,14 +67,6 @@ struct XsaveNote {
     padding: [u32; 7],
 }
 
-#[rustfmt::skip]
-fn in_frame_order(registers: &mut Registers) -> [&mut u64; 18] {
-    let Registers {
-        r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags, ..
-    } = registers;
-    [r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags]
-}
-
 /// Saves the thread in a new frame and points it at the handler. On failure it is unchanged.
 pub fn push(
     cx: &mut Context,
@@ -94,7 +84,7 @@ pub fn push(
         flags: CONTEXT_FLAGS,
         link: 0,
         stack: stack.record(rsp),
-        registers: in_frame_order(&mut cx.thread.registers).map(|register| *register),
+        registers: cx.thread.registers.in_frame_order().map(|register| *register),
         segments: SEGMENTS,
         error_code: fault.map_or(0, |fault| fault.error_code),
         trap_number: fault.map_or(0, |fault| fault.trap_number),
@@ -147,7 +137,7 @@ pub fn pop(cx: &mut Context) -> Result<(), Errno> {
 
     let registers = &mut cx.thread.registers;
     let fixed_flags = registers.rflags & !FLAGS_A_HANDLER_MAY_CHANGE;
-    for (register, saved) in in_frame_order(registers).into_iter().zip(context.registers) {
+    for (register, saved) in registers.in_frame_order().into_iter().zip(context.registers) {
         *register = saved;
     }
     registers.rflags = fixed_flags | registers.rflags & FLAGS_A_HANDLER_MAY_CHANGE;
@@ -215,7 +205,7 @@ mod tests {
     #[test]
     fn registers_are_in_the_c_library_s_order() {
         let mut registers = Registers::default();
-        in_frame_order(&mut registers).into_iter().zip(0..).for_each(|(slot, index)| *slot = index);
+        registers.in_frame_order().into_iter().zip(0..).for_each(|(slot, index)| *slot = index);
         let Registers { r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags, .. } = registers;
         let found = [r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags].map(|at| at as i32);
         use libc::*;

@@ -1,12 +1,10 @@
 //! Recognises the few instructions that a `Vcpu` must treat specially.
 
-use tessellate_types::Addr;
+use tessellate_types::{Addr, LONGEST_INSTRUCTION};
 
 use crate::PageFault;
 use crate::guest_span_at;
 use crate::window::access;
-
-const LONGEST_INSTRUCTION: u64 = 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Instruction {
@@ -25,7 +23,7 @@ pub enum Instruction {
 /// Reads no byte that the CPU would not need too, so a fault here is one that the guest would take.
 pub fn at(rip: Addr) -> Result<Instruction, PageFault> {
     let (mut narrow, mut wide) = (false, false);
-    for len in 1..=LONGEST_INSTRUCTION {
+    for len in 1..=LONGEST_INSTRUCTION as u64 {
         let byte = fetch(rip + (len - 1))?;
         match byte {
             0x66 => narrow = true,

@@ -113,7 +113,7 @@ impl Frame {
             self.set_gs_base(registers.gs_base);
         }
         let saved = &mut self.context_mut().gregs;
-        saved.iter_mut().zip(in_frame_order(registers)).for_each(|(slot, r)| *slot = *r as i64);
+        saved.iter_mut().zip(registers.in_frame_order()).for_each(|(slot, r)| *slot = *r as i64);
         saved[libc::REG_CSGSFS as usize] = LONG_MODE_SELECTORS;
 
         let switch = self.switch.as_ptr();
@@ -128,7 +128,7 @@ impl Frame {
         }
 
         let saved = &self.context().gregs;
-        saved.iter().zip(in_frame_order(registers)).for_each(|(slot, r)| *r = *slot as u64);
+        saved.iter().zip(registers.in_frame_order()).for_each(|(slot, r)| *r = *slot as u64);
         if self.has_fsgsbase() {
             // SAFETY: the kernel has enabled the instruction.
             unsafe { asm!("rdgsbase {}", out(reg) self.gs_base, options(nomem, nostack)) };
@@ -234,13 +234,4 @@ fn replace_stack(new: Option<&stack_t>) -> io::Result<stack_t> {
     // that it found, which the thread keeps until it exits.
     checked(unsafe { libc::sigaltstack(new.map_or(ptr::null(), ptr::from_ref), &mut old) })?;
     Ok(old)
-}
-
-#[rustfmt::skip]
-fn in_frame_order(r: &mut Registers) -> [&mut u64; 18] {
-    [
-        &mut r.r8, &mut r.r9, &mut r.r10, &mut r.r11, &mut r.r12, &mut r.r13, &mut r.r14,
-        &mut r.r15, &mut r.rdi, &mut r.rsi, &mut r.rbp, &mut r.rbx, &mut r.rdx, &mut r.rax,
-        &mut r.rcx, &mut r.rsp, &mut r.rip, &mut r.rflags,
-    ]
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tessellate_linux::calls::{Area, Layout, ProcessCall};
 use tessellate_linux::{Errno, Machine, Place};
 use tessellate_sys::{Cause, PageFault, Trap};
-use tessellate_types::{Access, Addr, Mapping, Prot, Region, Registers, Span, Tid, USER_SPACE};
+use tessellate_types::{
+    Access, Addr, LONGEST_INSTRUCTION, Mapping, Prot, Region, Registers, Span, Tid, USER_SPACE,
+};
 
 use super::areas::{Areas, new_area};
 use super::ask_origin;
@@ -15,8 +17,6 @@ use super::runner::{CpuState, Order, Ran, Runner};
 use super::shared::{self, Copies};
 use crate::faults::{Originals, Refusal};
 use crate::guest::Guest;
-
-const LONGEST_INSTRUCTION: usize = 15;
 
 pub struct Space {
     id: Tid,
