@@ -11,12 +11,10 @@ use std::{process, thread};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tessellate_sys::outsiders;
+use tessellate_types::OWN_FAILURE;
 use zerocopy::IntoBytes;
 
 use crate::Original;
-
-/// What the proxy exits with if the launcher has died.
-const OWN_FAILURE: u8 = 125;
 
 pub struct Proxy(PipeWriter);
 

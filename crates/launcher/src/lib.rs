@@ -48,9 +48,6 @@ pub use watch::Watching;
 /// The release, and a hash of the sources. Launcher and nodes must have the same one.
 pub const VERSION: &str = env!("TESSELLATE_VERSION");
 
-/// The exit status for Tessellate's own failures.
-pub const OWN_FAILURE: u8 = 125;
-
 fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into()
 }

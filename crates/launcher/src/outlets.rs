@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tessellate_origin::{Host, Settings};
+use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
 use crate::commit::{self, Opened};
@@ -17,7 +18,7 @@ use crate::resume::Unrestorable;
 use crate::signals::{StopRule, Stopped};
 use crate::stats::StatsFile;
 use crate::watch::Watchers;
-use crate::{OWN_FAILURE, Site, tell_user, warn_user};
+use crate::{Site, tell_user, warn_user};
 
 /// Where a launcher reports. They are opened first, so that a bad path does not come to light late.
 pub struct Outlets {

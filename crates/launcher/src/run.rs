@@ -5,13 +5,13 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use tessellate_record::Version;
 use tessellate_store::Store;
-use tessellate_types::JobId;
+use tessellate_types::{JobId, OWN_FAILURE};
 
 use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::{self, Pool};
 use crate::record::{self, JobRecord, Keeper, Register, Standing};
-use crate::{OWN_FAILURE, Recipe, Site, commit, resume, tell_user};
+use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {

@@ -33,7 +33,7 @@ pub use program::{CannotRun, resolve_program};
 use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
-use tessellate_types::{JobTime, NodeId, Tid, Usage};
+use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
 
 use crate::cancel::Cancel;
 use crate::files::Files;
@@ -55,7 +55,7 @@ pub trait Events: Send + Sync {
     /// The job cannot go on, and nothing that it does from now on counts.
     fn halt(&self, why: &str) {
         self.warn(why);
-        self.finished(125);
+        self.finished(OWN_FAILURE);
     }
 }
 

@@ -9,9 +9,9 @@ use std::{env, fs};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use tessellate_launcher::{OWN_FAILURE, State, Status, is_job, known_jobs, status, tell_user};
+use tessellate_launcher::{State, Status, is_job, known_jobs, status, tell_user};
 use tessellate_report::{fit, host_list};
-use tessellate_types::Size;
+use tessellate_types::{OWN_FAILURE, Size};
 
 use crate::cli::values;
 use crate::show;

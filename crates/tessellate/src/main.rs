@@ -21,11 +21,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tessellate_launcher::{OWN_FAILURE, Stopped, tell_user};
+use tessellate_launcher::{Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
 use tessellate_store::{Machine, Store};
-use tessellate_types::{NodeId, Tid};
+use tessellate_types::{NodeId, OWN_FAILURE, Tid};
 
 use crate::cli::{Command, usage};
 use crate::jobs::{Wanted, find};

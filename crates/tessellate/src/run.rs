@@ -6,12 +6,10 @@ use std::path::{self, Path, PathBuf};
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result, ensure};
-use tessellate_launcher::{
-    Adoptee, Nodes, OWN_FAILURE, Pace, Recipe, Resumption, Site, Source, tell_user,
-};
+use tessellate_launcher::{Adoptee, Nodes, Pace, Recipe, Resumption, Site, Source, tell_user};
 use tessellate_net::{Credentials, Key, Limits, SlowLink};
 use tessellate_origin::resolve_program;
-use tessellate_types::FanOut;
+use tessellate_types::{FanOut, OWN_FAILURE};
 
 use crate::cli::{ResumeArguments, RunArguments, usage};
 use crate::{credentials, jobs, key_file, venue, wrapper};

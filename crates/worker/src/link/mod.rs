@@ -16,13 +16,11 @@ use rustc_hash::FxHashSet;
 use tessellate_net::{Lane, Mesh};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
-use tessellate_types::{JobTime, NodeId};
+use tessellate_types::{JobTime, NodeId, OWN_FAILURE};
 use tessellate_wire::{Plan, ToLauncher};
 
 use crate::cores::Cores;
 use crate::messages::{Peer, PeerReply};
-
-const OWN_FAILURE: i32 = 125;
 
 /// How long the reason for a failure may take to reach the launcher.
 pub const LAST_WORDS: Duration = Duration::from_secs(3);
@@ -102,5 +100,5 @@ pub fn fail(mesh: &Mesh, reason: String) -> ! {
 pub fn exit(mesh: &Mesh, last_words: &ToLauncher) -> ! {
     mesh.send(NodeId::LAUNCHER, Lane::Urgent, last_words);
     mesh.flush(LAST_WORDS);
-    process::exit(OWN_FAILURE)
+    process::exit(OWN_FAILURE.into())
 }
