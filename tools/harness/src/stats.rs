@@ -21,6 +21,7 @@ pub struct Stats {
     pub split_pages: u64,
     #[serde(default)]
     pub part_misses: u64,
+    #[serde(default)]
     pub remote_additions: u64,
 }
 
