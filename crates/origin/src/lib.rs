@@ -2,6 +2,11 @@
 //!
 //! The launcher feeds it [`Call`]s and passes on its [`Events`]. To it, a node is only
 //! where a call came from.
+//!
+//! - `process` has the threads, signals, timers and children, and `files` the descriptors and sockets.
+//! - `undo` returns files to a checkpoint. `streams` holds back or replays what cannot be returned.
+//! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
+//! - The `host` is what outlasts epochs, with the descriptors that the launcher was `given`.
 
 mod adopted;
 mod cancel;

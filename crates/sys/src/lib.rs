@@ -7,7 +7,8 @@
 //! - [`vdso`] lets it read the clock without trapping.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
-//! - [`trace`] follows a script that runs natively, and [`outsiders`] shields helpers from signals.
+//! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
+//! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
