@@ -27,6 +27,8 @@ The directory and barrier figures on 32 machines are from `dc0e849`, before page
 
 ![Speed-up against machines](machines.svg)
 
+Its points are in [results/machines-49ee6da.csv](../results/machines-49ee6da.csv).
+
 The stand-in's `larkspur` profile has a 1.03 GB heap here, computes 3.5 core-hours for each GB, and misses 27 pages for each
 CPU-second on 32 machines. Natively it takes 1,644 s with 8 threads. That was on one of the faster machines: the 32 took
 15% longer on average over a short native test, and we have not corrected for that.
