@@ -24,7 +24,7 @@ and no state file behind.
 | With `ulimit -n 24` a job hung for the 30 s that we gave it, and with 32 it blamed a silent node. With 128, a job of 100 nodes failed "again and again" for a minute. | The limit is checked against the number of nodes before anything starts. Jobs of 4, 32 and 100 nodes ran at exactly the limit that it asks for. |
 | A Slurm job that lost a node in its first second never said which nodes it had begun with. A test found this one. | That line is now written before the program starts. |
 
-The earlier trial's complaints about `node01:2`, a repeated host and `--metrics 9464` had been mended already, and we saw that they still are.
+The earlier trial's complaints about `HOST:2`, a repeated host and `--metrics 9464` had been mended already, and we saw that they still are.
 
 ## What it does not show
 
