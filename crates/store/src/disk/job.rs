@@ -98,8 +98,12 @@ impl JobShelf<'_> {
 
     fn lock(&self) -> io::Result<File> {
         make_private(&self.path)?;
-        let lock =
-            File::options().create(true).append(true).mode(0o600).open(self.path.join(LOCK))?;
+        let path = self.path.join(LOCK);
+        // Whoever finds the file can count on this having been done.
+        if !path.try_exists()? {
+            self.sync_parents()?;
+        }
+        let lock = File::options().create(true).append(true).mode(0o600).open(path)?;
         lock.lock()?;
         // Its last holder may be on another machine.
         tessellate_sys::revalidate(&self.path);
@@ -144,9 +148,13 @@ impl JobShelf<'_> {
         self.sync()
     }
 
-    /// The directories above may be new as well. They cost nothing if they are not.
     fn sync(&self) -> io::Result<()> {
-        for directory in self.path.ancestors().take(4) {
+        File::open(&self.path)?.sync_all()
+    }
+
+    /// Any of them may be new. Each waits for the disk even if it is not, so this is done once.
+    fn sync_parents(&self) -> io::Result<()> {
+        for directory in self.path.ancestors().skip(1).take(3) {
             match File::open(directory) {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
                 directory => directory?.sync_all()?,
