@@ -53,6 +53,12 @@ impl StateFiles {
     /// A late writer may lower the revision. That blunts the check until the next write, but fails no
     /// sound job.
     pub fn write(&self, Entry { job, revision, job_dir }: &Entry) -> io::Result<()> {
+        // One that is no witness never changes, and no commit should wait for it to be synced again.
+        if *revision == 0
+            && self.read(*job).is_some_and(|it| (it.revision, &it.job_dir) == (0, job_dir))
+        {
+            return Ok(());
+        }
         let directory = self.0.join("jobs");
         fs::create_dir_all(&directory)?;
         let mut draft = tempfile::NamedTempFile::new_in(&directory)?;
