@@ -124,5 +124,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [checking-the-new-pager](checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
 - [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
 - [additions-under-review](additions-under-review.md): a split that spread through an array, and checks for additions at an owner
+- [a-stop-on-a-stalled-disk](a-stop-on-a-stalled-disk.md): a failed trial, and syncs that nothing needed
+- [checking-children-sockets-and-adoption](checking-children-sockets-and-adoption.md): four more forms of the ledger, and the whole check again
 - [restores-under-review](restores-under-review.md): state that a restore forgot
 - [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug

@@ -13,12 +13,17 @@ static const char USAGE[] = "usage: ledger [OPTION...], in an empty directory\n"
                             "  -k MIB     memory that is written once, and kept until the end [0]\n"
                             "  -p COUNT   pulse threads [0]\n"
                             "  -s         they spin, and make no system call\n"
-                            "  -c         they make one system call after another\n";
+                            "  -c         they make one system call after another\n"
+                            "  -f         fork children that run beside the tellers\n"
+                            "  -a         read and rewrite a large file\n"
+                            "  -n PORT    talk to a notary on this machine\n";
 
 enum { REST_US = 20000 };
 
 static uint64_t rounds = UINT64_MAX;
 static const char *stop_file;
+static bool has_clerk, has_archive;
+static int notary_port;
 static pthread_barrier_t barrier OWN_PAGE;
 
 // Written by each round's auditor.
@@ -42,6 +47,9 @@ static void audit(uint64_t round) {
 
     shared.secret = mix(audit_accounts(), fresh_secret());
     audit_events(round, shared.secret);
+    if (has_clerk) audit_clerk(round, shared.secret);
+    if (has_archive) audit_archive(shared.secret);
+    if (notary_port) call_notary(notary_port, shared.secret);
     publish("round %016" PRIx64, shared.secret);
     shared.rounds_done++;
     shared.stop = shared.rounds_done == rounds || (stop_file && access(stop_file, F_OK) == 0);
@@ -61,6 +69,7 @@ static void *work(void *id) {
         visit_vault(&teller);
         change_mapping(&teller);
         change_files(&teller);
+        if (has_archive) read_archive();
         trade_signals(&teller);
         pass_baton(&teller);
         last_random = teller.random;
@@ -76,7 +85,7 @@ int main(int argc, char **argv) {
     size_t vault_mib = 16, kept_size = 0;
     int pulses = 0;
     enum pace pace = RESTING;
-    for (int option; (option = getopt(argc, argv, "r:u:m:k:p:sc")) != -1;) {
+    for (int option; (option = getopt(argc, argv, "r:u:m:k:p:scfan:")) != -1;) {
         if (option == 'r') rounds = atoll(optarg);
         else if (option == 'u') stop_file = optarg;
         else if (option == 'm') vault_mib = atoll(optarg);
@@ -84,6 +93,9 @@ int main(int argc, char **argv) {
         else if (option == 'p') pulses = atoi(optarg);
         else if (option == 's') pace = SPINNING;
         else if (option == 'c') pace = CALLING;
+        else if (option == 'f') has_clerk = true;
+        else if (option == 'a') has_archive = true;
+        else if (option == 'n') notary_port = atoi(optarg);
         else return fputs(USAGE, stderr), 2;
     }
     open_output();
@@ -92,6 +104,7 @@ int main(int argc, char **argv) {
     // All else is soon written again, so no other checkpoint would build on an old one for long.
     char *kept = kept_size ? map(kept_size) : NULL;
     if (kept) fill(kept, kept_size, 1);
+    if (has_archive) open_archive();
     open_events();
     start_pulses(pulses, pace);
 
@@ -100,6 +113,8 @@ int main(int argc, char **argv) {
     for (intptr_t id = 0; id < TELLERS; id++)
         EXPECT(pthread_create(&tellers[id], NULL, work, (void *)id) == 0);
     for (int id = 0; id < TELLERS; id++) EXPECT(pthread_join(tellers[id], NULL) == 0);
+    if (has_clerk) dismiss_clerk();
+    if (has_archive) remove_archive();
     audit_vault();
     EXPECT(!kept || is_filled(kept, kept_size, 1));
     list_files();

@@ -55,6 +55,19 @@ void pass_baton(Teller *teller);
 void trade_signals(Teller *teller);
 void audit_events(uint64_t round, uint64_t secret);
 
+// clerk.c: a forked child, which keeps its own account of the rounds.
+void audit_clerk(uint64_t round, uint64_t secret);
+void dismiss_clerk(void);
+
+// archive.c: a file that is read in pieces large enough for a node to fetch them itself.
+void open_archive(void);
+void read_archive(void);
+void audit_archive(uint64_t secret);
+void remove_archive(void);
+
+// notary.c: a server outside the job, which no rollback reaches.
+void call_notary(int port, uint64_t secret);
+
 // output.c
 void open_output(void);
 // Writes a numbered, chained line to standard output and to the file `journal`.

@@ -18,6 +18,13 @@ const FILE: &str = "history.jsonl";
 pub const ASKS_FOR_COUNT: &str = "--output-received";
 /// One that has lost the undo log names this, and lists the files that it could not undo.
 pub const ASKS_FOR_REMOVAL: &str = "--keep-new-files";
+/// One that would have to go back past traffic, or on without a connection, names this.
+pub const ASKS_FOR_RESET: &str = "--reset-connections";
+
+/// The warning at the first traffic names it too.
+pub fn asks_for_reset(words: &str) -> bool {
+    words.contains(ASKS_FOR_RESET) && !words.contains("warning")
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -62,6 +69,11 @@ pub enum Event {
     Confirmed {
         asked_at: f64,
         epoch: Option<u64>,
+    },
+    /// The notary was shown a receipt, which is the last that it gave unless the job went back.
+    Notarized {
+        is_last_receipt: bool,
+        is_new_connection: bool,
     },
     /// A command to the job failed.
     Refused {

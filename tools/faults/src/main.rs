@@ -76,7 +76,8 @@ struct Campaign {
     /// Taken in turn
     #[arg(long, value_delimiter = ',')]
     #[arg(
-        default_value = "ledger,ledger,standin,ledger,spinning-ledger,ledger,skesa,ledger,inventory,sqlite,inventory"
+        default_value = "ledger,ledger,standin,ledger,spinning-ledger,ledger,skesa,ledger,inventory,sqlite,inventory,\
+            forking-ledger,reading-ledger,talking-ledger,adopted-ledger,forking-ledger"
     )]
     workloads: Vec<Workload>,
     /// Taken in turn

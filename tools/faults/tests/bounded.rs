@@ -53,6 +53,13 @@ fn it_is_stopped_and_goes_on_and_outlasts_old_and_damaged_disks() {
 }
 
 #[test]
+fn it_may_fork_read_in_bulk_talk_to_a_server_or_be_adopted() {
+    let workloads = "--workloads forking-ledger,reading-ledger,talking-ledger,adopted-ledger";
+    let faults = "--faults-per-trial 2 --kinds kill-worker,stop";
+    passes(&format!("{PLAIN} {workloads} --trials 4 --jobs 4 {faults}"));
+}
+
+#[test]
 fn the_stand_in_gives_its_native_answer_though_nodes_die() {
     let faults = "--faults-per-trial 2 --kinds kill-worker,empty-disk";
     passes(&format!("{PLAIN} --workloads standin --trials 1 {faults}"));

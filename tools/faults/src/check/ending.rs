@@ -4,7 +4,7 @@ use tessellate_harness::ensure_no_panic;
 
 use super::{Promise, Report};
 use crate::fault::Fault;
-use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event};
+use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event, asks_for_reset};
 
 const OWN_FAILURE: i32 = 125;
 const SAYS_OUTDATED: &str = "older than the nodes' stores";
@@ -38,6 +38,11 @@ pub fn check(history: &[Entry], report: &mut Report) -> bool {
                     _ if is_orderly && words.contains(ASKS_FOR_COUNT) => launcher > 0,
                     _ if is_orderly && words.contains(ASKS_FOR_REMOVAL) => {
                         was_struck(history, Fault::loses_record)
+                    }
+                    _ if is_orderly && asks_for_reset(words) => {
+                        was_struck(&history[..index], |it| {
+                            !it.is_slight() || it.status_of_stop().is_some()
+                        })
                     }
                     _ => is_orderly && (may_halt || was_struck(history, is_pause)),
                 };

@@ -6,6 +6,7 @@ mod rollback;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod traffic;
 
 use std::fmt;
 
@@ -20,6 +21,7 @@ pub enum Promise {
     Finishes,
     ConfirmedIsKept,
     OutputOnce,
+    TrafficStands,
     RunsAgainSoon,
     SlightFaultsOnlyStall,
     OldThreadsStopFirst,
@@ -52,6 +54,7 @@ pub fn check(history: &[Entry]) -> Report {
     let marks = marks(history);
     let has_finished = ending::check(history, &mut report);
     answer::check(history, &marks, has_finished, &mut report);
+    traffic::check(history, &mut report);
     timing::check(history, &marks, &mut report);
     report
 }

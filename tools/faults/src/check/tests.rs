@@ -2,7 +2,7 @@
 
 use super::Promise::{self, *};
 use crate::fault::Fault;
-use crate::history::{Entry, Event, FNV_START, Remains, fnv};
+use crate::history::{ASKS_FOR_RESET, Entry, Event, FNV_START, Remains, fnv};
 
 /// The ledger's lines for these texts.
 fn lines(texts: &[&str]) -> Vec<String> {
@@ -171,4 +171,18 @@ fn a_new_epoch_is_a_rollback_though_no_line_repeats_unless_it_was_asked_for() {
     assert!(blames(&[running(0), struck(Fault::ShortPause), running(1)]));
     assert!(!blames(&[running(0), struck(Fault::Drain), running(1)]));
     assert!(!blames(&[running(0), struck(Fault::ShortPause), joined]));
+}
+
+#[test]
+fn only_the_option_excuses_an_old_receipt_and_only_on_a_new_connection() {
+    let breaks = |option: &str, event: Event| {
+        let launched = Event::Launched { launcher: 0, arguments: vec![option.into()] };
+        let history = [launched, event].map(|event| Entry { at: 0.0, event });
+        super::check(&history).broken.iter().any(|it| it.0 == TrafficStands)
+    };
+    let old = |is_new_connection| Event::Notarized { is_last_receipt: false, is_new_connection };
+    let reset = || Event::Stderr { launcher: 0, line: "ledger reset".into() };
+    assert!(breaks("run", old(true)) && breaks("run", reset()));
+    assert!(breaks(ASKS_FOR_RESET, old(false)));
+    assert!(!breaks(ASKS_FOR_RESET, old(true)) && !breaks(ASKS_FOR_RESET, reset()));
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Blow, Mark, Promise, Report, rollback};
+use super::{Blow, Mark, Promise, Report, rollback, traffic};
 use crate::fault::Fault;
 use crate::history::{Entry, Event};
 
@@ -25,6 +25,8 @@ pub fn check(history: &[Entry], marks: &[Mark], report: &mut Report) {
             struck.get(index + 1).map_or((f64::MAX, false), |&(at, _, second)| (at, second));
         let is_alone = !is_second && !next_is_second;
         let stall_s = longest_silence(marks, at, until).filter(|_| is_alone);
+        // A job that has halted waits for its operator.
+        let stall_s = stall_s.filter(|_| !traffic::has_halted(history, at..until));
         report.blows.push(Blow { fault, is_second, stall_s });
         check_stall(fault, at, stall_s, report);
         if is_alone && fault.is_slight() {

@@ -21,8 +21,8 @@ use tessellate_harness::EtcdCluster;
 pub use plan::{Dealer, Plan, Tree};
 
 use crate::fault::Fault;
-use crate::history::Event;
-use crate::record::{Job, Setup};
+use crate::history::{ASKS_FOR_RESET, Event};
+use crate::record::{Job, Setup, Workload};
 use crate::shell::{sleep, within};
 use cluster::{Cluster, Machine};
 use plan::{Blow, Moment};
@@ -82,6 +82,7 @@ fn options(plan: &Plan, etcd: Option<&EtcdCluster>) -> Vec<String> {
     options.extend(plan.migrates.then(|| "--migrate-every=20ms".into()));
     options.extend(plan.is_short_of_memory().then(|| "--memory-per-node=12M".into()));
     options.extend(plan.splits_at_random().then(|| "--split-at-random".into()));
+    options.extend(plan.resets_connections().then(|| ASKS_FOR_RESET.into()));
     options.extend(plan.tree.options().iter().map(|&option| option.into()));
     options.extend(etcd.map(|etcd| format!("--record={}", etcd.url("job"))));
     options
@@ -187,6 +188,7 @@ impl Trial {
                 self.job.await_end();
                 self.resume_from_copies()
             }
+            _ if self.plan.workload == Workload::AdoptedLedger => self.job.resume(&[]),
             // An assembler may just have finished, and its command would then run it a second time.
             Fault::Rerun | Fault::Stop if self.plan.workload.is_ledger() => self.job.rerun(),
             _ => self.job.resume(&[]),

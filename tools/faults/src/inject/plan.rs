@@ -98,7 +98,10 @@ impl Dealer {
             stdout_is_file: rng.random_bool(0.3),
             migrates: rng.random_bool(0.3),
             checkpoint_every_ms: [300, 1000, 3000][rng.random_range(0..3)],
-            has_standby: loses_launcher && !loses_record && rng.random(),
+            has_standby: loses_launcher
+                && !loses_record
+                && rng.random()
+                && workload != Workload::TalkingLedger,
             blows,
         }
     }
@@ -138,6 +141,11 @@ impl Plan {
     /// Then pages are split, and threads run in translated code, when a cut or a fault comes.
     pub fn splits_at_random(&self) -> bool {
         self.workload.is_ledger() && self.seed.is_multiple_of(3)
+    }
+
+    /// Otherwise a rollback past traffic halts the job, and is resumed with that option.
+    pub fn resets_connections(&self) -> bool {
+        self.workload == Workload::TalkingLedger && self.seed % 4 == 1
     }
 
     /// A machine that is also back with an old or empty disk, just when its store is asked what it

@@ -9,9 +9,9 @@ use std::thread;
 
 use anyhow::Result;
 
-use super::Job;
 use super::workload::{STDOUT, WORK};
-use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Event};
+use super::{Job, Setup, Workload};
+use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, ASKS_FOR_RESET, Event, asks_for_reset};
 use crate::shell;
 
 #[derive(Clone, Copy)]
@@ -34,14 +34,33 @@ impl Job {
     }
 
     pub(super) fn run(self: &Arc<Job>, options: &[&str]) -> Result<()> {
-        let (setup, mut command) = (&self.setup, self.tessellate());
-        command.args(["run", "--placement", &setup.placement, "--hosts", &setup.hosts.join(",")]);
-        command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
-        command.args(&setup.options).args(options).arg("--");
-        command
-            .args(setup.workload.command(&setup.programs, setup.hosts.len()))
-            .args(&setup.arguments);
+        let mut command = self.tessellate();
+        self.add_options(command.arg("run")).args(options).arg("--").args(self.program());
         self.launch(command)
+    }
+
+    /// The shell becomes the launcher, so that it and the program have the same output.
+    pub(super) fn adopt(self: &Arc<Job>) -> Result<()> {
+        let script = r#""${@:2:$1}" & sleep 1; exec "${@:$1+2}" $!"#;
+        let (program, adoption, mut command) =
+            (self.program(), self.tessellate(), Command::new("bash"));
+        command.args(["-c", script, "bash", &program.len().to_string()]).args(program);
+        self.add_options(
+            command.arg(adoption.get_program()).args(adoption.get_args()).arg("adopt"),
+        );
+        self.launch(command)
+    }
+
+    fn add_options<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        let setup = &self.setup;
+        command.args(["--placement", &setup.placement, "--hosts", &setup.hosts.join(",")]);
+        command.arg("--key").arg(&setup.key).arg("--job-dir").arg(self.job_dir());
+        command.args(&setup.options)
+    }
+
+    fn program(&self) -> Vec<String> {
+        let Setup { workload, programs, hosts, arguments, .. } = &self.setup;
+        [workload.command(programs, hosts.len()), arguments.clone()].concat()
     }
 
     pub fn resume(self: &Arc<Job>, options: &[&str]) -> Result<()> {
@@ -76,14 +95,15 @@ impl Job {
         let mut launchers = self.launchers.lock();
         let launcher = launchers.len();
         launchers.push(Launcher { pid: child.id(), end: None });
-        let arguments = command.get_args().map(|word| word.to_string_lossy().into()).collect();
-        self.history.note(Event::Launched { launcher, arguments });
+        let arguments =
+            Vec::from_iter(command.get_args().map(|it| it.to_string_lossy().into_owned()));
+        self.history.note(Event::Launched { launcher, arguments: arguments.clone() });
         drop(launchers);
-        self.watch(move |job| job.listen(launcher, child));
+        self.watch(move |job| job.listen(launcher, child, &arguments));
         Ok(())
     }
 
-    fn listen(self: &Arc<Job>, launcher: usize, mut child: Child) {
+    fn listen(self: &Arc<Job>, launcher: usize, mut child: Child, arguments: &[String]) {
         let (stdout, stderr) = (child.stdout.take(), child.stderr.take().expect("it is piped"));
         let last_words = thread::scope(|scope| {
             scope.spawn(|| stdout.map(|pipe| self.read_stdout(launcher, pipe)));
@@ -92,17 +112,22 @@ impl Job {
         let status = child.wait().expect("it is our child").code();
         self.history.note(Event::Exited { launcher, status });
         if !self.is_closed()
-            && let Err(error) = self.do_as_told(&last_words)
+            && let Err(error) = self.do_as_told(&last_words, arguments)
         {
             self.history.note(Event::Refused { command: "resume".into(), why: error.to_string() });
         }
         self.launchers.lock()[launcher].end = Some(status);
     }
 
-    /// Two halts ask the operator to do something, and to resume.
-    fn do_as_told(self: &Arc<Job>, last_words: &str) -> Result<()> {
+    /// Three halts ask the operator to do something, and to resume. One may follow another.
+    fn do_as_told(self: &Arc<Job>, last_words: &str, given: &[String]) -> Result<()> {
+        let is_talking = self.setup.workload == Workload::TalkingLedger;
+        let again = |option: &'static str| given.iter().any(|it| it == option).then_some(option);
+        let resume = |new: &[&str], old| self.resume(&[new, again(old).as_slice()].concat());
         if last_words.contains(ASKS_FOR_COUNT) {
-            self.resume(&[ASKS_FOR_COUNT, &self.piped_bytes.load(SeqCst).to_string()])?;
+            resume(&[ASKS_FOR_COUNT, &self.piped_bytes.load(SeqCst).to_string()], ASKS_FOR_RESET)?;
+        } else if asks_for_reset(last_words) && is_talking && again(ASKS_FOR_RESET).is_none() {
+            resume(&[ASKS_FOR_RESET], ASKS_FOR_REMOVAL)?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
             // They are quoted for a shell.
             let remove = r#"eval "path=$1"; [[ $path != "$2"/* ]] || rm -r -- "$path""#;
@@ -111,7 +136,7 @@ impl Job {
                     Command::new("bash").args(["-c", remove, "bash", word]).arg(self.path(WORK)),
                 )?;
             }
-            self.resume(&[ASKS_FOR_REMOVAL])?;
+            resume(&[ASKS_FOR_REMOVAL], ASKS_FOR_RESET)?;
         }
         Ok(())
     }

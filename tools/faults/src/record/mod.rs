@@ -1,6 +1,7 @@
 //! Runs a job as an operator would, and writes down what can be seen. It breaks nothing.
 
 mod launcher;
+mod notary;
 mod pulse;
 mod status;
 mod workload;
@@ -62,11 +63,15 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn start(setup: Setup) -> Result<Arc<Job>> {
+    pub fn start(mut setup: Setup) -> Result<Arc<Job>> {
         fs::create_dir_all(setup.directory.join(workload::WORK))?;
         let history = History::create(&setup.directory)?;
         let native = setup.workload.prepare(&setup.programs, &setup.directory, setup.seed)?;
         history.note(Event::Began { native });
+        let notary = (setup.workload == Workload::TalkingLedger).then(notary::open).transpose()?;
+        if let Some(listener) = &notary {
+            setup.arguments.push(format!("-n{}", listener.local_addr()?.port()));
+        }
         let job = Arc::new(Job {
             setup,
             history,
@@ -77,7 +82,11 @@ impl Job {
             is_closed: AtomicBool::new(false),
             watchers: Mutex::default(),
         });
-        job.run(&[])?;
+        notary.into_iter().for_each(|listener| job.watch(move |job| notary::serve(job, listener)));
+        match job.setup.workload {
+            Workload::AdoptedLedger => job.adopt()?,
+            _ => job.run(&[])?,
+        }
         job.watch(|job| status::watch(job));
         if job.setup.is_local && job.setup.workload.is_ledger() {
             job.watch(|job| pulse::watch(job));

@@ -24,6 +24,14 @@ pub enum Workload {
     SpinningLedger,
     /// The same, with a thread on each node that is nearly always in a system call
     CallingLedger,
+    /// The same, with forked children that run beside it
+    ForkingLedger,
+    /// The same, with reads so large that each node makes them itself
+    ReadingLedger,
+    /// The same, with connections to a server outside the job
+    TalkingLedger,
+    /// The same, started natively and then adopted
+    AdoptedLedger,
     /// Holds state of every kind, at its limits, and checks that it looks the same
     Inventory,
     /// Commits to SQLite databases, and checks them
@@ -41,9 +49,13 @@ impl Workload {
     pub fn command(self, programs: &Path, nodes: usize) -> Vec<String> {
         let programs = programs.display();
         let line = match self {
-            Workload::Ledger => format!("{programs}/ledger -u ../{STOP} -p {nodes}"),
+            Workload::Ledger | Workload::AdoptedLedger | Workload::TalkingLedger => {
+                format!("{programs}/ledger -u ../{STOP} -p {nodes}")
+            }
             Workload::SpinningLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -s"),
             Workload::CallingLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -c"),
+            Workload::ForkingLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -f"),
+            Workload::ReadingLedger => format!("{programs}/ledger -u ../{STOP} -p {nodes} -a"),
             Workload::Inventory => format!("{programs}/inventory ../{STOP}"),
             Workload::Sqlite => format!("{programs}/database.py ../{STOP}"),
             Workload::Standin => format!("{programs}/standin -d 64 -t 8 ../g_1.fq ../g_2.fq"),
