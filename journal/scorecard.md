@@ -54,7 +54,7 @@ high. We did not find out how much of the extra time is checked code, spinning, 
 
 ## The pager
 
-At or shortly before `b416a9a`, alternated three times with `49ee6da`. "One host" is an AMD virtual machine of 32 cores, whose other tenants were at times busy. The machines are those
+At `b416a9a` or in the 75 minutes before it, alternated three times with `49ee6da`. "One host" is an AMD virtual machine of 32 cores, whose other tenants were at times busy. The machines are those
 of [Scale](../docs/scale.md), but with 4 cores each. The barrier and the main job were timed apart. [Another page](pager-targets-missed.md) has each bottleneck, and what was tried against it.
 
 | Case | Target | `49ee6da` | Now | Verdict |
@@ -64,9 +64,9 @@ of [Scale](../docs/scale.md), but with 4 cores each. The barrier and the main jo
 | An idle miss, median | no worse | 46 to 67 us | 54 to 95 us | worse |
 | A migration | 360 to 430 us | 525, 557, 518 | 611, 538, 907 | missed |
 | Reading in order | 80% of encrypted TCP | 58, 61, 63% | 60, 69, 51% | missed |
-| The directory on one host, one run of a minute | 1,000,000 a second | [the same, in runs of 4 s](directory-rate-again.md) | 172,000 | missed |
+| The directory on one host, as 32 nodes; **one run** of 5 s | 1,000,000 a second | 253,000 accesses | 279,000 accesses; 172,000 misses in a minute on an Intel host at `5fad519` | missed |
 | The directory on 32 machines, in runs of 10 s | 157,000: three quarters of bare messages' 210,000 | 159,000, 157,000 and 160,000, with prefetches | 115,000, 118,000 and 103,000 | missed, and **worse** |
-| The busiest shard: one host; 32 machines | 2x the mean | 3.2x; 3.3x | 3.4x; 3.3x | missed |
+| The busiest shard: one host, in that run; 32 machines | 2x the mean | 3.0x; 3.3x | 3.1x; 3.3x | missed |
 | A miss in racon and minimap2 on four nodes: median | 200 us | 199 and 229 us, with nodes mostly idle | 475 and 763 us | [missed](stray-ticks.md) |
 | The same: 99th percentile | 2 ms | 16 and 39 ms | 8.1 and 5.5 ms | missed |
 | The same in hifiasm, on half of a shared host, stopped after 9 s (old) or 20 s | 200 us; 2 ms | 122 us; 9.6 ms | 307 us; 4.1 ms | missed |
@@ -75,6 +75,9 @@ of [Scale](../docs/scale.md), but with 4 cores each. The barrier and the main jo
 | One mutex on the slow link, millions of operations a second | 15: half of 8 cores' | 37, 45, 44 | 5.3, 5.5, 7.9 | missed, and **worse** |
 | A barrier of 1,024 threads on 32 machines, one run | 20 round trips, or about 30 ms | 43 ms | 101 ms | missed, and **worse** |
 | The main job | no worse; 24x | 103.2, 100.9 s | 104.3, 100.8, 105.8 s | 2% slower, within the noise; 19 to 24x |
+| One node of 8 cores, against native: racon, minimap2 and bwa, medians | no worse | 1.09, 1.06, 0.99x | 0.92, 0.93, 0.99x | met |
+| xz on four nodes of 4 cores, on half of a shared host | no worse | 16.4, 15.1, 15.3 s | 12.8, 12.8, 12.8 s | met |
+| The stand-in there, which takes 4.6 to 5.2 s on all 16 | no worse | 5.6, 7.0, 8.6 s | 5.7, 5.7, 10.4 s | within the noise |
 | Off switches; constants in `policy` | 10; 50 | 29; 125 | 6; 78 | met; missed |
 | Lines in `worker` and `policy` | fewer | 11,065 | 15,116, without `translate`, `runahead` and `allocator` | missed |
 
