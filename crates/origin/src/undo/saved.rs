@@ -81,6 +81,13 @@ impl Location {
         self.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
     }
 
+    /// Whether the file was opened by this name, and now has none.
+    pub fn once_led_to(&self, file: impl AsFd) -> bool {
+        let shown = Location::shown(&file);
+        shown.0.as_encoded_bytes().strip_suffix(b" (deleted)") == Some(self.0.as_encoded_bytes())
+            && fs::fstat(file).is_ok_and(|status| status.st_nlink == 0)
+    }
+
     /// The name by which a file was opened, unless that has been removed or it never had one.
     pub fn of(file: impl AsFd) -> Option<Location> {
         let location = Location::shown(&file);

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_getfl, fstat, memfd_create,
 };
+use rustix::stdio::{dup2_stderr, stderr};
 
 use super::{Plan, Wanted};
 use crate::Events;
@@ -133,11 +134,13 @@ impl Plan<'_> {
         if is_new_to_us && !has_name && self.image.is_none() {
             return Ok(None);
         }
+        // An earlier takeover gave the name to a new file, and whoever started us still had the old.
+        let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
         ensure!(
-            !is_new_to_us || has_name || fstat(&slot.file)?.st_size == 0,
+            !is_new_to_us || has_name || had_name || fstat(&slot.file)?.st_size == 0,
             "descriptor {number} must be that same file, or an empty one"
         );
-        let mut staged = if is_new_to_us && has_name && !self.is_only_launcher()? {
+        let mut staged = if had_name || is_new_to_us && has_name && !self.is_only_launcher()? {
             events.warn(&format!(
                 "an earlier launcher may still have {} open, so a new file takes its name",
                 wanted.names[0].display()
@@ -153,6 +156,11 @@ impl Plan<'_> {
             let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);
             let file = Arc::new(reopen(staged.way.open()?, flags)?);
             let inode = Inode::of(&fstat(&file)?);
+            // Or our own messages would go to a file that has no name.
+            let is_our_log = fstat(stderr()).is_ok_and(|it| Inode::of(&it) == slot.inode);
+            if is_our_log && flags.contains(OFlags::APPEND) {
+                dup2_stderr(&file)?;
+            }
             self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
         } else if !has_name && !wanted.names.is_empty() && self.home(&wanted.names[0]).is_ok() {

@@ -189,3 +189,24 @@ fn a_launcher_that_wakes_late_cannot_reach_the_output_file() {
         assert_eq!(job.content("out"), b"right");
     }
 }
+
+#[test]
+fn a_standby_may_hold_the_output_file_that_an_earlier_takeover_replaced() {
+    let mut job = Job::stopped();
+    job.resume(redirected(&job, "out", true).1).unwrap();
+    job.put(STDOUT, b"one ");
+    job.checkpoint();
+    let [second, third] = [(); 2].map(|()| redirected(&job, "out", true).1);
+    let first = job.take_over(redirected(&job, "out", true).1);
+    job.put(STDOUT, b"two ");
+    job.checkpoint();
+    job.put(STDOUT, b"undone ");
+    let paused = job.take_over(second);
+    paused.put(STDOUT, b"stale ");
+    job.put(STDOUT, b"three ");
+    job.checkpoint();
+    drop((first, paused));
+    job.resume(third).unwrap();
+    job.put(STDOUT, b"four");
+    assert_eq!(job.content("out"), b"one two three four");
+}
