@@ -62,6 +62,7 @@ This was met, and is not now. A log of each residence showed it being halved as 
 doubled the longest wait. Quadrupling the residence in place of doubling it gained nothing.
 
 The other cause is not mended. The page is split in its first moments, before every node knows that it holds a mutex, and a mutex in parts runs in translated code. With `--no-split-pages` those nodes gave 12.6 and 11.8 million, against 4.3 and 4.9.
+That is not all of it: later, on a busy host, whole pages gave only 8.8 and 12.0 against 6.1 and 6.5, and `49ee6da` 14.3. At the end the mutex gave 6.0, 8.0 and 6.7 million, against 14.2, 17.8 and 20.1, and its longest wait was 0.46 s.
 
 ## Sequential consistency
 
