@@ -1,7 +1,7 @@
 //! The `malloc` that a guest gets in place of glibc's. Nodes share memory a page at a time, and a
 //! page that is elsewhere costs as much as ten thousand calls, so it is laid out to avoid those.
 //!
-//! - Each thread has a [heap](heap), at addresses of its own. No page holds the blocks or the records
+//! - Each thread has a [`heap`], at addresses of its own. No page holds the blocks or the records
 //!   of two heaps, and a block's address says whose it is ([`layout`]).
 //! - All records are out of line, so neither `malloc` nor `free` touches a block's page.
 //! - A thread that frees another's blocks notes them in its own pages, and hands them over in

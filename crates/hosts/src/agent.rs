@@ -2,7 +2,7 @@
 //!
 //! The launcher opens the program's files, so it must be where they are. But an image seldom has a
 //! working `srun` or `ssh`. So before it goes in, the launcher leaves an *agent* outside, which finds
-//! the hosts and keeps the [`Crew`] for it. They speak lines of JSON over a Unix socket.
+//! the hosts and keeps the [`Crew`](crate::Crew) for it. They speak lines of JSON over a Unix socket.
 
 use std::convert::Infallible;
 use std::io::{self, BufRead, BufReader, Write};

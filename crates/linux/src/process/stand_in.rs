@@ -6,7 +6,7 @@
 //! threads and afterwards undoes the child's stores. A child may have children in the same way.
 //!
 //! A forked child that could tell that its parent is stopped, or that takes too long, is made
-//! [`separate`] instead.
+//! [`separate`](mod@separate) instead.
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Prot, Region, Sharing, Span, Tid, VectorState};
