@@ -91,9 +91,11 @@ impl Locked {
 
     /// Whether the node could hold all of every extent that it has a part of. If not, its threads
     /// are picking at more than can be copied. Shards are alike, so this one stands for all.
-    pub fn has_room_for_whole_extents(&self) -> bool {
+    pub fn has_room_for_whole_extents(&self, access: Access) -> bool {
         let others = self.state.protocol.held_extents().saturating_sub(1);
-        (others * SHARDS) as u64 * u64::from(EXTENT_PAGES) < self.memory.frames.marks.tight()
+        // What is fetched for stores is moved, and not copied to every node.
+        access == Access::Write
+            || (others * SHARDS) as u64 * u64::from(EXTENT_PAGES) < self.memory.frames.marks.tight()
     }
 
     pub fn asked(&self, extent: Extent) -> PageSet {

@@ -103,7 +103,7 @@ impl Prefetcher {
         let access =
             if shard.contention().has_hot_mutex(page) { Access::Write } else { fault.access };
         let (heat, is_on_its_way) = (shard.heat(extent), shard.asked(extent).contains(page.slot()));
-        let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents());
+        let (has, tables_fit) = (shard.holdings(extent), shard.has_room_for_whole_extents(access));
         drop(shard);
 
         let pressure = Pressure::of_link(self.memory.frames.awaited()).with_memory(is_squeezed);

@@ -79,7 +79,7 @@ impl Runahead<'_> {
         let is_full = frames.reserved() >= frames.marks.tight();
         let visit = match visit {
             _ if is_full => Visit::Inconclusive,
-            _ if shard.has_room_for_whole_extents() => visit,
+            _ if shard.has_room_for_whole_extents(access) => visit,
             _ => visit.only_if_dense(),
         };
         drop(shard);
