@@ -66,7 +66,7 @@ pub fn comparison(run: &Run) -> String {
         let native = time(it.native_s);
         match run.native_s {
             Some(_) => format!("One node without Tessellate took {native}."),
-            None => format!("One node without Tessellate would have taken {native} or less."),
+            None => format!("One node without Tessellate would have taken roughly {native}."),
         }
     })
 }
