@@ -44,7 +44,7 @@ struct Stream {
     /// How many after `last` have been asked for.
     fetched: u64,
     has_company: bool,
-    /// What its last fault was told, which a retry is told again.
+    /// What its last fault was told, which one retry is told again: a marker, and then the part.
     verdict: Option<Stride>,
 }
 
@@ -142,8 +142,9 @@ impl Strides {
                     stride.is_interleaved &= stream.has_company && company.is_steady;
                 }
             }
+            return stream.verdict;
         }
-        stream.verdict
+        stream.verdict.take()
     }
 }
 
