@@ -191,7 +191,9 @@ impl Splitting {
     /// been joined and split again since the term began.
     pub fn outlasts_term(&self, page: Page, now: JobTime) -> bool {
         let Some(record) = self.records.get(&page) else { return false };
-        let is_moving = now.since(record.waits.last) < FIRST_TERM / 2;
+        // One store to a whole page of jump slots stops all threads, until it has been split again.
+        let calm = if record.has_jump_slots { MEMORY / 2 } else { FIRST_TERM / 2 };
+        let is_moving = now.since(record.waits.last) < calm;
         record.split_at.is_some_and(|split_at| is_moving || now.since(split_at) < FIRST_TERM)
     }
 

@@ -74,7 +74,7 @@ fn a_page_with_jump_slots_stays_split_while_its_parts_move() {
     assert_eq!(node.wait(truly_shared, MS), Some(1));
     assert_eq!(node.wait(PARTS, 10 * MS), None);
     assert!(node.policy.outlasts_term(PAGE, node.now));
-    assert!(!node.policy.outlasts_term(PAGE, node.now + FIRST_TERM));
+    assert!(!node.policy.outlasts_term(PAGE, node.now + MEMORY));
 }
 
 #[test]
