@@ -143,6 +143,11 @@ impl Futexes<'_> {
             let mut shard = self.memory.shard(word.page().extent());
             if let Op::Wait { expected, .. } = op {
                 let place = shard.place_of(word);
+                if let Some(first) =
+                    shard.splitting().group_of_mutex(word).filter(|_| expected == CONTENDED)
+                {
+                    shard.contention().add_group(first);
+                }
                 shard.contention().on_wait(place, expected, self.link.now());
             }
             shard.step(actions, |shard, host| shard.futex(host, ticket, word, op));

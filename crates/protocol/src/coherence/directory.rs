@@ -142,7 +142,7 @@ impl Entry {
     /// Returns whether the queued request has been put in line behind a write of its page.
     fn name_successor<H: Host>(&mut self, cx: &mut Context<H>, index: usize) -> bool {
         let (node, request) = self.queued[index];
-        if request.need.count() > 1 || !self.moving.covers(request.need) {
+        if !self.moving.covers(request.need) {
             return false;
         }
         let writes =

@@ -4,7 +4,7 @@
 //! home --ForwardedRecall--> last in line --Response--> successor --Response--> its successor ...
 //! ```
 //!
-//! A write of one page always ends with the requester as its only holder. So the home need not
+//! A write always ends with the requester as the only holder of what it needs. So the home need not
 //! wait for `Done` to grant the next transaction: it names a *successor*, and the requester treats that as a
 //! recall once the page has come. A transaction then takes one message's time, and not three.
 //!

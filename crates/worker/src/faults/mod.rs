@@ -113,7 +113,7 @@ impl Faults {
         let served = self.serve(registers, fault);
         self.pinner.is_spinning = false;
         if !fault.fetch && jumps_through_slot(&code[CODE_REACH..]) {
-            self.parts.splitter.on_jump_slot_miss(fault.addr.page());
+            self.parts.splitter.on_jump_slot_miss(fault.addr);
         }
         served.inspect(|()| self.stall.on_fault(registers, fault))
     }

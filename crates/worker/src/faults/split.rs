@@ -4,9 +4,7 @@ use smallvec::SmallVec;
 use tessellate_policy::splitting::{Stride, neighbours};
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{Cause, PageFault};
-use tessellate_types::{
-    Access, Addr, EXTENT_PAGES, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span,
-};
+use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, Page, PageSet, Region, Registers, Span};
 
 use super::{Faults, Miss, Parts, Pins};
 use crate::mailbox::Patience;
@@ -126,10 +124,10 @@ pub fn pin_parts(
             used.map(|it| it.on_miss(missing, [made, access], memory.now())).unwrap_or_default();
         is_repeat |= again;
         let want = ahead.map_or(want, |it| want & neighbours(pages, it.stride.reach()));
-        let guarded = guarded_parts(&mut shard, page, extent);
-        match guarded.covers(pages) {
-            true => Need { extent, goal: Goal::Write, pages: guarded, want: PageSet::EMPTY },
-            false => Need { extent, goal: access.into(), pages, want: want - guarded },
+        let group = shard.contention().group(extent);
+        match group.covers(pages) {
+            true => Need { extent, goal: Goal::Write, pages: group, want: PageSet::EMPTY },
+            false => Need { extent, goal: access.into(), pages, want: want - group },
         }
     };
     let needs: SmallVec<[Need; 2]> = span.parts().map(need).collect();
@@ -151,12 +149,4 @@ pub fn pin_parts(
         splitter.on_part_wait(page, pins.waited);
     }
     Ok((!pins.were_unpopulated).then_some(pins))
-}
-
-/// A page with jump slots is split only for their sake. Its mutexes and what follows them still
-/// move as one, since each further miss inside a critical section would hold up all nodes.
-fn guarded_parts(shard: &mut Locked, page: Page, parts: Extent) -> PageSet {
-    let first = shard.contention().hot_mutexes(parts).slots().next();
-    let first = first.filter(|_| shard.splitting().has_jump_slots(page));
-    first.map_or(PageSet::EMPTY, |first| PageSet::run(first..EXTENT_PAGES))
 }

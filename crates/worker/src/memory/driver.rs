@@ -71,7 +71,8 @@ impl<'a> Driver<'a> {
         content.install_parts(split, extent, parts);
         // A part that no thread has been allowed to use can leave without interrupting any core, as
         // most do after a split. And the first use of one that was expected is worth seeing.
-        if (parts, access) != (PageSet::ALL, Access::Write) {
+        let is_group = !self.notes.contention.group(extent).is_empty();
+        if (parts, access) != (PageSet::ALL, Access::Write) || is_group {
             extent.guest_spans(parts - expected).for_each(|span| split.allow(span, access));
         }
     }

@@ -110,8 +110,8 @@ impl Splitter {
         }
     }
 
-    pub fn on_jump_slot_miss(&self, page: Page) {
-        self.memory.shard(page.extent()).splitting().on_jump_slot_miss(page);
+    pub fn on_jump_slot_miss(&self, slot: Addr) {
+        self.memory.shard(slot.page().extent()).splitting().on_jump_slot_miss(slot);
     }
 
     /// Fetches the parts that a thread is striding towards, after splitting their pages if need be.
