@@ -21,6 +21,8 @@ use tessellate_types::JobTime;
 const SLICE: Duration = Duration::from_millis(20);
 /// A switch costs about 10 us, and a thread must get past the instruction that it missed on.
 const SHORTEST_RUN: Duration = Duration::from_micros(100);
+/// A thread that has just been woken has often just taken a lock.
+const JUST_WOKEN: Duration = Duration::from_millis(1);
 
 /// Why a thread wants a core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,7 @@ pub enum Wake {
 pub struct History {
     runtime: Duration,
     pub last_core: usize,
+    is_displaced: bool,
 }
 
 /// A thread has been given a core.
@@ -64,6 +67,7 @@ struct Running<T> {
     runtime: Duration,
     since: JobTime,
     is_victim: bool,
+    was_displaced: bool,
 }
 
 impl<T> Running<T> {
@@ -78,6 +82,8 @@ pub struct Scheduler<T> {
     /// By virtual runtime, and then in order of arrival. Each with its last core.
     fair: BTreeMap<(Duration, u64), (T, usize)>,
     arrivals: u64,
+    /// Threads that were preempted when just woken. The latest goes next, after those with replies.
+    displaced: Vec<(T, History)>,
     /// The least virtual runtime of any thread that wants a core. It never falls.
     floor: Duration,
     /// When the fair queue last had a turn, or was empty.
@@ -91,6 +97,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             replied: VecDeque::new(),
             fair: BTreeMap::new(),
             arrivals: 0,
+            displaced: Vec::new(),
             // So that a sleeper can be a slice behind it.
             floor: SLICE,
             fair_turn: JobTime(0),
@@ -103,7 +110,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     }
 
     pub fn waiting(&self) -> usize {
-        self.replied.len() + self.fair.len()
+        self.replied.len() + self.displaced.len() + self.fair.len()
     }
 
     /// Whether more threads with replies are waiting than threads have been told to give way.
@@ -147,7 +154,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         let ran = self.cores[core].take().expect("it was just found");
         let runtime = ran.runtime_at(now).min(self.floor + 2 * SLICE);
         let next = self.next(core, now).map(|(thread, past)| self.seat(thread, past, core, now));
-        (History { runtime, last_core: core }, next)
+        (History { runtime, last_core: core, is_displaced: false }, next)
     }
 
     /// The thread lets another run, if any is waiting. One that is `idle` goes behind them all.
@@ -163,7 +170,16 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             running.filter(|it| it.thread == *thread).for_each(|it| it.is_victim = false);
             return None;
         }
+        let is_fresh = |it: &Running<T>| {
+            it.thread == *thread && !it.was_displaced && now.since(it.since) < JUST_WOKEN
+        };
+        let is_displaced =
+            !idle && !self.replied.is_empty() && self.cores.iter().flatten().any(is_fresh);
         let (mut past, next) = self.release(thread, found_on, now);
+        if is_displaced {
+            self.displaced.push((thread.clone(), History { is_displaced, ..past }));
+            return next;
+        }
         if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
             past.runtime = past.runtime.max(last);
         }
@@ -173,9 +189,10 @@ impl<T: Clone + PartialEq> Scheduler<T> {
 
     /// If the thread is queued, moves it to the front: it has a signal, or must stop or move.
     pub fn hurry(&mut self, thread: &T) {
+        self.replied.extend(self.displaced.extract_if(.., |(queued, _)| queued == thread));
         let found = self.fair.extract_if(.., |_, (queued, _)| queued == thread).next();
         if let Some(((runtime, _), (thread, last_core))) = found {
-            self.replied.push_back((thread, History { runtime, last_core }));
+            self.replied.push_back((thread, History { runtime, last_core, is_displaced: false }));
         }
     }
 
@@ -183,8 +200,11 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     pub fn review(&mut self, near: Option<usize>, now: JobTime) -> Review<T> {
         let victims = self.victims();
         let replied = self.replied.iter().map(|_| None);
+        let displaced = self.displaced.iter().map(|(_, past)| Some(past.runtime));
         let fair = self.fair.keys().map(|&(runtime, _)| Some(runtime));
-        let Some(rival) = replied.chain(fair).nth(victims) else { return Review::Nothing };
+        let Some(rival) = replied.chain(displaced).chain(fair).nth(victims) else {
+            return Review::Nothing;
+        };
 
         let due = |it: &Running<T>| {
             let lead =
@@ -217,9 +237,12 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             let stays = self.replied.iter().position(|(_, past)| past.last_core == core);
             return self.replied.remove(stays.unwrap_or(0));
         }
+        if !is_starving && !self.displaced.is_empty() {
+            return self.displaced.pop();
+        }
         self.fair_turn = now;
         let ((runtime, _), (thread, last_core)) = self.fair.pop_first()?;
-        Some((thread, History { runtime, last_core }))
+        Some((thread, History { runtime, last_core, is_displaced: false }))
     }
 
     fn enqueue(&mut self, thread: T, past: History, now: JobTime) {
@@ -231,8 +254,13 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     }
 
     fn seat(&mut self, thread: T, past: History, core: usize, since: JobTime) -> Grant<T> {
-        let running =
-            Running { thread: thread.clone(), runtime: past.runtime, since, is_victim: false };
+        let running = Running {
+            thread: thread.clone(),
+            runtime: past.runtime,
+            since,
+            is_victim: false,
+            was_displaced: past.is_displaced,
+        };
         self.cores[core] = Some(running);
         Grant { thread, core, has_moved: core != past.last_core }
     }
