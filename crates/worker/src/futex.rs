@@ -11,7 +11,7 @@ use tessellate_types::{Access, Addr, JobTime, Tid};
 use crate::faults::Faults;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
-use crate::memory::{Locked, Memory};
+use crate::memory::Memory;
 use crate::messages::unpack;
 
 /// One thread's futex calls.
@@ -107,10 +107,7 @@ impl Futexes<'_> {
                 shard.contention().on_resume(place.page(), Access::Write, self.link.now());
                 shard.contention().on_handover(place, self.link.now());
             }
-            let is_held_up = |shard: &mut Locked| {
-                self.link.cores.is_crowded() && shard.contention().may_wake_all(self.link.now())
-            };
-            is_hot_mutex && (actions.wakes() == 0 || is_held_up(&mut shard))
+            is_hot_mutex && actions.wakes() == 0
         });
         let woken = self.await_wake();
         // A mutex wakes one waiter at a time, and on other nodes each would take a trip of its page.

@@ -52,7 +52,6 @@ const LOCAL_WAKES_IN_A_ROW: u8 = 127;
 pub struct Contention {
     records: Vec<Record>,
     local_wakes: u8,
-    woke_all_at: JobTime,
     /// Each of these parts moves as one with all that follow it in its extent, and stands for them.
     groups: Vec<Page>,
 }
@@ -155,11 +154,10 @@ impl Contention {
     /// A thread is waking waiters on `word`. Returns whether that is because it has unlocked a
     /// mutex in a page that keeps moving.
     pub fn on_wake(&mut self, word: Addr, load: impl Fn(Addr) -> u32) -> bool {
-        let is_grouped = self.group(word.page().extent()).contains(word.page().slot());
         let Some(record) = self.find(word.page()) else { return false };
         let is_hot = record.is_hot();
         let is_here = !matches!(record.visit, Visit::Left(_));
-        let Some(mutex) = record.mutex(word) else { return is_grouped };
+        let Some(mutex) = record.mutex(word) else { return false };
         let is_free = !is_here || load(word) == FREE;
         mutex.is_ours |= is_here && is_free;
         mutex.promised_until = JobTime(0);
@@ -174,14 +172,6 @@ impl Contention {
         {
             mutex.promised_until = (now + LONGEST_HANDOVER).min(since + LONGEST_RESIDENCE);
         }
-    }
-
-    /// A thread that is woken on a crowded node waits for a core, and so would all the mutex's other
-    /// sleepers, though their own nodes may be idle. Returns whether it is time to wake them all.
-    pub fn may_wake_all(&mut self, now: JobTime) -> bool {
-        let is_due = now.since(self.woke_all_at) >= TOO_SOON;
-        self.woke_all_at = if is_due { now } else { self.woke_all_at };
-        is_due
     }
 
     /// Whether a futex wake may pass over older waiters on other nodes. Not every time, so that
