@@ -207,9 +207,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         };
 
         let due = |it: &Running<T>| {
-            let lead =
-                rival.map_or(Duration::ZERO, |rival| (rival + SLICE).saturating_sub(it.runtime));
-            it.since + lead.max(SHORTEST_RUN)
+            let lead = |rival: Duration| (rival + SLICE).saturating_sub(it.runtime).max(JUST_WOKEN);
+            it.since + rival.map_or(SHORTEST_RUN, lead)
         };
         let running = self.cores.iter_mut().enumerate();
         let candidates = running.filter_map(|(core, it)| Some((core, it.as_mut()?)));
