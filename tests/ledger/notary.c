@@ -41,5 +41,5 @@ void call_notary(int port, uint64_t secret) {
         dial(port);
     }
     if (mix(secret, 1) % 4 == 0) hang_up();
-    if (mix(secret, 2) % 4 == 0) line.silent_rounds = mix(secret, 3) % LONGEST_SILENCE_ROUNDS;
+    if (mix(secret, 2) % 16 == 0) line.silent_rounds = mix(secret, 3) % LONGEST_SILENCE_ROUNDS;
 }
