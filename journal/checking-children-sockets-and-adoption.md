@@ -22,6 +22,18 @@ The first 28 trials, with 133 faults of every kind, broke no promise. To see tha
 |---|---|
 | A child's changed pages are not written back for a checkpoint | 2 of 2 |
 | Traffic is not put in the undo log | 1 of 2. It shows only if the connection was both opened and used since the checkpoint |
+| A socket's version does not change when it is used | 2 of 4 |
+| A node that reads a file itself spoils the last byte | 2 of 2, which shows that the reads are direct |
+
+Half of the trials missed the bugs in sockets, so the ledger now falls silent a quarter as often.
+
+Three more runs used programs or options that we did not keep. They had only kills, stops and drains, and none failed.
+
+| Run | What it was after | Trials | Faults |
+|---|---|--:|--:|
+| 24 small regions, 128 MiB apart, of which each round stores to, remaps, protects, discards or adds to one | A checkpoint protects memory in spans of 64 MiB, so in the ledger any store hides a page that was missed | 9 | 124 |
+| Python's `multiprocessing`, with two children that start threads | Children with several threads, and several at once | 6 | 58 |
+| The four new forms with 28 MiB for each node | Little room for a child's copy of the memory | 8 | 47 |
 
 ## What we read, and suspected wrongly
 
