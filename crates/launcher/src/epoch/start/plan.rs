@@ -140,7 +140,13 @@ mod tests {
     #[test]
     fn nodes_on_one_host_share_its_memory() {
         let everyone = ["a:1", "a:2", "b:1"].map(String::from);
-        assert_eq!(super::fair_share(2000, "a:2", &everyone), 850);
-        assert_eq!(super::fair_share(2000, "b:1", &everyone), 1700);
+        assert_eq!(super::fair_share(2000 << 30, "a:2", &everyone), 850 << 30);
+        assert_eq!(super::fair_share(2000 << 30, "b:1", &everyone), 1700 << 30);
+    }
+
+    #[test]
+    fn a_small_node_leaves_more_to_the_runtime_but_no_more_than_half() {
+        let alone = |mebibytes: u64| super::fair_share(mebibytes << 20, "a:1", &["a:1".into()]);
+        assert_eq!([alone(2048), alone(400)], [1536 << 20, 200 << 20]);
     }
 }
