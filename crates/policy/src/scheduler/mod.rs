@@ -1,9 +1,10 @@
 //! Which of a node's threads have its cores.
 //!
 //! No more threads run than there are cores, so that each keeps its cache for a long time slice.
-//! Those that wait are in two queues:
+//! Those that wait are in three queues:
 //!
 //! - A thread whose page has come goes first, since other nodes may be waiting for that page.
+//! - Next is one that gave way to such a thread when just woken, since it may hold a lock.
 //! - The rest are ordered by *virtual runtime*, as in Linux's CFS. It grows while a thread runs, and
 //!   stays within a slice or two of the least, so that neither sleeping nor running is saved up.
 //!

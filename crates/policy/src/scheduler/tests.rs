@@ -60,6 +60,25 @@ fn a_thread_that_has_just_got_its_core_gets_to_run() {
 }
 
 #[test]
+fn a_woken_thread_has_time_to_leave_its_critical_section() {
+    let mut scheduler = started(1, 1);
+    let (past, _) = scheduler.release(&0, None, at(3 * SLICE));
+    scheduler.request(0, past, Wake::Signal, at(3 * SLICE));
+    scheduler.request(9, History::default(), Wake::Signal, at(3 * SLICE));
+    assert_eq!(scheduler.review(None, at(3 * SLICE)), Review::Again(at(3 * SLICE + JUST_WOKEN)));
+}
+
+#[test]
+fn a_thread_that_a_reply_stops_when_just_woken_goes_next_but_only_once() {
+    let mut scheduler = started(1, 2);
+    for (now, next) in [(at(SHORTEST_RUN), 0), (at(2 * SHORTEST_RUN), 1)] {
+        scheduler.request(9, History::default(), Wake::Reply, now);
+        assert_eq!(scheduler.preempt(&0, None, false, now).unwrap().thread, 9);
+        assert_eq!(scheduler.release(&9, None, now).1.unwrap().thread, next);
+    }
+}
+
+#[test]
 fn replies_cannot_starve_the_rest() {
     let (mut scheduler, mut running) = (started(1, 2), 0);
     scheduler.request(2, History::default(), Wake::Reply, JobTime(0));
