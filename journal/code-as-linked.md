@@ -52,7 +52,7 @@ cut the misses on parts from 48,000 to 30,000, but one run made 447,000 of them 
 
 **The stand-in is slower than it was.** The long phase takes 15 to 25% longer at this size. Nearly a second of that is its start and end, and about 5% is the CPU time of running translated. The short phases, which are
 mostly barriers and condition variables in that same page, take twice as long when they are forced to be spread, because a lock and its condition variable are several parts and were one page. A run of 2 s phases exaggerates
-that, but the main job has not been timed since the change.
+that, and the [main job](#the-main-job) is below.
 
 The next idea is to split such a page in two, the slots and the rest, so that the rest keeps the residence of a whole page.
 
@@ -62,3 +62,26 @@ At `36cdfea`, which has both ways, hifiasm on four nodes of 4 cores with default
 
 One jump through a split slot leaves a thread in translated code until the next review, so 83% of the stand-in's samples were there. I tried doing the jump in the fault handler, unless calls came less than 10 us apart. That left under 4% there, and put 7% more in the kernel.
 Correction took 12.0, 9.0 and 8.6 s, against 20.9, 8.6 and 8.6 s, on half of a shared host whose first pair was disturbed. So it gained nothing on this Intel machine, and was not committed.
+
+## The main job
+
+With 1,024 threads the cost was larger than any of the above had shown. These are single runs, unless two are given, on eight machines of 8 cores (AMD, where translated code
+is as fast as native), with a genome of 400,000 bases.
+
+| | Correction phase, s |
+|---|--:|
+| `0ad347f`, with the move | 35.2, 35.8 |
+| No move, and the page kept split | 43.9, 43.5 |
+| And a mutex beside the slots moves with its whole extent | 45.4 |
+| And all of a mutex's sleepers are woken when the next would wait for a core (`2640872`, removed) | 66.7 |
+| And a thread that loses its core when just woken gets it back first | 58.0 |
+| The same, with sleepers woken one at a time again | 43.1 |
+| **And a woken thread runs for 1 ms before its turn can end** | 38.6 |
+| The same, with the move | 32.0 |
+
+I guessed first that the lock's parts took too many misses, and then that wake-ups queued behind each other. Both cures failed. What the trace showed was that, every few seconds,
+about 1,000 threads slept for about 900 ms while nothing moved. That is *lock-holder preemption*. A critical section in a split page misses, and is long enough for
+its thread to lose the core. With 16 threads a core, it then waits for many time slices, holding the lock. So the cure that worked was in the scheduler.
+
+What is left is 38.6 against 32.0 s. That is too much to refuse to a user whose program does not read itself, so the move is back as `--move-jump-slots`. It is off by
+default, because a wrong answer is worse than none.
