@@ -26,6 +26,8 @@ and no state file behind.
 
 The earlier trial's complaints about `HOST:2`, a repeated host and `--metrics 9464` had been mended already, and we saw that they still are.
 
+We then built a new wheel at `77a9050`, and ran the pages' own commands for installing, the first run and the Slurm job again. The requeued job gave the native bytes, and nothing new went wrong.
+
 ## What it does not show
 
 The machines shared one local file system, so this says nothing of NFS or Lustre, and Slurm had no cgroups. The requeued job was given the same two nodes again;
