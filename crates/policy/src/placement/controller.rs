@@ -36,9 +36,6 @@ pub struct Controller {
     /// How far the spread job has fallen behind its best lead.
     shortfall: f64,
     was_just_gathered: bool,
-    layout_age: f64,
-    /// Doubles whenever a heap that does not fit the first node is gathered there only to be spread again.
-    paging_stake: f64,
     recent_speed: f64,
     /// That, as it was when a trial began from several nodes, until the trial has paid or failed.
     speed_before: Option<f64>,
@@ -64,10 +61,7 @@ impl Controller {
         let room = Room::of(now.all.owned_bytes, &self.nodes);
         self.keep_score(now, room);
         let (width, reason) = self.decide(now, room).filter(|it| it.0 != self.width)?;
-        if self.width == 1 && !room.fits_one() && self.layout_age < RECENT * LASTING_WEIGHT {
-            self.paging_stake = 2.0 * self.paging_stake.max(self.stake(&now.all));
-        }
-        (self.width, self.window, self.layout_age) = (width, Window::default(), 0.0);
+        (self.width, self.window) = (width, Window::default());
         Some(Layout { width: width as u16, reason })
     }
 
@@ -85,7 +79,6 @@ impl Controller {
         let (cores, fits) = (self.cores(1), room.fits_one());
         let speed = self.gauge.read(now, cores);
         self.recent_speed += (speed.now - self.recent_speed) * (seconds / RECENT).min(1.0);
-        self.layout_age += seconds;
         self.window.seconds += seconds;
         self.window.demand +=
             seconds * (speed.demand + if fits { 0.0 } else { all.stalled.into() });
@@ -140,11 +133,11 @@ impl Controller {
 
     fn gather_if_behind(&mut self, now: &Reading, room: Room) -> Option<(usize, String)> {
         let (all, (width, _)) = (&now.all, self.fallback(room)?);
-        let cost = match width == room.narrowest {
+        let fetching = match width == room.narrowest {
             true => LASTING_WEIGHT * fetch_time(&now.owned_bytes, &self.nodes[..width]),
-            false => self.paging_stake,
+            false => 0.0,
         };
-        if self.width == 1 || self.shortfall <= self.stake(all).max(cost) {
+        if self.width == 1 || self.shortfall <= self.stake(all).max(fetching) {
             return None;
         }
         (self.shortfall, self.speed_before, self.was_just_gathered) = (0.0, None, true);

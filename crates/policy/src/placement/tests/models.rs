@@ -253,16 +253,6 @@ fn a_large_heap_is_not_fetched_for_a_short_phase() {
 }
 
 #[test]
-fn a_heap_that_does_not_fit_is_not_gathered_for_every_pause() {
-    let (mut job, large) = (Job::on(4), Phase { heap_bytes: 20 * GIB, ..COMPUTE });
-    for _ in 0..50 {
-        job.run(Phase { seconds: 4.0, ..large });
-        job.run(Phase { seconds: 0.02, efficiency: 0.005, repeats: true, ..large });
-    }
-    assert!(job.widths.len() < 10, "{:?}", job.widths);
-}
-
-#[test]
 fn threads_leave_a_node_that_overflows_until_it_has_room_or_none_has() {
     let (mut overflow, nodes) = (Overflow::default(), with_cores([8, 8]));
     let mut moved = |percents: [u64; 2]| {
