@@ -185,12 +185,14 @@ impl Controller {
         let Some(index) = recognise(&mut self.phases, &crowded.spots, start) else {
             return false;
         };
+        let was_tried = |phase: &Phase| phase.start == Start::Paging && phase.tried_at.is_some();
+        let is_first_overflow = start == Start::Paging && !self.phases.iter().any(was_tried);
         let phase = &mut self.phases[index];
         phase.age += crowded.seconds * urgency;
         let was_just_gathered = std::mem::take(&mut self.was_just_gathered);
         let is_due = match phase.tried_at {
-            // A heap that is growing would soon have every thread waiting for room.
-            None if start == Start::Paging => true,
+            // The heap has just outgrown the node, and every thread may soon be waiting for room.
+            None if is_first_overflow => true,
             None => phase.age >= MOVE * f64::from(all.movable) * urgency + DEBT_WEIGHT * self.debt,
             Some(_) if phase.savings / 2.0 + phase.gain > 0.0 => {
                 phase.age = 0.0;
