@@ -128,3 +128,4 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [checking-children-sockets-and-adoption](checking-children-sockets-and-adoption.md): four more forms of the ledger, and the whole check again
 - [restores-under-review](restores-under-review.md): state that a restore forgot
 - [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug
+- [reading-as-a-newcomer](reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
