@@ -90,6 +90,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [new-pager-on-machines](new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
 - [checkpoints-of-a-large-heap](checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
 - [capacity](capacity.md): a 240 GB heap
+- [large-heaps](large-heaps.md): why `bins` stood still, gathering on a few nodes, half a heap in each node, and a 240 GB run that did not finish
 - [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
 - [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
 - [directory-rate-again](directory-rate-again.md): coalescing interrupts and sends on a saturated node, and a miss without allocations

@@ -50,7 +50,7 @@ high. We did not find out how much of the extra time is checked code, spinning, 
 
 - The other workloads on the slow link; and on either link Flye, Shasta, minimap2's overlaps, MEGAHIT's `assemble`, BCALM, Minia, KMC and zstd.
 - One node, for all but four programs; the stand-in and xz on the slow link; anything at `74c9edc`; the MPI assemblers.
-- The 90-minute run with faults, 1,000 machines, the store to 500 sharers, and racon and hifiasm in half of their heap.
+- The 90-minute run with faults, 1,000 machines, and the store to 500 sharers.
 
 ## The pager
 
@@ -100,6 +100,7 @@ Sending an atomic operation to its page is still the next idea, for this and for
 | Case | Target | Measured | Verdict |
 |---|---|---|---|
 | The dial at 300, with four threads for each core | 24x | 18.6x | missed |
-| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s | missed, but with no options now |
-| The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 13% | missed, and worse than the 5.6% before |
-| `bins` with 100 GB on 32 machines | half the cores busy | Stopped unfinished at 150 s, with 3% of the cores busy and 20 GB sent. Not traced | missed |
+| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s on older code. [A repeat](large-heaps.md#the-240-gb-run-did-not-finish) was stopped unfinished after 11 minutes, with pauses of 138 ms | missed, and perhaps **worse** |
+| The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 7% in the repeat; it was 13%, and 5.6% before that | missed |
+| `bins` with 100 GB on 32 machines | half the cores busy | Finishes in 744 s, with 9% of the cores busy and 216 GB sent. [Traced](large-heaps.md) | missed |
+| racon and hifiasm on four machines, with half of the heap in each | 2x the time with no limit | racon 2.0 to 2.7x in four runs; hifiasm 1.9x in one | missed by racon |
