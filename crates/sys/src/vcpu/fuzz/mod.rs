@@ -25,6 +25,8 @@ use crate::{Cause, PageFault, Window, cpu};
 use case::{ARENAS, Case};
 use memory::Data;
 
+const USUAL_SEEDS: &str = "0..12000";
+
 /// A process has only one.
 pub(super) fn window() -> &'static Window {
     static WINDOW: LazyLock<Window> = LazyLock::new(|| Window::reserve().unwrap());
@@ -141,7 +143,7 @@ fn try_case(vcpu: &mut Vcpu, window: &Window, case: &Case, rng: &mut StdRng) -> 
 
 #[test]
 fn translated_instructions_do_what_the_cpu_does() {
-    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or("0..12000".into());
+    let seeds = std::env::var("TRANSLATION_SEEDS").unwrap_or(USUAL_SEEDS.into());
     let (from, to) = seeds.split_once("..").expect("a range");
     let (window, mut vcpu) = (window(), Vcpu::new(&cpu::detect()));
     for arena in ARENAS {
@@ -168,4 +170,9 @@ fn translated_instructions_do_what_the_cpu_does() {
     let count = |outcome, is_string| tally.get(&(outcome, is_string)).copied().unwrap_or(0);
     assert!(count("joined", false) * 7 <= count("missed", false), "too many need the whole page");
     assert!(count("joined", true) * 4 <= count("missed", true) * 5, "too few moves are emulated");
+    // This is tighter than those two together, but other seeds may draw too many moves for it.
+    if seeds == USUAL_SEEDS {
+        let total = |outcome| count(outcome, false) + count(outcome, true);
+        assert!(total("joined") * 4 <= total("missed"), "too many are joined in all");
+    }
 }
