@@ -56,3 +56,17 @@ time, so no depth brings the rate down.
 
 We left the stand-in alone, since a vendor's program would have the same layout, and removed those misses in the runtime.
 [main-job.md](main-job.md) has the rate that remains.
+
+## On four machines, much later
+
+We ran the baseline again beside `5cac5a9`, on four virtual machines of 8 cores about 1 ms apart, with 32 threads, default options and a limit of 120 s. The native runs had 8 threads on the first of them.
+Each figure is from one run, and each run that ended gave the native answer. The inputs are small, so they show little of what a long run gains.
+
+| Seconds | Genome | Native | `5cac5a9` | `74c9edc` |
+|---|--:|--:|--:|--:|
+| The stand-in, `larkspur` | 60 kb | 19.0 | 7.8 | over 120 |
+| `xz -3` | 15 Mb | 28.3 | 16.8 | over 120 |
+| racon | 1.6 Mb | 11.1 | 10.8 | over 120 |
+| `minimap2 -c` | 4 Mb | 10.4 | 11.8 | over 120 |
+| SKESA | 1.5 Mb | 18.0 | 21.6 | over 120 |
+| hifiasm | 1.3 Mb | 11.5 | 14.2 | over 120 |
