@@ -122,6 +122,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 - [fuzzing](fuzzing.md): bytes from the network, and program files
 - [fault-campaign](fault-campaign.md): judging a job from outside while its machines fail
 - [faults-on-separate-machines](faults-on-separate-machines.md): the same on eight machines
+- [ninety-minutes](ninety-minutes.md): one long job with a fault every five minutes, and the halt that it found
 - [checking-the-new-pager](checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
 - [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
 - [additions-under-review](additions-under-review.md): a split that spread through an array, and checks for additions at an owner

@@ -1,0 +1,34 @@
+# Ninety minutes with a fault every five
+
+No job had run for more than 17 minutes. A leak of memory, descriptors or disk would not have shown, and neither would a fault that leaves something behind for a later one.
+**The first long run found one of the second kind, and halted after 55 minutes.**
+
+## The campaign
+
+`scripts/campaign-endurance` runs on each machine. All of them work out the same list of faults from the clock, and each strikes its own processes, so none needs a way to reach another.
+The eight faults come in turn: a worker killed, a node killed, the launcher killed, a node paused, a node back with an empty disk, the launcher and its standby both killed, a node
+back with an old disk, and the launcher paused. Each outage lasts 20 s or more. The script also does what an operator would: it keeps a standby, and has lost nodes join again. It samples memory, descriptors,
+threads and disk, and its check fails if the last third of the run used a tenth more than the first. It does not cut the network, and the launcher's machine and directory are never lost.
+
+The job was the stand-in's `larkspur` profile on a genome of 4.6 Mb, with 64 threads and default options, on eight virtual machines of 2 cores about 1 ms apart. The launcher had a ninth.
+
+We wanted a real native answer, and the largest machine that we had for it has 8 cores. A job that fills 16 cores for 90 minutes would take that machine longer than we had.
+So we chose one that took it 71 minutes, and ran a busy loop on each of the nodes' cores to halve their speed. For 10 minutes the job also had a ninth node, which we added
+because we had misread its progress, and then drained. The build was a forerunner of `4ae2c86`, with most of [the changes to checkpoints](checkpoints-of-a-large-heap.md).
+
+## The halt
+
+At minute 40 the launcher was paused, and the standby took over. A paused launcher may wake and write to the job's output file, so a takeover copies that file and gives the copy its name.
+But the script, like a shell that has run `exec >>log`, still held the old file, and gave it to the next standby. At minute 55 that one took over, found that its standard output was
+neither the job's file nor an empty one, and halted rather than overwrite it. Nothing was lost, but the job stood still until we noticed, six minutes later, and gave the same command again.
+
+Its message went to the old file too, which no longer had a name. So had every message since minute 40. The campaign of short trials had tried both faults, and had not found this.
+
+| Option | |
+|---|---|
+| Have the script open the log afresh for each standby | That would only hide it. Two standbys that were started together would fail in the same way |
+| Never replace the file | The paused launcher could then write into the job's output |
+| **Accept a file that has lost the very name that the job's output has** | It cannot be anybody's other file. It is replaced again, since an old launcher may hold it too |
+
+The launcher's own messages now follow the name as well, if the file is open for appending. A test makes three takeovers with files that were opened before the first, and fails without the change.
+On NFS a replaced file keeps a hidden name, so there the job would still halt.
