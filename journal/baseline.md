@@ -70,3 +70,17 @@ Each figure is from one run, and each run that ended gave the native answer. The
 | `minimap2 -c` | 4 Mb | 10.4 | 11.8 | over 120 |
 | SKESA | 1.5 Mb | 18.0 | 21.6 | over 120 |
 | hifiasm | 1.3 Mb | 11.5 | 14.2 | over 120 |
+
+## Assemblers that were written for a cluster
+
+For context we gave the same reads (`simreads -g 2m -c 30 -s 1`) to SKESA and to Debian's two MPI assemblers, on two of those sets of machines. The MPI programs had 8 ranks on **one** machine,
+talking over TCP on loopback. We did not run them on several, so this says what they cost for each core, and not how they scale. They are other algorithms, with settings that we did not tune.
+
+| | Cores | Seconds | Genome covered | N50 |
+|---|--:|--:|--:|--:|
+| SKESA, natively | 8 | 26.3, 26.6 | 95.3% | 23,707 |
+| SKESA on four machines, at `5cac5a9` | 32 | 28.6, 26.3 | The same bytes | |
+| `ABYSS-P -k 63 -q3`, the MPI stage of ABySS alone | 8 | 62.1, 60.9 | 98.9% | 10,252 |
+| `Ray -k 31` | 8 | over 480, both times | 94.3%, in the one that had written its contigs | 22,448 |
+
+If ABySS gained fully from four machines it would take about 15 s, and beat SKESA under Tessellate, which gains nothing on a genome this small. Ray would still take two minutes.
