@@ -10,6 +10,9 @@ Four tests failed, for two reasons. Neither was a wrong answer or a race. Each w
 - The harness had come to require a new field of `--stats`. So the benchmark could not read the statistics of any older binary, and comparing with one is its purpose.
 - Small nodes had been made to leave 512 MiB to the runtime, and a test of the launcher gave its nodes 2,000 bytes. It now gives them real sizes, and the new rule has a test too.
 
+With those mended, at 311b31d, `scripts/test` passed 2,025 tests and skipped 14, in 9 min 35 s. That was on 24 cores of a shared host, and only a minute of it
+was building, since the build was warm. We did not time a cold `.ci/run`.
+
 ## Finding what is dead
 
 The compiler does not warn of an unused item that a crate exports. Counting names in the source is quick, but a dead function called `mark` hides behind a live one.
@@ -35,4 +38,4 @@ The glossary lacked most of the words for checkpoints, and all of the newest. Th
 - The worker has two kinds of lock, [for a reason](fault-path.md), and only habit keeps the wrong one off the path of a fault.
 - The launcher's `roster` and `scribe`, the `crew` and `venue` of `hosts`, and the network's `hatch` and `switchboard` are still words of our own.
 - The heads of `crates/policy/src/placement/mod.rs` and `room.rs` still say "the fewest" nodes.
-- `policy` has 90 constants. It and `worker` have grown from 10,551 lines to 15,195 while their off switches fell from 26 to 6.
+- `policy` had 90 constants at 5cac5a9. Since 8046d12, it and `worker` had grown from 10,551 lines to 15,195 while their off switches fell from 26 to 6.
