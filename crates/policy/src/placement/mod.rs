@@ -11,7 +11,7 @@
 //! stake grows with a phase's age, so a long phase can afford a long warm-up, and all its failed
 //! trials together still cost a small share of it. Times are in seconds.
 //!
-//! A heap that does not fit one node is gathered on the fewest that hold it. There is no telling how
+//! A heap that does not fit one node is gathered on a few that hold it. There is no telling how
 //! fast those will be, so a trial that starts from them is compared with what they had been doing.
 
 mod balance;

@@ -15,7 +15,7 @@ const FETCH_RATE: f64 = 1e9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// The fewest nodes that hold the heap, or all of them if that would leave out less than half.
+    /// A few nodes that hold the heap, or all of them if that would leave out less than half.
     pub narrowest: usize,
     /// Whether the first node could run the job by keeping the rest of the heap on others.
     pub may_page: bool,
