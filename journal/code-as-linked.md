@@ -83,5 +83,17 @@ I guessed first that the lock's parts took too many misses, and then that wake-u
 about 1,000 threads slept for about 900 ms while nothing moved. That is *lock-holder preemption*. A critical section in a split page misses, and is long enough for
 its thread to lose the core. With 16 threads a core, it then waits for many time slices, holding the lock. So the cure that worked was in the scheduler.
 
-What is left is 38.6 against 32.0 s. That is too much to refuse to a user whose program does not read itself, so the move is back as `--move-jump-slots`. It is off by
-default, because a wrong answer is worse than none.
+Letting a mutex's sleeper take a core at once, as a thread whose page has come does, gained nothing: 94.9 s on 32 machines, between runs of 91.0 and 98.0 without it. It was not committed.
+
+## The move came back as an option, and went again
+
+What was left, 38.6 against 32.0 s, seemed too much to refuse to a user whose program does not read itself. So I brought the move back as `--move-jump-slots` (`49ea916`). Then I timed it where it matters. Each is one run:
+
+| | Slots left | Slots moved | `0ad347f`, which moved them |
+|---|--:|--:|--:|
+| **The main job**, 32 machines, s | 91.0, 98.0 | 108.4 | |
+| `lean`, 6 Mb, forced to spread on eight machines, s | 40.1 | 34.4 | 30.1 |
+| Its correction phase | 8.0 | 5.8 | 3.7 |
+
+The main job did not gain, no real program was known to gain clearly, and the option could give a wrong answer. So it went. **`lean` is slower than it was**, and the move is only half of that.
+Two fifths of its waiting is for the page of the stand-in's global variables. Its correction phase is also where [the 240 GB run stalled](large-heaps.md#the-240-gb-run-did-not-finish).

@@ -9,7 +9,6 @@ use tessellate_types::{
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
-use crate::loader::Relink;
 use crate::{Errno, Thread};
 
 /// The cluster, as the one machine that the guest is told about. Fixed for a job.
@@ -22,7 +21,8 @@ pub struct Cluster {
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,
-    pub relink: Relink,
+    /// Whether ours takes the place of glibc's in the programs that are loaded.
+    pub has_allocator: bool,
 }
 
 impl Cluster {

@@ -27,9 +27,6 @@ pub struct Shortcuts {
     /// Make every read, write and seek wait for the launching machine
     #[arg(long = "no-file-loans", action = SetFalse, hide = true)]
     pub file_loans: bool,
-    /// Faster for some programs, but rewrites a few bytes of their code
-    #[arg(long = "move-jump-slots")]
-    pub jump_slot_move: bool,
     /// Leave the program with glibc's own malloc, which mixes different threads' data in a page
     #[arg(long = "no-allocator", alias = "no-padding", action = SetFalse)]
     pub allocator: bool,

@@ -4,16 +4,15 @@
 //! failure. [`Executable::load`] then fills an empty address space. Segments are file mappings, so
 //! only the pages that the program touches are ever read.
 
+mod allocator;
 mod check;
 mod elf;
 mod image;
-mod relink;
 mod script;
 mod stack;
 
+pub(crate) use allocator::add_allocator;
 pub use check::{HEAD_LEN, Unloadable, check};
-pub use relink::Relink;
-pub(crate) use relink::add_allocator;
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Registers, Span, VectorState};
 
 use crate::calls::{self, Caller, Description, Limit, ProcessCall};
@@ -82,9 +81,8 @@ impl Executable {
     pub fn load(self, machine: &mut dyn Machine, caller: Caller) -> Result<Registers, Errno> {
         let elf = &self.program.elf;
         let bias = self.program.map(machine, Place::Vacant(PIE_BASE + elf.extent.start.0))?;
-        let end = machine.cluster().relink.apply(machine, elf, bias)?;
-        relink::expect_glibc(machine, elf, bias, &self.env)?;
-        machine.set_heap(Span::at(end, 0));
+        allocator::expect_glibc(machine, elf, bias, &self.env)?;
+        machine.set_heap(Span::at(elf.extent.end + bias, 0));
         let (entry, interpreter_bias) = match &self.interpreter {
             Some(image) => {
                 image.map(machine, Place::Anywhere).map(|by| (image.elf.entry + by, by))?

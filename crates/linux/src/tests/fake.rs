@@ -36,7 +36,7 @@ impl Fake {
                 most_threads: u32::MAX,
                 cpu_model,
                 realtime_at_zero,
-                relink: Default::default(),
+                has_allocator: false,
             },
             memory: vec![0; MEMORY_END as usize],
             now: JobTime(0),

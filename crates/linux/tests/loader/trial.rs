@@ -23,7 +23,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
         most_threads: u32::MAX,
         cpu_model,
         realtime_at_zero,
-        relink: tessellate_linux::loader::Relink::ALL,
+        has_allocator: true,
     };
     let mut machine = Strict { cluster, file, open: 0, regions: Regions::default() };
     let caller = Caller { process: Tid(1), thread: Tid(1) };

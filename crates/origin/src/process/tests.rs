@@ -120,7 +120,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
         most_threads: u32::MAX,
         cpu_model,
         realtime_at_zero,
-        relink: Default::default(),
+        has_allocator: false,
     };
     let notice = TimerNotice::Signal { signal: USR1, value: Some(9), thread: None };
     let id = table.new_timer(JOB, TimerClock::Monotonic, notice).unwrap();

@@ -62,7 +62,7 @@ fn cluster() -> Cluster {
         most_threads: u32::MAX,
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
-        relink: Default::default(),
+        has_allocator: false,
     }
 }
 

@@ -21,7 +21,6 @@ pub fn trials() -> Vec<Trial> {
         trial("cluster::recovery_restores_a_child".into(), || recovery::restores("watchdog.c")),
         trial("cluster::everyday_programs_are_quiet".into(), everyday_programs_are_quiet),
         trial("cluster::small_blocks_are_set_apart".into(), small_blocks_are_set_apart),
-        trial("cluster::jump_slots_move_when_asked".into(), jump_slots_move_when_asked),
     ];
     for call in ["fcntl", "futex", "io_uring_setup", "userfaultfd"] {
         trials.push(trial(format!("cluster::refuses::{call}"), move || refuses_by_name(call)));
@@ -70,14 +69,6 @@ fn small_blocks_are_set_apart() -> Result<()> {
     options.push("--no-allocator");
     let plain = succeed(&guest, &options, &[])?;
     ensure!(plain.stdout.matches("share").count() == 6, "{plain}");
-    Ok(())
-}
-
-fn jump_slots_move_when_asked() -> Result<()> {
-    let options = "--placement spread --move-jump-slots";
-    passes_under("allocation_sizes.c", options)?;
-    let change = passes_under("own_code.c", options).err().map(|error| error.to_string());
-    ensure!(change.as_ref().is_some_and(|text| text.contains("memcmp")), "{change:?}");
     Ok(())
 }
 

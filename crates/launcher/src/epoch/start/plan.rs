@@ -4,7 +4,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
-use tessellate_linux::loader::Relink;
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
 use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
@@ -76,10 +75,7 @@ fn make(
         Consistency::Sequential => 1,
     };
     let present = Cluster {
-        relink: Relink {
-            move_jump_slots: reports.len() > 1 && recipe.shortcuts.jump_slot_move,
-            add_allocator: recipe.shortcuts.allocator,
-        },
+        has_allocator: recipe.shortcuts.allocator,
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         most_threads: reports.iter().map(|report| report.most_threads).fold(u32::MAX, u32::min),

@@ -3,7 +3,7 @@
 use elf::abi;
 use tessellate_types::{PAGE_SIZE, Span};
 
-use super::imports::Dynamic;
+use super::dynamic::Dynamic;
 use crate::Machine;
 use crate::loader::elf::{Elf, Header};
 

@@ -10,15 +10,18 @@
 //! An old glibc fails an assertion if a program opens it with `dlopen` while it has the tag. So there
 //! the tag is withdrawn once it has been read, and glibc's hooks lead any other scope to our allocator.
 
+mod dynamic;
+mod glibc;
+
+use dynamic::Dynamic;
 use elf::abi;
 use tessellate_types::{Addr, Backing, FileId, Mapping, PAGE_SIZE, Prot, Region, Span};
 
-use super::imports::Dynamic;
-use super::{WORD, glibc};
 use crate::loader::elf::Elf;
 use crate::memory::layout::ALLOCATOR_NOTE;
 use crate::{Errno, Machine, Place};
 
+const WORD: u64 = 8;
 const DT_AUXILIARY: u64 = 0x7fff_fffd;
 const SONAME: &[u8] = b"tessellate-allocator.so\0";
 /// The first version without the hooks. The assertion was mended before it.
@@ -42,7 +45,7 @@ pub fn expect_glibc(
     let is_audited =
         env.iter().any(|it| it.strip_prefix(b"LD_AUDIT=").is_some_and(|it| !it.is_empty()))
             || Dynamic::read(machine, dynamic.start + bias).is_ok_and(names_auditor);
-    if is_audited || !machine.cluster().relink.add_allocator {
+    if is_audited || !machine.cluster().has_allocator {
         return Ok(());
     }
     machine.map(Place::Vacant(ALLOCATOR_NOTE), PAGE_SIZE, Mapping::anonymous(Prot::READ_WRITE))?;
