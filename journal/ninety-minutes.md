@@ -32,3 +32,18 @@ Its message went to the old file too, which no longer had a name. So had every m
 
 The launcher's own messages now follow the name as well, if the file is open for appending. A test makes three takeovers with files that were opened before the first, and fails without the change.
 On NFS a replaced file keeps a hidden name, so there the job would still halt.
+
+## After the change
+
+There was no time for another ninety minutes. We ran the same script on the mended code (`12d848c`) and on eight new machines, five times as fast: a fault every minute, a checkpoint every 12 s, and a genome of 1.5 Mb.
+It came through the two faults that had halted it, and gave the native answer after 15.5 minutes, 15 faults and 69 checkpoints.
+
+| All eight nodes together, in the median | First third | Second | Last |
+|---|--:|--:|--:|
+| Memory, MB | 965 | 979 | 975 |
+| Descriptors | 267 | 267 | 267 |
+| Threads | 186 | 186 | 197 |
+| Disk, MB | 193 | 192 | 176 |
+
+**The script's own check still failed**, on one figure of 36. It judges each node alone, and one node's store grew from 11 to 62 MB while its neighbour's fell from 48 to 10. We take that to be the second copy of the first
+node's pages, which moves when the nodes are numbered afresh. The check should allow for that, and we have not changed it.
