@@ -3,27 +3,32 @@
 We set targets for the new pager and for real programs. This page says which were met, on one host of 32 cores and then on separate machines. Most were
 not. [results/speed.tsv](../results/speed.tsv) has the runs, and [Speed](../docs/speed.md) says how they were made.
 
-The runs fall short of the plan in three ways. The inputs took 5 to 31 s natively, and not a minute. Native runs had one thread for
-each core, and no better count was sought, which can only flatter us. And the figures come from two commits, which are marked
-A (`64b35d1`) and B (`4879481`). Unless it says otherwise, each figure is the median of three runs that alternated with native ones. Every answer was right.
+We planned three alternated runs of each program, on inputs that take a minute natively. **No program had both.** racon and minimap2 had three runs of 41 and 42 s,
+SKESA two of 77 s, wtpoa-cns two of 54 s, and bwa one of 54 s. The other workloads had one run each, mostly of about ten seconds. The figures come from three commits, which are marked
+B (`4879481`), C (`fc7a581`) and D (`77a9050`). The scheduler and the placement rule changed again after D, and nothing here was timed again. Every answer was right.
 
 ## Speed-up on four nodes, over 8 native cores
 
-"Before" is the figure from which the target was set, on other inputs. The slow link has a round trip of 1 ms and 200 MB/s.
+A figure is the median of the runs, each over the native run before it. The real programs at D had 16 threads natively: in one try on a short input, 16 beat 8 by 2 to 7%.
+"Before" is the figure from which the target was set, on other inputs. The slow link has a round trip of 1 ms and 200 MB/s. The real programs' loopback runs also wrote a report.
 
-| Program | Commit | Before | Target | Measured | Slow link: target | Measured | Verdict |
-|---|---|--:|--:|--:|--:|--:|---|
-| racon | A | 0.8 | 3.0 | 1.78 | 2.5 | 1.19 | missed |
-| `minimap2 -c` | A | 1.0 | 3.0 | 1.08 | 2.0 | 0.95 | missed |
-| wtpoa-cns | A | 1.0 | 2.5 | 1.25 | 1.5 | 0.82 | missed |
-| SKESA | B | 0.9 | 1.8 | 0.60 | 1.5 | 0.71 | missed, and worse than before |
-| bwa | B | 1.1 | 1.5 | 0.91 | | 0.93 | missed, and worse than before |
-| The stand-in's `lean` | B | 0.7 | 1.5 | 0.84 | | 0.57 | missed |
-| Counters 8 bytes apart, no work | A | 0.7 | 3.0 | 4.0 | 3.0 | 4.1 | met; but native runs vary twofold, and one pair gave 2.3 and 2.2 |
-| The same, with 20 us of work | A | 1.8 | 3.5 | 3.55 | 3.5 | 3.36 | met on loopback only |
-| Tasks of 1 ms from the parent's stack | A | | 3.0 | 1.57 | | 0.73 | missed |
+| Program | Commit | Runs | Before | Target | Measured | Slow link: target | Measured | Verdict |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| racon | D | 3 | 0.8 | 3.0 | 1.81 (1.76–1.83) | 2.5 | 1.33 (1.30–1.35) | missed |
+| `minimap2 -c` | D | 3 | 1.0 | 3.0 | 1.46 (1.23–1.54) | 2.0 | 1.02 (1.02–1.07) | missed |
+| wtpoa-cns | D | 2 | 1.0 | 2.5 | 0.88 (0.88–0.89) | 1.5 | 0.86 (0.85–0.87) | missed, and worse than before |
+| SKESA | D | 2 | 0.9 | 1.8 | 0.97 (0.95–1.00) | 1.5 | 1.04 (1.03–1.05) | missed |
+| bwa | D | 1 | 1.1 | 1.5 | 1.02 | | not run | missed |
+| The stand-in's `lean`, 6 s, against 8 threads | B | 3 | 0.7 | 1.5 | 0.84 | | 0.57 | missed |
+| Counters 8 bytes apart, no work | D | 3 | 0.7 | 3.0 | 3.5 (2.3–7.3) | 3.0 | 2.4 (2.2–6.0) | unclear on loopback; missed on the slow link |
+| The same, with 20 us of work | D | 3 | 1.8 | 3.5 | 3.78 (3.53–3.79) | 3.5 | 3.49 (3.48–3.54) | met on loopback; a hair short on the slow link |
+| Tasks of 1 ms from the parent's stack | D | 3 | | 3.0 | 2.80 (2.79–3.00) | | 1.84 (1.70–1.86) | missed narrowly |
 
-The last three run for 2 s each, with `--placement spread`, as does the mutex below.
+The last three run for 2 s each, with `--placement spread`, as does the mutex below. The native counters with no work varied from 129 to 359 million updates a second, and
+the ratio of the two sides' medians is only 2.8.
+
+At `64b35d1`, on shorter inputs and against 8 native threads, racon gained 1.78 and 1.19 on the two links, minimap2 1.08 and 0.95, wtpoa-cns 1.25 and 0.82, and the tasks 1.57 and 0.73.
+So minimap2 and the tasks have improved, and **wtpoa-cns has lost its gain on loopback**. We did not find out whether the longer input or a change of ours is the cause.
 
 ## The other rows
 
@@ -32,24 +37,27 @@ The last three run for 2 s each, with `--placement spread`, as does the mutex be
 | The stand-in on four nodes | B | no worse | 5.6 s (5.5–6.0); `49ee6da` took 6.7 (6.5–6.8) | met |
 | xz on four nodes | B | no worse | 7.8 s (7.4–8.9); `49ee6da` took 7.5 (7.0–8.5) | within the noise |
 | The stand-in, `--consistency sequential`, 32 nodes of one core | B | 75% of native | 64% (59–66); it was 49% | missed |
-| One mutex | A | half the operations of 8 cores | 1.32x; it was 2.05x | met, but worse |
-| One mutex, slow link | A | the same | 0.33x (0.32–0.63); it was 1.29x | **missed, and met before** |
-| One mutex, either link | A | under 1,000 transfers a second; no wait over 1 s | at most 1,872 in 2 s; 0.25 s | met |
+| One mutex | D | half the operations of 8 cores | 0.53x (0.38–1.14); 1.32x at `64b35d1`, and 2.05x before that | barely met, and **much worse** |
+| One mutex, slow link | D | the same | 0.16x (0.15–0.28); 0.33x at `64b35d1`, and 1.29x before that | **missed, and met before** |
+| One mutex, either link | D | under 1,000 transfers a second; no wait over 1 s | at most 1,867 in 2 s; 0.42 s | met |
 | One node | B | 1.05x the native time on average | 1.00x over four programs, side by side on cores of their own; SKESA 1.08x | met for those |
-| Other workloads on four nodes, against 32 threads on 8 cores; **one run each** | B | none over 1.15x the native time | bowtie2 0.61x; MEGAHIT's `read2sdbg` 1.28x; wtdbg2 1.43x; SOAPdenovo2 1.44x; ABySS 1.44x; pigz 1.53x | missed |
-| A miss in racon, loopback: median; 99th percentile | A | 200 us; 2 ms | 441 us; 5.0 ms | missed |
-| The same in minimap2 | A | 200 us; 2 ms | 551 us; 5.3 ms | missed |
-| The report's estimate for racon: loopback; slow link | A | within 25% | 2.7x for 1.78x; 2.1x for 1.19x | missed |
-| The same for minimap2 | A | within 25% | 2.4x for 1.08x; 1.7x for 0.95x | missed |
+| One node, with 32 threads; one run each | C | the same | Flye 0.90x; Shasta 0.70x | met for those |
+| [Sixteen other workloads](../docs/speed.md#other-programs-in-short-runs) on four nodes, against 32 threads on 8 cores; **one run each** | C | none over 1.15x the native time | Loopback and slow link: minimap2's overlaps 1.17x and 1.26x; SOAPdenovo2 1.29 and 1.36; KMC 1.34 and 1.43; wtdbg2 1.43 and 1.51; MEGAHIT's `read2sdbg` 1.49 and 1.42; ABySS 1.57 and 1.51; BCALM 1.58 and 1.54; pigz 1.76 on both; Minia 1.85 and 2.57 | **missed by nine**; met by seven, with Flye, Shasta and bowtie2 |
+| A miss in racon, loopback: median; 99th percentile | D | 200 us; 2 ms | 419 us; 3.0 ms | missed |
+| The same in minimap2 | D | 200 us; 2 ms | 401 us; 5.4 ms | missed |
+| The report's estimate for racon: loopback; slow link | D | within 25% | 2.17x for 1.81x; 1.51x for 1.33x | met |
+| The same for minimap2 | D | within 25% | 2.10x for 1.46x; 1.61x for 1.02x | missed |
+| The same for SKESA | D | within 25% | 1.36x for 0.97x; 1.19x for 1.04x | met on the slow link only |
+| The same for wtpoa-cns | D | within 25% | 0.93x for 0.88x; 0.88x for 0.86x | met |
+| The same for bwa, on loopback | D | within 25% | 0.92x for 1.02x | met |
 
-The estimates came from the last loopback run of each program. In that run minimap2 used 550 s of CPU time and racon 396 s, where
-8 native cores can have spent at most about 240 s and 250 s. The estimate takes all of that for useful work, which is probably why it is so
-high. We did not find out how much of the extra time is checked code, spinning, or cores that slow each other down.
+The estimates came from the last loopback run of each program, without `--native`. Where they miss, it is because they take the native run to be longer than it is: 72 s for
+minimap2's 42, and 110 s for SKESA's 77.
 
 ## Not run
 
-- The other workloads on the slow link; and on either link Flye, Shasta, minimap2's overlaps, MEGAHIT's `assemble`, BCALM, Minia, KMC and zstd.
-- One node, for all but four programs; the stand-in and xz on the slow link; anything at `74c9edc`; the MPI assemblers.
+- bwa on the slow link, and `lean` on either link, since B; the other workloads on inputs of a minute.
+- One node, for all but six programs; anything at `74c9edc`.
 - The 90-minute run with faults, 1,000 machines, and the store to 500 sharers.
 
 ## The pager
