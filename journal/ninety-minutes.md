@@ -33,6 +33,21 @@ Its message went to the old file too, which no longer had a name. So had every m
 The launcher's own messages now follow the name as well, if the file is open for appending. A test makes three takeovers with files that were opened before the first, and fails without the change.
 On NFS a replaced file keeps a hidden name, so there the job would still halt.
 
+## The rest of that run
+
+The same job went on from its checkpoint, still on the old build. It ended 91 minutes after it had begun, six of them halted, and **wrote the same bytes as the native run**. It had met 17 faults; one more
+fell while it was halted. We stopped the busy loops for the last nine minutes, so that it would end before the two faults that had halted it came round again.
+
+| All eight nodes together, in the median | First third | Second | Last |
+|---|--:|--:|--:|
+| Memory, MB | 2,387 | 2,363 | 2,407 |
+| Descriptors | 267 | 269 | 268 |
+| Threads | 246 | 182 | 248 |
+| Disk, MB | 432 | 453 | 435 |
+
+The launcher had 5 to 9 MB and 56 or 57 descriptors. The check flagged one node's store, which grew from 10 to 166 MB, as it did in the next run. Every fault starts new workers, so these figures would show a leak in a
+daemon or a store, but not a slow one in a worker.
+
 ## After the change
 
 There was no time for another ninety minutes. We ran the same script on the mended code (`12d848c`) and on eight new machines, five times as fast: a fault every minute, a checkpoint every 12 s, and a genome of 1.5 Mb.
