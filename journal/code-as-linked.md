@@ -91,7 +91,7 @@ What was left, 38.6 against 32.0 s, seemed too much to refuse to a user whose pr
 
 | | Slots left | Slots moved | `0ad347f`, which moved them |
 |---|--:|--:|--:|
-| **The main job**, 32 machines, s | 91.0, 98.0 | 108.4 | |
+| **The main job**, 32 machines, s | 91.0, 98.0, 96.6 | 108.4 | |
 | `lean`, 6 Mb, forced to spread on eight machines, s | 40.1 | 34.4 | 30.1 |
 | Its correction phase | 8.0 | 5.8 | 3.7 |
 
