@@ -57,8 +57,8 @@ minimap2's 42, and 110 s for SKESA's 77.
 ## Not run
 
 - bwa on the slow link, and `lean` on either link, since B; the other workloads on inputs of a minute.
-- One node, for all but six programs; anything at `74c9edc`.
-- The 90-minute run with faults, 1,000 machines, and the store to 500 sharers.
+- One node, for all but six programs; the main job at `74c9edc`.
+- 1,000 machines, which we could not get; ninety minutes on the code that has the mend for the first run's halt.
 
 ## The pager
 
@@ -82,15 +82,15 @@ of [Scale](../docs/scale.md), but with 4 cores each. The barrier and the main jo
 | The stand-in's CPU time with 1,024 threads on one node | 1.05x native | 1.31, 1.20, 1.18x | 1.07, 1.05, 1.06x | narrowly missed |
 | One mutex on the slow link, millions of operations a second | 15: half of 8 cores' | 37, 45, 44 | 5.3, 5.5, 7.9 | missed, and **worse** |
 | A barrier of 1,024 threads on 32 machines, one run | 20 round trips, or about 30 ms | 43 ms | 101 ms | missed, and **worse** |
-| The main job | no worse; 24x | 103.2, 100.9 s | 104.3, 100.8, 105.8 s | 2% slower, within the noise; 19 to 24x |
+| The main job | no worse; 24x | 92.6 s, one run | 91.0, 98.0, 96.6 s at `5063167` | within the noise; 16.6x, so missed |
 | One node of 8 cores, against native: racon, minimap2 and bwa, medians | no worse | 1.09, 1.06, 0.99x | 0.92, 0.93, 0.99x | met |
 | xz on four nodes of 4 cores, on half of a shared host | no worse | 16.4, 15.1, 15.3 s | 12.8, 12.8, 12.8 s | met |
 | The stand-in there, which takes 4.6 to 5.2 s on all 16 | no worse | 5.6, 7.0, 8.6 s | 5.7, 5.7, 10.4 s | within the noise |
-| Off switches; constants in `policy` | 10; 50 | 29; 125 | 6; 78 | met; missed |
+| Off switches; constants in `policy` | 10; 50 | 29; 125 | 6; 78 then, and 91 at `5c7a378` | met; missed |
 | Lines in `worker` and `policy` | fewer | 11,065 | 15,116, without `translate`, `runahead` and `allocator` | missed |
 
 The barrier most likely lost what [delegation](delegation.md) gave it: its counter's page now tours the nodes. Delegation went because [no real program gained](subtraction.md) from it.
-Sending an atomic operation to its page is still the next idea, for this and for [stores that do not wait](new-pager-on-machines.md#what-to-try-next).
+[Sending its additions and loads to the owner](arrays-of-results.md#adding-at-the-owner) made it slower still. The next idea is for a node to combine its threads' additions.
 
 ## Real programs, in longer runs
 
@@ -99,16 +99,23 @@ Sending an atomic operation to its page is still the next idea, for this and for
 | hifiasm on four nodes of one host, against 86.6 s natively | 1.8 | 1.2 (72.2 and 71.7 s) | missed |
 | Its second and third rounds, with their indexing | 3.0 | 1.2 (28.8 and 28.1 s, against 33.6) | missed |
 | hifiasm on the slow link, one run | 1.5 | 0.97 | missed |
-| racon and minimap2 on four nodes, one run each, against 42 and 44 s | 3.0 | 2.2 and 1.3 | missed |
-| SKESA on eight machines | 2 | 1.98; 2.2 and 2.4 on other sets of machines | about met |
-| racon, minimap2 and hifiasm on eight machines | 5, 3 and 1.8 | 1.6, 1.0 and 0.9 | missed |
+| SKESA on eight machines, at `5063167`, two runs | 2 | 2.1 | **met** |
+| racon, minimap2 and hifiasm there, three runs each | 5, 3 and 1.8 | 1.6, 1.1 and 0.95 | missed |
+| hifiasm on 32 machines, one run | | 0.8 | |
+
+The three rows for hifiasm on one host are from before [the changes for arrays of results](arrays-of-results.md).
 
 ## Full size
 
 | Case | Target | Measured | Verdict |
 |---|---|---|---|
+| The main job, with three or four checkpoints | 24x | 16.6x, with 1.36 times the native CPU time | missed |
 | The dial at 300, with four threads for each core | 24x | 18.6x | missed |
 | 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s on older code. [A repeat](large-heaps.md#the-240-gb-run-did-not-finish) was stopped unfinished after 11 minutes, with pauses of 138 ms | missed, and perhaps **worse** |
 | The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 7% in the repeat; it was 13%, and 5.6% before that | missed |
 | `bins` with 100 GB on 32 machines | half the cores busy | Finishes in 744 s, with 9% of the cores busy and 216 GB sent. [Traced](large-heaps.md) | missed |
 | racon and hifiasm on four machines, with half of the heap in each | 2x the time with no limit | racon 2.0 to 2.7x in four runs; hifiasm 1.9x in one | missed by racon |
+| [A table in huge pages](tables-in-huge-pages.md): one node; four with checkpoints | 1.05x; 1.1x | 0.87 to 0.92x; 0.77 to 0.99x, with noise of about 20% | met |
+| [Ninety minutes](ninety-minutes.md) with a fault every five | the native answer; flat use | The native answer and flat totals, but it halted once, and the check of one node's disk failed | **not a pass** |
+| [A store to a page with 500 sharers](a-thousand-nodes-on-machines.md), 16 to a machine | 15 round trips | 8 to 10 | met |
+| 1,000 machines | passes; starts in 30 s | As 1,000 nodes on 32 machines it passes, and starts in 0.3 s | not run as asked |
