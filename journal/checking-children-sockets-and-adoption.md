@@ -51,3 +51,29 @@ Three more runs used programs or options that we did not keep. They had only kil
 | The seven `cluster::waiting_child` tests became cases of a conformance guest (4fe095d) | Stricter in four, which asked for a halt and now ask for the native result. The other three checked warnings about a limit that is gone |
 | The replay of hifiasm (447a100) | Stricter on time, 1.2 times the best for 1.3. **Looser on trials**, six for four, and the controller uses all six |
 | The splitting tests (13023f1 to b4c8826) | They follow a changed policy: terms are twice as long, and one test went with its rule. None bears on whether an answer is right, and two tests that do were added |
+
+## The whole check again
+
+**The commit checked is 021ff84.** Eight machines of eight cores each built it from its sources. No trial failed, and none was run twice.
+
+| Part | Result |
+|---|---|
+| Fault campaign, seeds 200 to 207 | 192 trials, 848 faults, 1,197 confirmed checkpoints traced to the answer, 737 changes of epoch watched. Each seed had the 17 trials of earlier checks, and seven of the new forms |
+| Simulator and model checker | Passed |
+| Litmus tests and memory tester | 90,000 litmus trials and the tester's runs, with no failure |
+| Seeded bugs | 40 of the 83 were run here, and all were caught. The other 43 were reported as caught in a separate run at the same commit, whose log this check did not see |
+
+Four of the machines then ran the ledger, with pages split at random, and beside it hifiasm and minimap2 over and over.
+
+| Fault on a separate machine | The ledger's stall, s |
+|---|--:|
+| Power cut | 1.2 |
+| Killed, and back with an empty disk | 1.6 |
+| Paused for 13 s | 9.7 |
+| Cut off for 15 s | 9.2 |
+| Destroyed | 9.2 |
+
+The ledger kept every promise that can be seen from outside, with 123 checkpoints traced. All 35 runs of the two programs that started gave their native answers, nine of them after a recovery.
+Another 64 were refused with status 125, because a machine that they named was down when they were to start.
+
+Not checked: a short pause on separate machines; the four new forms on separate machines; input read directly from a network file system; and a failure in the middle of an adoption.
