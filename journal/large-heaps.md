@@ -131,11 +131,35 @@ It had default options, 1,024 threads and 32 machines, at about `f62b4c1`. **We 
 
 **The last phase is the open fault.** Its mutex is taken once for 256 reads, about 221,000 times in all, and 190 s were not enough for that. It lies in the page that is split for its jump slots.
 I suspect that it is saturated, and that the controller stays on six nodes because threads that wait for a lock are no crowd. Neither was traced.
-The earlier run, with that page whole, finished. So **the size of 228 GB is established only for that older code.**
+The earlier run, with that page whole, finished.
 
 Pauses for checkpoints were 138 ms at worst. But the one checkpoint that held anything took 211 s, for 11 GB of heap. Another, made when we stopped the job, failed because a disk was full.
 
 In the rehearsal, holding a node's sends for 1 to 3 ms while it awaited many pages halved its packets, and the graph seemed to grow 30% faster. The rate changes during that phase anyway, so this proves nothing, and it was not kept.
+
+## A third run finished
+
+A stall is a hang until it is shown to end, so we ran the job again at `5c7a378`, on new data and 31 machines. One was destroyed at a moment drawn at random, after about 250 s.
+It finished in **1,435 s** with a peak heap of 242 GB, and no base was wrong or misplaced. So the stall is slowness. These are the phases after it had begun again from nothing:
+
+| Phase | Seconds | What we saw |
+|---|--:|---|
+| Loading | 120 | On one node, with under one core busy |
+| Partitioning, and the first graph | 39 and 130 | On all nodes. Most threads waited for pages |
+| Correcting | 424 | On six nodes, with 11 to 30 cores busy and about 950 threads asleep on a mutex |
+| Partitioning again | 113 | Begun on those six, and widened to 14 because the heap needed them |
+| The second graph | 257 | Still on 14, which were full. Misses took up to 18 s, and 140 GB were evicted in all |
+| Contigs, and writing | 52 and 12 | Gathered on one node, and spread on six |
+
+Three things are wrong, and none is mended.
+
+- **The mutex is taken about 520 times a second**, which is about one round trip each time. With so many sleepers on each node, it should pass among neighbours far faster. We have not found the miss.
+  Its page [is split for the sake of the jump slots](code-as-linked.md#the-move-came-back-as-an-option-and-went-again), but that is only half of what this phase has lost in a smaller run.
+- **The job did not return to all nodes for 13 minutes.** Probably that is because threads that wait for a lock or a page are not a crowd, so that nothing asked for a trial. Sixteen machines stood empty while the others evicted.
+  A heap that has once needed all nodes should probably go back to all of them when it grows again.
+- **One checkpoint stopped all threads for over 30 s**, while those 14 nodes were full, and never committed. Most of them had one core busy in user code and their links idle. It ended before we could take a profile.
+
+The nodes' own memory came to 7.3 GB, and their page tables to 12.4 GB, which together is 8% of the heap.
 
 ## The runtime's memory
 

@@ -111,8 +111,8 @@ The three rows for hifiasm on one host are from before [the changes for arrays o
 |---|---|---|---|
 | The main job, with three or four checkpoints | 24x | 16.6x, with 1.36 times the native CPU time | missed |
 | The dial at 300, with four threads for each core | 24x | 18.6x | missed |
-| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | 999 s; 113; 2.4 s on older code. [A repeat](large-heaps.md#the-240-gb-run-did-not-finish) was stopped unfinished after 11 minutes, with pauses of 138 ms | missed, and perhaps **worse** |
-| The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 7% in the repeat; it was 13%, and 5.6% before that | missed |
+| 240 GB with default options and a lost machine | 500 s; 70 core-seconds a GB; pauses of 200 ms | [1,435 s; 115; over 30 s once](large-heaps.md#a-third-run-finished), on 31 machines. It was 999 s; 113; 2.4 s | missed, and **worse** |
+| The runtime's memory in that run, with page tables | 3% of the heap and 32 MB a node | 8%; it was 13%, and 5.6% before that | missed |
 | `bins` with 100 GB on 32 machines | half the cores busy | Finishes in 744 s, with 9% of the cores busy and 216 GB sent. [Traced](large-heaps.md) | missed |
 | racon and hifiasm on four machines, with half of the heap in each | 2x the time with no limit | racon 2.0 to 2.7x in four runs; hifiasm 1.9x in one | missed by racon |
 | [A table in huge pages](tables-in-huge-pages.md): one node; four with checkpoints | 1.05x; 1.1x | 0.87 to 0.92x; 0.77 to 0.99x, with noise of about 20% | met |
