@@ -10,6 +10,7 @@
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
 //! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
+//! - [`ours`] says whether a directory or a peer is our user's.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
 //! the whole process, and no thread may block the first two.
@@ -30,6 +31,7 @@ pub mod interrupt;
 pub mod limits;
 mod mapped;
 pub mod memory;
+pub mod ours;
 pub mod outsiders;
 pub mod resolver;
 mod revalidate;

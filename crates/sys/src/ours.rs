@@ -1,0 +1,215 @@
+//! Whether a directory, file or peer is our user's. Nothing that another user made, or can write,
+//! is trusted.
+//!
+//! A path is followed one descriptor at a time. What it ends at must be ours, and closed to other
+//! writers. What lies on the way may be another's, as a project's directory is, unless it is in a
+//! directory where anyone could have made it first.
+
+use std::fmt::Display;
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use libc::{S_ISVTX, S_IWGRP, S_IWOTH};
+use rustix::fs::{CWD, Mode, OFlags, getxattr, openat, readlinkat};
+use rustix::io::Errno;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::geteuid;
+
+const MOST_LINKS: usize = 40;
+
+/// In a user namespace, the one number that stands for all the users whom it does not map.
+static ANYONE: LazyLock<Option<u32>> = LazyLock::new(|| {
+    let map = fs::read_to_string("/proc/self/uid_map").ok()?;
+    let counts = map.split_whitespace().skip(2).step_by(3).flat_map(str::parse::<u64>);
+    let number = fs::read_to_string("/proc/sys/kernel/overflowuid").unwrap_or_default();
+    (counts.sum::<u64>() < u32::MAX.into()).then(|| number.trim().parse().unwrap_or(65534))
+});
+
+/// Whether the other end of a Unix socket is surely our user's.
+pub fn is_peer(socket: impl AsFd) -> bool {
+    socket_peercred(socket).is_ok_and(|it| it.uid == geteuid() && Some(it.uid.as_raw()) != *ANYONE)
+}
+
+/// Makes a private directory, with any that are missing above it, or accepts one that passes
+/// [`check`].
+pub fn make_directory(path: &Path) -> io::Result<()> {
+    check(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // Another user may have been quicker.
+    check(path)
+}
+
+/// Refuses a path that another user made or can write, naming it and them. One that is missing
+/// passes, if the way to it does.
+///
+/// A sticky directory of ours or root's passes too, so each name that is used in it needs a check.
+pub fn check(path: &Path) -> io::Result<()> {
+    let Some(found) = follow(path)? else { return Ok(()) };
+    let is_sticky = found.facts.is_dir() && found.facts.mode() & S_ISVTX != 0;
+    if !(found.is_ours() || is_sticky && found.facts.uid() == 0) {
+        return Err(found.foreign());
+    }
+    if !is_sticky && found.has_other_writers() {
+        let name = found.path.display();
+        return Err(found.refusal(format_args!("but others can write it: `chmod go-w {name}`")));
+    }
+    Ok(())
+}
+
+/// Like [`check`], for what is the program's own, and so may have any mode.
+pub fn check_owner(path: &Path) -> io::Result<()> {
+    follow(path)?.filter(|found| !found.is_ours()).map_or(Ok(()), |found| Err(found.foreign()))
+}
+
+/// `None` if the path leads nowhere.
+fn follow(path: &Path) -> io::Result<Option<Found>> {
+    let backwards = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
+    let (mut here, mut ahead, mut links) = (None::<Found>, backwards(path), 0);
+    if path.is_relative() {
+        ahead.push(".".into());
+    }
+    while let Some(name) = ahead.pop() {
+        let next = match Found::open(here.as_ref(), &name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            next => next?,
+        };
+        let is_open_to_all = here.as_ref().is_some_and(|it| it.facts.mode() & S_IWOTH != 0);
+        let is_entry = name.file_name().is_some();
+        let is_last_link = ahead.is_empty() && next.facts.is_symlink();
+        if (is_open_to_all && is_entry || is_last_link) && next.facts.uid() != 0 && !next.is_ours()
+        {
+            return Err(next.foreign());
+        }
+        if !next.facts.is_symlink() {
+            here = Some(next);
+        } else if links < MOST_LINKS {
+            links += 1;
+            let target = readlinkat(&next.handle, "", Vec::new())?.into_bytes();
+            ahead.extend(backwards(std::ffi::OsString::from_vec(target).as_ref()));
+        } else {
+            return Err(Errno::LOOP.into());
+        }
+    }
+    Ok(here)
+}
+
+struct Found {
+    path: PathBuf,
+    handle: File,
+    facts: Metadata,
+}
+
+impl Found {
+    fn open(parent: Option<&Found>, name: &Path) -> io::Result<Found> {
+        let at = parent.map_or(CWD, |it| it.handle.as_fd());
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        // Only asking for a directory wakes an automounter.
+        let handle = File::from(match openat(at, name, flags | OFlags::DIRECTORY, Mode::empty()) {
+            Err(Errno::NOTDIR) => openat(at, name, flags, Mode::empty())?,
+            handle => handle?,
+        });
+        let path = parent.map_or(name.into(), |it| it.path.join(name));
+        Ok(Found { path, facts: handle.metadata()?, handle })
+    }
+
+    fn is_ours(&self) -> bool {
+        let owner = self.facts.uid();
+        owner == geteuid().as_raw() && (Some(owner) != *ANYONE || self.kernel_says_it_is_ours())
+    }
+
+    /// Only an owner may open a file so, and the kernel goes by the real users.
+    fn kernel_says_it_is_ours(&self) -> bool {
+        let flags = OFlags::NOATIME | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        (self.facts.is_dir() || self.facts.is_file())
+            && openat(CWD, self.own_name(), flags, Mode::empty()).is_ok()
+    }
+
+    fn own_name(&self) -> String {
+        format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.handle))
+    }
+
+    fn has_other_writers(&self) -> bool {
+        // With a list, the group's bits stand for everyone who is on it.
+        let has_list = || getxattr(self.own_name(), "system.posix_acl_access", &mut [0; 0]).is_ok();
+        let mode = self.facts.mode();
+        mode & S_IWOTH != 0 || mode & S_IWGRP != 0 && (has_list() || !is_only_us(self.facts.gid()))
+    }
+
+    fn foreign(&self) -> io::Error {
+        self.refusal("not to you: use a directory of your own")
+    }
+
+    fn refusal(&self, rest: impl Display) -> io::Error {
+        let (path, owner) = (self.path.display(), self.facts.uid());
+        let name = entry("/etc/passwd", owner).map_or(String::new(), |it| format!(" ({})", it[0]));
+        let why = format!("{path} belongs to user {owner}{name}, {rest}");
+        io::Error::new(ErrorKind::PermissionDenied, why)
+    }
+}
+
+/// Many systems give each user a group of their own name, and a umask that lets it write.
+fn is_only_us(group: u32) -> bool {
+    let both = entry("/etc/passwd", geteuid().as_raw()).zip(entry("/etc/group", group));
+    both.is_some_and(|(user, group)| {
+        user[0] == group[0] && user[3] == group[2] && ["", &user[0]].contains(&&*group[3])
+    })
+}
+
+/// The fields of the line with this number.
+fn entry(table: &str, number: u32) -> Option<Vec<String>> {
+    let text = fs::read_to_string(table).ok()?;
+    let mut lines = text.lines().map(|line| Vec::from_iter(line.split(':').map(String::from)));
+    lines.find(|fields| fields.len() >= 4 && fields[2].parse() == Ok(number))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+
+    use super::*;
+
+    fn chmod(path: &Path, mode: u32) {
+        fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    }
+
+    #[test]
+    fn a_directory_that_others_can_write_is_refused_unless_it_is_sticky() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (path, link) = (scratch.path().join("a/b"), scratch.path().join("link"));
+        make_directory(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
+        symlink("a/../a/b", &link).unwrap();
+        check(&link).unwrap();
+        chmod(&path, 0o777);
+        assert!(check(&link).unwrap_err().to_string().contains("chmod go-w"));
+        check_owner(&link).unwrap();
+        chmod(&path, 0o1777);
+        check(&link).unwrap();
+    }
+
+    #[test]
+    fn what_another_user_planted_is_refused_and_left_alone() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [ours, theirs, link] = ["ours", "theirs", "link"].map(|it| scratch.path().join(it));
+        make_directory(&ours).and(make_directory(&theirs)).and(symlink(&ours, &link)).unwrap();
+        if lchown(&theirs, Some(61002), None).and(lchown(&link, Some(61002), None)).is_err() {
+            return eprintln!("skipped: it takes root to be two users");
+        }
+        for path in [&theirs, &link] {
+            assert!(check(path).unwrap_err().to_string().contains("belongs to user 61002"));
+            check_owner(path).unwrap_err();
+            check(&path.join("below")).unwrap();
+        }
+        chmod(scratch.path(), 0o1777);
+        for path in [&theirs, &link] {
+            make_directory(&path.join("below")).unwrap_err();
+            assert!(!path.join("below").exists());
+        }
+    }
+}
