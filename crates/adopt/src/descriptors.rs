@@ -23,7 +23,10 @@ pub struct Descriptors {
     pub given: Vec<(i32, OwnedFd)>,
     pub own: Vec<(Fd, OwnedFd)>,
     pub close_on_exec: Vec<Fd>,
+    pub non_blocking: Vec<Fd>,
     pub has_locks: bool,
+    /// The streams on which a call waits until it has moved all of its bytes.
+    pub blocking: BTreeSet<i32>,
 }
 
 struct Open {
@@ -41,6 +44,11 @@ pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors>
         let file = pidfd_getfd(&handle, number, PidfdGetfdFlags::empty());
         let file = file.with_context(|| format!("cannot take its descriptor {number}"))?;
         let inode = fstat(&file).map(|status| (status.st_dev, status.st_ino))?;
+        if fcntl_getfl(&file)?.contains(OFlags::NONBLOCK) {
+            descriptors.non_blocking.push(Fd(number));
+        } else if is_stream(&file)? {
+            descriptors.blocking.insert(number);
+        }
         all.push(Open { number, file, target, inode });
         descriptors.note(process.pid, number, obstacles)?;
     }
@@ -99,6 +107,12 @@ fn leads_outside(Open { number, file, target, .. }: &Open) -> Result<Option<bool
         FileType::Socket => is_connection(file).then_some(false),
         _ => is_memory_device(file)?.then_some(false),
     })
+}
+
+fn is_stream(file: &OwnedFd) -> Result<bool> {
+    Ok(FileType::from_raw_mode(fstat(file)?.st_mode).is_fifo()
+        || sockopt::socket_type(file) == Ok(SocketType::STREAM)
+        || file.is_terminal())
 }
 
 fn is_memory_device(file: &OwnedFd) -> Result<bool> {

@@ -5,15 +5,20 @@
 //!
 //! - `process` checks and reads what belongs to the process as a whole, and `threads` the rest.
 //! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
-//! - `descriptors` has its open files.
+//! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
+//! - `leftover` ends an original that never became the proxy.
+//! - `semaphores` looks for System V's, which cannot come along.
 
 mod descriptors;
 mod layout;
+mod leftover;
 mod original;
 mod pages;
 mod process;
 mod proxy;
+mod semaphores;
 mod threads;
+mod transfers;
 mod vdso;
 
 use std::fs::File;
@@ -21,6 +26,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+pub use leftover::Fingerprint;
 pub use original::Original;
 pub use pages::{Content, Pages};
 pub use process::Command;
@@ -31,6 +37,7 @@ use tessellate_wire::ThreadImage;
 
 pub struct Snapshot {
     pub command: Command,
+    pub fingerprint: Fingerprint,
     pub process: AdoptedProcess,
     /// Its descriptors that lead outside the job.
     pub given: Vec<(i32, OwnedFd)>,
@@ -78,15 +85,17 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     process::check(&process, &mut obstacles)?;
     let mut layout = layout::read(&process, &mut obstacles)?;
     let descriptors = descriptors::take(&process, &mut obstacles)?;
-    threads::check(&original, &mut obstacles)?;
+    threads::check(&original, &layout, &mut obstacles)?;
+    let left_behind = semaphores::check(&original, &mut obstacles)?;
     // Only now is it safe to have it make system calls.
     obstacles.check()?;
+    original.plant_errand()?;
 
-    let (adopted, heap) = process::read(&process, &mut original, &mut obstacles)?;
+    let (adopted, heap) = process::read(&process, &mut original, left_behind, &mut obstacles)?;
     layout.extend_stack(adopted.limits[libc::RLIMIT_STACK as usize][0]);
     let mut pages = Pages::find(&process, File::try_clone(&original.memory)?, &layout)?;
     vdso::replace(&original, &mut layout, &mut pages)?;
-    let threads = threads::read(&process, &mut original, &mut pages)?;
+    let threads = threads::read(&process, &mut original, &descriptors.blocking, &mut pages)?;
     let high_spans = layout.high_spans(heap, &mut obstacles);
     obstacles.check()?;
 
@@ -94,6 +103,7 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     let files = AdoptedFiles {
         own: descriptors.own,
         close_on_exec: descriptors.close_on_exec,
+        non_blocking: descriptors.non_blocking,
         has_locks: descriptors.has_locks,
         mapped: layout.files,
         cwd: descriptors::working_directory(pid)?,
@@ -111,5 +121,6 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
         cpu_model: tessellate_sys::cpu::detect(),
         cpus: process::cpus()?,
     };
-    Ok((original, Snapshot { command, process: adopted, given: descriptors.given, files, image }))
+    let (fingerprint, given) = (Fingerprint::of(&stat), descriptors.given);
+    Ok((original, Snapshot { command, fingerprint, process: adopted, given, files, image }))
 }

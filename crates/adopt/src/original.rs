@@ -10,11 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use procfs::process::{MMapPath, Process};
 use rustix::process::{Pid, Signal, kill_process};
-use tessellate_sys::frozen::{Freezing, Frozen};
+use tessellate_sys::frozen::{ERRAND, Freezing, Frozen, WayBack};
 use tessellate_types::{Addr, RED_ZONE, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
-pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
 const MOST_NUDGES: u32 = 5000;
 const NUDGE: Duration = Duration::from_micros(50);
@@ -25,8 +24,6 @@ pub struct Original {
     pub(crate) threads: Vec<Frozen>,
     pub(crate) memory: File,
     pub(crate) vdso: Span,
-    /// An instruction for it to make our calls with.
-    pub(crate) syscall: Addr,
     is_held_back: bool,
 }
 
@@ -41,12 +38,8 @@ impl Original {
             threads: Vec::new(),
             memory,
             vdso: Span { start: Addr(start), end: Addr(end) },
-            syscall: Addr::NULL,
             is_held_back: false,
         };
-        let code = original.read(original.vdso)?;
-        let offset = code.array_windows().position(|bytes| *bytes == SYSCALL);
-        original.syscall = Addr(start) + offset.context("its vDSO makes no system call")? as u64;
 
         // Until the last has stopped, threads may make more.
         let (mut seen, mut new) = (BTreeSet::new(), vec![process.pid]);
@@ -90,6 +83,18 @@ impl Original {
         Span::at(Addr((top - len as u64) & !15), len as u64)
     }
 
+    /// Where it has the code to make our calls with: in the padding that ends its vDSO.
+    pub(crate) fn errand(&self) -> Addr {
+        self.vdso.end - ERRAND.len() as u64
+    }
+
+    /// An earlier attempt may have left it there.
+    pub(crate) fn plant_errand(&self) -> Result<()> {
+        let found = self.read(Span { start: self.errand(), end: self.vdso.end })?;
+        ensure!(found == ERRAND || found.iter().all(|&it| it == 0), "its vDSO has no room left");
+        self.memory.write_all_at(ERRAND, self.errand().0).context("its vDSO cannot be written")
+    }
+
     /// Has a thread make a call that only fills in a `T`, whose address `arguments` is given.
     pub(crate) fn ask<T: FromBytes + IntoBytes, const N: usize>(
         &mut self,
@@ -97,13 +102,29 @@ impl Original {
         number: i64,
         arguments: impl FnOnce(u64) -> [u64; N],
     ) -> Result<T> {
-        let scratch = self.scratch(thread, size_of::<T>());
+        let (_, answer) = self.call(thread, number, size_of::<T>(), arguments)?;
+        Ok(T::read_from_bytes(&answer).expect("it has that size"))
+    }
+
+    /// Returns the call's result, and the `len` bytes at the address that `arguments` is given.
+    pub(crate) fn call<const N: usize>(
+        &mut self,
+        thread: usize,
+        number: i64,
+        len: usize,
+        arguments: impl FnOnce(u64) -> [u64; N],
+    ) -> Result<(u64, Vec<u8>)> {
+        let scratch = self.scratch(thread, size_of::<WayBack>() + len);
+        let answer = Span { start: scratch.start + size_of::<WayBack>() as u64, ..scratch };
         let before = self.read(scratch).context("a thread's stack is full")?;
-        let outcome = self.threads[thread].call(self.syscall, number, &arguments(scratch.start.0));
-        let answer = self.read(scratch);
+        let (way_back, errand) = (self.threads[thread].way_back()?, self.errand());
+        self.memory.write_all_at(way_back.as_bytes(), scratch.start.0)?;
+        let result = self.threads[thread]
+            .call((errand, scratch.start), number, &arguments(answer.start.0))
+            .with_context(|| format!("it could not make system call {number}"))?;
+        let answer = self.read(answer)?;
         self.memory.write_all_at(&before, scratch.start.0)?;
-        outcome.with_context(|| format!("it could not make system call {number}"))?;
-        Ok(T::read_from_bytes(&answer?).expect("it has that size"))
+        Ok((result, answer))
     }
 
     /// From now on it does not run on if we die, since a job may have a checkpoint of it.

@@ -12,7 +12,7 @@ use procfs::Current;
 use procfs::process::{Process, Stat, Status};
 use rustix::time::{ClockId, clock_gettime};
 use tessellate_linux::calls::{CpuTimes, Image, LAST_SIGNAL, SigInfo, TimerSetting};
-use tessellate_origin::AdoptedProcess;
+use tessellate_origin::{AdoptedProcess, NativeSet};
 use tessellate_sys::outsiders;
 use tessellate_types::{Addr, Span, Tid};
 use zerocopy::FromBytes;
@@ -21,11 +21,12 @@ use crate::{Obstacles, Original};
 
 const TICK: Duration = Duration::from_millis(10);
 /// The job will have ours, so the process must too.
-const SURROUNDINGS: [(&str, &str); 6] = [
+const SURROUNDINGS: [(&str, &str); 7] = [
     ("root", "root directory"),
     ("ns/mnt", "mount namespace"),
     ("ns/pid", "pid namespace"),
     ("ns/net", "network namespace"),
+    ("ns/ipc", "IPC namespace"),
     ("ns/user", "user namespace"),
     ("ns/time", "time namespace"),
 ];
@@ -114,6 +115,7 @@ fn filters(task: &str) -> Result<Vec<String>> {
 pub fn read(
     process: &Process,
     original: &mut Original,
+    semaphores: Vec<NativeSet>,
     obstacles: &mut Obstacles,
 ) -> Result<(AdoptedProcess, Span)> {
     let stat = process.stat()?;
@@ -147,6 +149,7 @@ pub fn read(
         actions,
         alarm,
         pending,
+        semaphores,
         limits: tessellate_sys::child::limits(process.pid),
         children_cpu: CpuTimes {
             user: ticks(stat.cutime as u64),
@@ -154,7 +157,7 @@ pub fn read(
         },
     };
     ensure!(!adopted.limits.is_empty(), "its limits cannot be read");
-    let end = original.threads[0].call(original.syscall, libc::SYS_brk, &[0])?;
+    let (end, _) = original.call(0, libc::SYS_brk, 0, |_| [0])?;
     Ok((adopted, Span { start: Addr(stat.start_brk.unwrap_or(end)), end: Addr(end) }))
 }
 

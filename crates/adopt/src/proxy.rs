@@ -9,12 +9,16 @@ use std::os::unix::fs::FileExt;
 use std::{process, thread};
 
 use anyhow::{Context, Result};
+use libc::{SIGHUP, SIGINT, SIGTERM};
+use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use tessellate_sys::outsiders;
 use tessellate_types::OWN_FAILURE;
 use zerocopy::IntoBytes;
 
 use crate::Original;
+
+const ROBUST_LIST_HEAD_LEN: u64 = 24;
 
 pub struct Proxy(PipeWriter);
 
@@ -37,9 +41,14 @@ impl Original {
     fn run_proxy(&mut self, status: &PipeReader) -> Result<()> {
         self.threads[0].die_with_us()?;
         kill_process(self.pid, Signal::CONT)?;
+        let errand = self.errand();
+        // The job holds their robust mutexes now, which the kernel would mark as they end.
+        for thread in &self.threads {
+            thread.call_for_good(errand, libc::SYS_set_robust_list, &[0, ROBUST_LIST_HEAD_LEN])?;
+        }
         for thread in self.threads.drain(1..) {
             // It does not come back.
-            let _ = thread.call_for_good(self.syscall, libc::SYS_exit, &[0]);
+            let _ = thread.call_for_good(errand, libc::SYS_exit, &[0]);
         }
 
         let launcher = process::id();
@@ -59,9 +68,8 @@ impl Original {
         let pointers = pointers.chain([Ok(0)]).collect::<io::Result<Vec<u64>>>()?;
         let arguments = push(pointers[2..].as_bytes())?;
 
-        let call = |number, arguments: &[u64]| {
-            self.threads[0].call_for_good(self.syscall, number, arguments)
-        };
+        let call =
+            |number, arguments: &[u64]| self.threads[0].call_for_good(errand, number, arguments);
         call(libc::SYS_close_range, &[0, u32::MAX.into(), 0])?;
         call(libc::SYS_open, &[pointers[0], libc::O_RDONLY as u64])?;
         call(libc::SYS_execve, &[pointers[1], arguments, 0])?;
@@ -73,9 +81,15 @@ impl Original {
 pub fn serve_as_proxy(launcher: i32) -> Result<u8> {
     rustix::thread::set_name(c"tessellate")?;
     let launcher = Pid::from_raw(launcher).context("this command is for Tessellate's own use")?;
+    // As under `nohup`. The launcher would stop the job for these, whatever the program wants.
+    let ignored = Process::myself()?.status()?.sigign;
+    let is_dropped = move |signal| {
+        [SIGHUP, SIGINT, SIGTERM].contains(&signal) && ignored >> (signal - 1) & 1 != 0
+    };
     thread::spawn(move || {
         loop {
-            let signal = outsiders::next_signal().ok().and_then(Signal::from_named_raw);
+            let signal = outsiders::next_signal().ok().filter(|&signal| !is_dropped(signal));
+            let signal = signal.and_then(Signal::from_named_raw);
             signal.inspect(|&signal| _ = kill_process(launcher, signal));
         }
     });

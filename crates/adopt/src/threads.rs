@@ -1,22 +1,23 @@
 //! Each thread's registers, and what the kernel keeps for it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow};
 use procfs::process::Process;
 use tessellate_linux::calls::{Caller, SigSet};
-use tessellate_linux::{NativeThread, Restart, Thread};
+use tessellate_linux::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU, Restart, Thread};
 use tessellate_sys::frozen::{self, Frozen};
 use tessellate_types::{Addr, Span, Tid};
 use tessellate_wire::ThreadImage;
 
+use crate::layout::Layout;
 use crate::process::cpu_time;
-use crate::{Obstacles, Original, Pages};
+use crate::{Obstacles, Original, Pages, transfers, vdso};
 
-// The fields of a thread's area for restartable sequences.
-const RSEQ_CPU: u64 = 4;
+/// A field of a thread's area for restartable sequences.
 const RSEQ_SEQUENCE: u64 = 8;
-const RSEQ_UNREGISTERED: i32 = -2;
 
-pub fn check(original: &Original, obstacles: &mut Obstacles) -> Result<()> {
+pub fn check(original: &Original, layout: &Layout, obstacles: &mut Obstacles) -> Result<()> {
     for thread in &original.threads {
         if thread.vector_state()?.is_none() {
             obstacles.add("it is using AMX or APX registers");
@@ -25,6 +26,9 @@ pub fn check(original: &Original, obstacles: &mut Obstacles) -> Result<()> {
             && original.read(Span::at(area + RSEQ_SEQUENCE, 8))? != [0; 8]
         {
             obstacles.add("it uses restartable sequences");
+        }
+        if vdso::is_returned_to(original, layout, Addr(thread.registers().rsp))? {
+            obstacles.add("a signal handler has interrupted it while it read the clock: try later");
         }
         if let Err(error) = interrupted_call(original, thread) {
             obstacles.add(error.to_string());
@@ -36,14 +40,15 @@ pub fn check(original: &Original, obstacles: &mut Obstacles) -> Result<()> {
 pub fn read(
     process: &Process,
     original: &mut Original,
+    blocking: &BTreeSet<i32>,
     pages: &mut Pages,
 ) -> Result<Vec<ThreadImage>> {
     let image = |index| {
-        let thread = Thread::adopt(describe(original, index)?);
+        let thread = Thread::adopt(describe(original, index, blocking)?);
         let frozen: &Frozen = &original.threads[index];
-        // Otherwise the C library would trust that number, and abort if a new thread cannot register.
+        // Otherwise the C library would trust that number, and have new threads register.
         if let Some(area) = frozen.rseq_area()? {
-            pages.patch(area + RSEQ_CPU, &RSEQ_UNREGISTERED.to_ne_bytes())?;
+            pages.patch(area + RSEQ_CPU, &RSEQ_NO_CPU.to_ne_bytes())?;
         }
         Ok(ThreadImage {
             thread: thread.map_err(|_| anyhow!("thread {} has an odd signal stack", frozen.id))?,
@@ -56,7 +61,11 @@ pub fn read(
     (0..process.stat()?.num_threads as usize).map(image).collect()
 }
 
-fn describe(original: &mut Original, index: usize) -> Result<NativeThread> {
+fn describe(
+    original: &mut Original,
+    index: usize,
+    blocking: &BTreeSet<i32>,
+) -> Result<NativeThread> {
     let optional = |addr: u64| (addr != 0).then_some(Addr(addr));
     let signal_stack = original.ask(index, libc::SYS_sigaltstack, |to| [0, to])?;
     let get_tid_address = libc::PR_GET_TID_ADDRESS as u64;
@@ -64,10 +73,13 @@ fn describe(original: &mut Original, index: usize) -> Result<NativeThread> {
     let [robust_list, _]: [u64; 2] =
         original.ask(index, libc::SYS_get_robust_list, |to| [0, to, to + 8])?;
     let thread = &original.threads[index];
+    let transfer = transfers::cut_short(original, thread, blocking);
     Ok(NativeThread {
         id: Caller { process: Tid(original.pid.as_raw_pid()), thread: Tid(thread.id) },
         registers: thread.registers(),
-        waits_in: interrupted_call(original, thread)?,
+        waits_in: interrupted_call(original, thread)?
+            .or(transfer.map(|it| (it.0, Restart::IfAsked))),
+        bytes_moved: transfer.map_or(0, |it| it.1),
         signal_mask: SigSet(thread.signal_mask()?),
         signal_stack,
         clear_on_exit: optional(clear_on_exit),

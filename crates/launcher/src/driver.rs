@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
+use signal_hook::iterator::Signals;
 use tessellate_origin::{Host, Origin};
 use tessellate_report::{EventKind, counted};
 
@@ -42,6 +43,8 @@ pub struct Driver {
     /// Since the last commit. A bug that is met twice on the way to the next would be met for ever.
     has_panicked: bool,
     forwards_signals: bool,
+    /// They wait for the first epoch to run.
+    pub caught_signals: Option<Signals>,
 }
 
 impl Driver {
@@ -68,6 +71,7 @@ impl Driver {
             false_starts: 0,
             has_panicked: false,
             forwards_signals: false,
+            caught_signals: None,
         }
     }
 
@@ -112,7 +116,8 @@ impl Driver {
     /// For when an epoch's threads are about to run.
     pub fn begin_running(&mut self, job: &Arc<Job>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
-            signals::listen(self.board.clone(), self.stop_rule.clone())?;
+            let caught = self.caught_signals.take().map_or_else(signals::catch, Ok)?;
+            signals::listen(caught, self.board.clone(), self.stop_rule.clone())?;
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();

@@ -25,6 +25,8 @@ pub struct Recipe {
     pub redirected_inputs: Vec<(OsString, OsString)>,
     /// Set if it was adopted, and so cannot be started: the addresses that it has above the window.
     pub adopted_spans: Option<Vec<Span>>,
+    /// The process that was adopted.
+    pub original: Option<tessellate_adopt::Fingerprint>,
     pub memory_per_node: Option<u64>,
     pub placement: Placement,
     pub shortcuts: Shortcuts,

@@ -99,6 +99,11 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
     };
+    if let (None, Some(original)) = (&site.adoptee, &recipe.original)
+        && original.end_leftover()?
+    {
+        tell_user(format_args!("ended process {}, which its adoption left stopped", original.pid));
+    }
     match &site.adoptee {
         Some(adoptee) => adoptee.host(settings).map(Some),
         None => recipe.checkpoint_every.map(|_| Host::new(settings)).transpose(),

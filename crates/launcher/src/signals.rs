@@ -62,9 +62,13 @@ pub fn is_forced(status: u8, passed_on: &[i32]) -> bool {
     died_of(SIGPIPE) || passed_on.iter().any(is_cause)
 }
 
-/// Until this is called a signal acts on the launcher itself, whose nodes die with it.
-pub fn listen(board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
-    let mut signals = Signals::new(HEARD)?;
+/// Until this is called a signal acts on the launcher itself, whose nodes die with it. From then
+/// on it waits for [`listen`].
+pub fn catch() -> Result<Signals> {
+    Ok(Signals::new(HEARD)?)
+}
+
+pub fn listen(mut signals: Signals, board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
     thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in signals.forever() {
             match rule.clone().filter(|rule| rule.signals.contains(&signal)) {

@@ -3,9 +3,15 @@
 use tessellate_types::{Addr, Registers};
 
 use crate::calls::{Caller, SigSet};
-use crate::restart::Restart;
+use crate::context::{Context, SysResult};
+use crate::restart::{Progress, Restart};
 use crate::signal::{StackRecord, ThreadSignals};
 use crate::{Errno, Thread};
+
+/// Where a thread's area for restartable sequences has the number of its CPU.
+pub const RSEQ_CPU: u64 = 4;
+/// With this there, the C library asks `getcpu`, and its new threads do not register.
+pub const RSEQ_NO_CPU: i32 = -2;
 
 /// What the kernel knew of it.
 pub struct NativeThread {
@@ -13,6 +19,8 @@ pub struct NativeThread {
     pub registers: Registers,
     /// The system call that it was waiting in. `rip` is past the instruction.
     pub waits_in: Option<(u64, Restart)>,
+    /// By that call, so far.
+    pub bytes_moved: u64,
     pub signal_mask: SigSet,
     pub signal_stack: StackRecord,
     pub clear_on_exit: Option<Addr>,
@@ -24,10 +32,20 @@ impl Thread {
         let signals = ThreadSignals::with(native.signal_mask, native.signal_stack)?;
         let mut thread = Thread::new(native.id, native.registers, signals);
         (thread.clear_on_exit, thread.robust_list) = (native.clear_on_exit, native.robust_list);
+        thread.has_seen_rseq = true;
         if let Some((number, restart)) = native.waits_in {
             thread.registers.rax = number;
-            thread.wind_back(restart, Default::default());
+            thread.wind_back(restart, Progress { done: native.bytes_moved, ..Progress::default() });
         }
         Ok(thread)
     }
+}
+
+/// A thread that was being made as its process was adopted has been told to register, and the C
+/// library aborts if it cannot.
+pub(crate) fn rseq(cx: &mut Context, area: Addr) -> SysResult {
+    if !cx.thread.has_seen_rseq {
+        return Err(Errno::ENOSYS.into());
+    }
+    Ok(cx.machine.write_value(area + RSEQ_CPU, &RSEQ_NO_CPU).and(Ok(0))?)
 }

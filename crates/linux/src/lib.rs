@@ -23,7 +23,7 @@ mod tests;
 mod thread;
 mod time;
 
-pub use adopted::NativeThread;
+pub use adopted::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU};
 pub use errno::Errno;
 pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
 pub use restart::Restart;

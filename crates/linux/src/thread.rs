@@ -31,6 +31,8 @@ pub struct Thread {
     /// When it was made. This too is for the allocator.
     pub(crate) is_one_of_few: bool,
     pub(crate) robust_list: Option<Addr>,
+    /// Its program began on Linux itself, and so expects `rseq` to work.
+    pub(crate) has_seen_rseq: bool,
     pub(crate) unfinished: Option<Unfinished>,
     /// Present while the thread plays a child that has not yet called `execve`.
     pub(crate) child: Option<Box<StandIn>>,
@@ -86,6 +88,7 @@ impl Thread {
             clear_on_clone: None,
             is_one_of_few: true,
             robust_list: None,
+            has_seen_rseq: false,
             unfinished: None,
             child: None,
         }

@@ -3,6 +3,7 @@
 use std::os::fd::OwnedFd;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tessellate_linux::calls::{CpuTimes, Fd, Image, Limit, SigAction, SigInfo, TimerSetting};
 use tessellate_types::Tid;
 
@@ -21,8 +22,16 @@ pub struct AdoptedProcess {
     pub alarm: TimerSetting,
     /// Each for one thread, or for any.
     pub pending: Vec<(Option<Tid>, SigInfo)>,
+    pub semaphores: Vec<NativeSet>,
     pub limits: Vec<Limit>,
     pub children_cpu: CpuTimes,
+}
+
+/// A set of System V semaphores that its machine had, and that it may know of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct NativeSet {
+    pub key: i32,
+    pub id: i32,
 }
 
 pub struct AdoptedFiles {
@@ -30,6 +39,7 @@ pub struct AdoptedFiles {
     pub own: Vec<(Fd, OwnedFd)>,
     /// Among all of them.
     pub close_on_exec: Vec<Fd>,
+    pub non_blocking: Vec<Fd>,
     pub has_locks: bool,
     /// Their ids are their places here.
     pub mapped: Vec<AdoptedMapping>,

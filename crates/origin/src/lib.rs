@@ -27,7 +27,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess};
+pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use host::{Host, Settings};

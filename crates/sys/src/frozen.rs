@@ -9,19 +9,43 @@ use libc::{c_int, user_regs_struct};
 use tessellate_types::{Addr, Registers, VectorState};
 
 use crate::trace::{Request, Tracee};
-use crate::{checked, signals, vcpu};
+use crate::{checked, vcpu};
 
 const GET_RSEQ_CONFIGURATION: Request = 0x420f;
 const NT_X86_XSTATE: usize = 0x202;
 const SYSCALL_STOP: c_int = libc::SIGTRAP | 0x80;
-/// Linux ends these with `EINTR` after any stop, though no handler has run.
-const FAIL_AFTER_A_STOP: [i64; 5] = [
-    libc::SYS_rt_sigtimedwait,
-    libc::SYS_epoll_wait,
-    libc::SYS_epoll_pwait,
-    libc::SYS_semop,
-    libc::SYS_semtimedop,
+/// Linux ends these with `EINTR` after any stop, though no handler has run. From `read` on, that
+/// takes a socket with a time-out.
+#[rustfmt::skip]
+const FAIL_AFTER_A_STOP: &[i64] = {
+    use libc::*;
+    &[
+        SYS_rt_sigtimedwait, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_io_getevents,
+        SYS_semop, SYS_semtimedop,
+        SYS_read, SYS_readv, SYS_preadv2, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg,
+        SYS_write, SYS_writev, SYS_pwritev2, SYS_sendto, SYS_sendmsg, SYS_sendmmsg,
+        SYS_sendfile, SYS_splice, SYS_accept, SYS_accept4, SYS_connect,
+    ]
+};
+
+/// The code with which a borrowed thread makes our call. If we are dead by then it runs on, and
+/// puts itself back as it was from the [`WayBack`] on its stack.
+pub const ERRAND: &[u8] = &[
+    0x0f, 0x05, // syscall
+    0xb8, 14, 0, 0, 0, // mov eax, SYS_rt_sigprocmask
+    0xbf, 2, 0, 0, 0, // mov edi, SIG_SETMASK
+    0x48, 0x89, 0xe6, // mov rsi, rsp
+    0x31, 0xd2, // xor edx, edx
+    0x41, 0xba, 8, 0, 0, 0, // mov r10d, 8
+    0x0f, 0x05, // syscall
+    0x58, // pop rax, to drop the mask
+    0x58, 0x59, 0x5a, 0x5e, 0x5f, 0x41, 0x5a, 0x41,
+    0x5b, // pop rax, rcx, rdx, rsi, rdi, r10, r11
+    0x48, 0xcf, // iretq
 ];
+
+/// What [`ERRAND`] takes from the stack.
+pub type WayBack = [u64; 13];
 
 /// The kernel's own results, which say when an interrupted call is made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +141,12 @@ impl Frozen {
         all.into_iter().find(|&it| number >= 0 && it as i64 == result).map(|it| (number, it))
     }
 
+    /// The number and the result of the system call that it has just come out of.
+    pub fn ended_call(&self) -> Option<(i64, u64)> {
+        let (number, result) = (self.registers.orig_rax as i64, self.registers.rax);
+        (number >= 0 && result as i64 >= 0).then_some((number, result))
+    }
+
     /// `None` if it is using registers that the portable form lacks.
     pub fn vector_state(&self) -> io::Result<Option<VectorState>> {
         let mut area = vec![0_u8; 16 << 10];
@@ -164,32 +194,50 @@ impl Frozen {
         }
     }
 
-    /// Has it make a system call with the instruction at `syscall`, and puts it back as it was.
-    /// It would not survive our death meanwhile, so we take no signal that can wait.
-    pub fn call(&mut self, syscall: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
-        let (own_mask, mask) = (signals::replace_mask(u64::MAX), self.signal_mask());
-        let result = mask.and_then(|mask| {
-            let result = self.call_for_good(syscall, number, arguments);
-            self.set_registers(&self.registers)?;
-            self.set_signal_mask(mask)?;
-            // Only from a stop of this kind does the kernel make an interrupted call again.
-            self.request(libc::PTRACE_INTERRUPT, 0)?;
-            self.request(libc::PTRACE_CONT, 0)?;
-            self.await_interrupt()?;
-            result
-        });
-        signals::replace_mask(own_mask);
+    /// A call that it was waiting in is made again, as the kernel would have it.
+    pub fn way_back(&self) -> io::Result<WayBack> {
+        let r = &self.registers;
+        let (rax, rip) = match self.interrupted_call() {
+            None => (r.rax, r.rip),
+            Some((_, Restart::WithTimeLeft)) => (libc::SYS_restart_syscall as u64, r.rip - 2),
+            Some((number, _)) => (number as u64, r.rip - 2),
+        };
+        let mask = self.signal_mask()?;
+        Ok([mask, rax, r.rcx, r.rdx, r.rsi, r.rdi, r.r10, r.r11, rip, r.cs, r.eflags, r.rsp, r.ss])
+    }
+
+    /// Has it make a system call, and puts it back as it was. It has the [`ERRAND`] at `errand`,
+    /// and its [way back](Frozen::way_back) at `stack`, so it survives our death at any step.
+    pub fn call(
+        &mut self,
+        (errand, stack): (Addr, Addr),
+        number: i64,
+        arguments: &[u64],
+    ) -> io::Result<u64> {
+        let mask = self.signal_mask()?;
+        let result = self.call_on(errand, stack, number, arguments);
+        // The mask goes first: only the errand would mend that.
+        self.set_signal_mask(mask)?;
+        self.set_registers(&self.registers)?;
+        // Only from a stop of this kind does the kernel make an interrupted call again.
+        self.request(libc::PTRACE_INTERRUPT, 0)?;
+        self.request(libc::PTRACE_CONT, 0)?;
+        self.await_interrupt()?;
         result
     }
 
-    /// The same, but it is left at the end of that call, with all signals blocked.
-    pub fn call_for_good(&self, syscall: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
-        let mut r = user_regs_struct { rip: syscall.0, orig_rax: u64::MAX, ..self.registers };
-        r.rax = number as u64;
+    /// It is left at the end of that call, with all signals blocked, and has no way back.
+    pub fn call_for_good(&self, errand: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
+        self.call_on(errand, Addr(self.registers.rsp), number, arguments)
+    }
+
+    fn call_on(&self, code: Addr, stack: Addr, number: i64, arguments: &[u64]) -> io::Result<u64> {
+        let (rip, rsp, rax) = (code.0, stack.0, number as u64);
+        let mut r = user_regs_struct { rip, rsp, rax, orig_rax: u64::MAX, ..self.registers };
         let slots = [&mut r.rdi, &mut r.rsi, &mut r.rdx, &mut r.r10];
         slots.into_iter().zip(arguments).for_each(|(slot, &argument)| *slot = argument);
-        self.set_signal_mask(u64::MAX)?;
         self.set_registers(&r)?;
+        self.set_signal_mask(u64::MAX)?;
         // It stops on its way into the call, and on its way out.
         let (mut stops, mut signal) = (0, 0);
         while stops < 2 {
@@ -235,4 +283,10 @@ impl Drop for Frozen {
         // It may have yet to stop. If it has been killed, its parent hears of that only once we have.
         while self.request(libc::PTRACE_DETACH, 0).is_err() && self.next_stop().is_ok() {}
     }
+}
+
+/// The process that last changed one of a System V set's semaphores.
+pub fn last_user_of_semaphore(set: i32, index: i32) -> io::Result<i32> {
+    // SAFETY: this command takes no pointer.
+    checked(unsafe { libc::semctl(set, index, libc::GETPID) })
 }

@@ -71,6 +71,7 @@ pub fn adopt(mut arguments: RunArguments) -> Result<u8> {
     recipe.working_directory = command.working_directory.clone().into();
     (recipe.env, recipe.redirected_inputs) = Default::default();
     recipe.adopted_spans = Some(snapshot.image.high_spans.clone());
+    recipe.original = Some(snapshot.fingerprint.clone());
     // The checkpoint will be all there is of it, so it must outlast this launcher.
     let own_dir = site.job_dir.is_none().then(|| venue::job_dir_for(&recipe, None));
     let own_dir = own_dir.map(|dir| dir.with_added_extension(pid.to_string()));
@@ -185,6 +186,7 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
         redirected_inputs: venue::redirected_inputs(),
         adopted_spans: None,
+        original: None,
         nodes,
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),

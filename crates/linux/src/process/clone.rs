@@ -128,6 +128,7 @@ fn start_thread(cx: &mut Context, request: Request) -> SysResult {
     thread.is_one_of_few = threads <= tessellate_allocator::FEW_THREADS;
     thread.clear_on_exit = request.cleared_on_exit();
     thread.separate_child = cx.thread.separate_child;
+    thread.has_seen_rseq = cx.thread.has_seen_rseq;
     // Linux ignores a bad address in either.
     let _ = cx.machine.write_optional(request.id_in_parent(), &tid.0);
     let _ = cx.machine.write_optional(request.id_in_child(), &tid.0);

@@ -1,7 +1,7 @@
 //! Calls that belong to no family, and whose refusal deserves a reason.
 
 super::syscall_table! {
-    declined rseq => ENOSYS, "The kernel would write to the thread's area at any time, wherever its page is. C libraries fall back to `getcpu`.";
+    partial rseq => crate::adopted::rseq, "`ENOSYS`, since the kernel would write to the thread's area at any time, wherever its page is. In an adopted program it succeeds, but names no CPU. C libraries fall back to `getcpu`.";
     declined capget => ENOSYS, "Programs take it that they have no capabilities.";
     refused ptrace => EPERM, "The program's threads are not the kernel's.";
     refused seccomp => EINVAL, "A filter would apply to the runtime, not to the program.";

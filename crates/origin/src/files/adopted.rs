@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
-use rustix::fs::{FileType, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl, fstat};
 use tessellate_types::{FileId, Tid};
 
 use super::mapped::Mapped;
@@ -30,6 +30,10 @@ impl Files {
             table.put(fd, file, false);
         }
         files.close_on_exec.into_iter().for_each(|fd| table.set_close_on_exec(fd..=fd));
+        // It has a pipe of ours in place of each stream that leads outside.
+        for file in files.non_blocking.into_iter().filter_map(|fd| table.get(fd).ok()) {
+            fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::NONBLOCK)?;
+        }
         (table.cwd, table.umask) = (Description::new(files.cwd)?, files.umask);
         table.limit = files.limit;
 

@@ -27,6 +27,7 @@ pub fn adopted_table(adopted: AdoptedProcess) -> Table {
     let uid = process::getuid().as_raw();
     let mut table = Table::new(adopted.pid, uid, SigSet::EMPTY, adopted.limits);
     (table.group, table.session) = (adopted.group, adopted.session);
+    table.semaphores.left_behind = adopted.semaphores;
     let process = table.process(adopted.pid);
     process.children_cpu = adopted.children_cpu;
     for (thread, name) in adopted.threads {

@@ -177,6 +177,14 @@ fn serve_semaphores(
     cancel: &Cancel,
 ) -> Result<ProcessReply, Interrupted> {
     let (mut table, now) = (job.table.lock(), job.events.now());
+    if table.semaphores.is_left_behind(&call) {
+        drop(table);
+        job.events.halt(
+            "the program wants a System V semaphore set that stayed behind when it was adopted: \
+             start it again, under `tessellate run`",
+        );
+        return Err(Interrupted);
+    }
     let semaphores = &mut table.semaphores;
     let answer = match call {
         SemaphoreCall::Get { key, count, flags } => {

@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, MOST_IN_SEMAPHORE, Operation, Permissions, Semaphore, SemaphoreSet,
+    Caller, MOST_IN_SEMAPHORE, Operation, Permissions, Semaphore, SemaphoreCall, SemaphoreSet,
 };
 use tessellate_types::{JobTime, Tid};
+
+use crate::NativeSet;
 
 /// `SEMMSL`, and `SEMMNI` too.
 const MOST: usize = 32000;
@@ -20,6 +22,8 @@ const OUT_OF_RANGE: Errno = Errno(libc::ERANGE);
 pub struct Semaphores {
     sets: BTreeMap<i32, Set>,
     next_id: i32,
+    /// If the job was adopted. No set of its own gets one of their ids.
+    pub left_behind: Vec<NativeSet>,
     /// Of operations that have waited, until their threads look.
     outcomes: BTreeMap<Tid, Result<(), Errno>>,
 }
@@ -96,6 +100,16 @@ impl Set {
 }
 
 impl Semaphores {
+    /// Whether a call is meant for a set that the job could not take along.
+    pub fn is_left_behind(&self, call: &SemaphoreCall) -> bool {
+        use SemaphoreCall::*;
+        self.left_behind.iter().any(|native| match *call {
+            Get { key, .. } => key == native.key && key != libc::IPC_PRIVATE,
+            Operate { set, .. } | SetValues { set, .. } => set == native.id,
+            Describe(set) | SetPermissions(set, _) | Remove(set) => set == native.id,
+        })
+    }
+
     /// As `semget`, for a caller with these effective ids.
     pub fn get(
         &mut self,
@@ -118,7 +132,9 @@ impl Semaphores {
                 let shown =
                     SemaphoreSet { key, permissions, operated: None, changed: now, semaphores };
                 let (waiting, adjustments) = Default::default();
-                self.next_id += 1;
+                let is_free = |&id: &i32| self.left_behind.iter().all(|set| set.id != id);
+                let id = (self.next_id + 1..=i32::MAX).find(is_free);
+                self.next_id = id.ok_or(Errno(libc::ENOSPC))?;
                 self.sets.insert(self.next_id, Set { shown, waiting, adjustments });
                 Ok(self.next_id)
             }

@@ -21,7 +21,7 @@ use crate::commit::{Manifest, SavedNode, Scribe, Stage};
 use crate::driver::Driver;
 use crate::epoch::job::Job;
 use crate::epoch::supervisor::Supervisor;
-use crate::{Adoptee, tell_user};
+use crate::{Adoptee, signals, tell_user};
 
 pub const FIRST: Checkpoint = Checkpoint(1);
 
@@ -50,6 +50,8 @@ pub fn adopt(
     let saved = scribe.store_bulk(FIRST, |sink| cut.save(sink))?;
     let manifest =
         Manifest { cluster: plan.cluster.clone(), time: job.mesh.now(), origin: saved, nodes };
+    // To die of one now would leave the original stopped, or the job without a launcher.
+    driver.caught_signals = Some(signals::catch()?);
     adoptee.hand_over(|| scribe.commit(FIRST, &Stage::Running(&manifest)))?;
 
     driver.board.tally.lock().note_commit(&manifest);

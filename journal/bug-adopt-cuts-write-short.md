@@ -1,0 +1,9 @@
+# adopt-cuts-write-short
+
+**Showed.** A program that was adopted half way through a large write to a pipe got a short count, and lost the rest with status 0.
+
+**Cause.** The stop ends such a call with a count, and not with a restart code, so it was taken as finished.
+
+**Fix.** `adopt/src/transfers.rs` recognises a short `write`, `writev`, `send`, `sendmsg` or `MSG_WAITALL` on a blocking stream. The job goes on with the call from that count. If the adoption fails, the native process does see the short count, as after Ctrl-Z.
+
+**Test.** `tests/bugs/cases/adopt-cuts-write-short`.
