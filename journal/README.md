@@ -6,6 +6,8 @@ A page describes the system as it was when the decision was made. [The architect
 To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](scheduling.md), [split-pages](split-pages.md) and
 [new-pager-on-machines](new-pager-on-machines.md).
 
+Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [its test](../tests/bugs/README.md).
+
 ## Memory
 
 - [coherence-protocol](coherence-protocol.md): one writer or many readers, in runs of pages, whatever order messages come in
