@@ -7,12 +7,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use tessellate_translate::GRANULE_BITS;
 use tessellate_types::{Access, Addr, PAGE_SIZE, Page, Span};
 
 use crate::mapped::Mapped;
+use crate::window::access;
 
 const GRANULE: u64 = 1 << GRANULE_BITS;
 /// Leaves a gap of zeroes after each set of permissions, which refuses an access that runs over.
@@ -93,35 +94,16 @@ impl Shadows {
         word.store(if is_allowed { u64::MAX } else { 0 }, Ordering::Release);
     }
 
-    /// Aligned words are read whole, as by an instruction.
+    /// Words are read whole, as by an instruction.
     pub fn read(&self, from: Addr, into: &mut [u8]) {
-        for (at, range) in self.units(from, into.len()) {
-            // SAFETY: see `units`.
-            let value = unsafe {
-                match range.len() {
-                    8 => AtomicU64::from_ptr(at.cast()).load(Ordering::Acquire),
-                    4 => AtomicU32::from_ptr(at.cast()).load(Ordering::Acquire).into(),
-                    2 => AtomicU16::from_ptr(at.cast()).load(Ordering::Acquire).into(),
-                    _ => AtomicU8::from_ptr(at).load(Ordering::Acquire).into(),
-                }
-            };
-            into[range.clone()].copy_from_slice(&value.to_le_bytes()[..range.len()]);
-        }
+        let shadow = self.shadow_of(from, into.len());
+        access::read(shadow, shadow.start, into).expect("a shadow is always present");
     }
 
     pub fn write(&self, to: Addr, bytes: &[u8]) {
-        for (at, range) in self.units(to, bytes.len()) {
-            let value = bytes[range.clone()].iter().rfold(0, |sum, &it| sum << 8 | u64::from(it));
-            // SAFETY: see `units`.
-            unsafe {
-                match range.len() {
-                    8 => AtomicU64::from_ptr(at.cast()).store(value, Ordering::Release),
-                    4 => AtomicU32::from_ptr(at.cast()).store(value as u32, Ordering::Release),
-                    2 => AtomicU16::from_ptr(at.cast()).store(value as u16, Ordering::Release),
-                    _ => AtomicU8::from_ptr(at).store(value as u8, Ordering::Release),
-                }
-            }
-        }
+        let shadow = self.shadow_of(to, bytes.len());
+        // SAFETY: no Rust object lives in a shadow.
+        unsafe { access::write(shadow, shadow.start, bytes) }.expect("a shadow is always present");
     }
 
     /// The word must be aligned.
@@ -137,21 +119,9 @@ impl Shadows {
         unsafe { AtomicU64::from_ptr(self.frames.at(self.offset_of(Span::at(addr, 8)), 8).cast()) }
     }
 
-    /// Cuts bytes of a shadow into aligned pieces of up to 8, which live as long as we do.
-    fn units(
-        &self,
-        start: Addr,
-        len: usize,
-    ) -> impl Iterator<Item = (*mut u8, std::ops::Range<usize>)> {
-        let first = self.frames.at(self.offset_of(Span::at(start, len as u64)), len as u64);
-        let mut done = 0;
-        std::iter::from_fn(move || {
-            let at = first.wrapping_add(done);
-            let fits = |size: &usize| at.addr().is_multiple_of(*size) && done + size <= len;
-            let size = [8, 4, 2, 1].into_iter().find(fits)?;
-            done += size;
-            Some((at, done - size..done))
-        })
+    fn shadow_of(&self, start: Addr, len: usize) -> Span {
+        let len = len as u64;
+        Span::at(Addr(self.frames.at(self.offset_of(Span::at(start, len)), len) as u64), len)
     }
 
     fn offset_of(&self, span: Span) -> u64 {

@@ -97,6 +97,11 @@ pub fn string_move(
             room = room.min(rest_of_page(from)).min(lead);
         }
         let left = if string.is_repeated { registers.rcx as usize } else { 1 };
+        // An unaligned element is kept whole only by a copy of its own.
+        let is_aligned = |addr: Addr| addr.0.is_multiple_of(element as u64);
+        if !is_aligned(to) || string.is_copy && !is_aligned(from) {
+            room = element;
+        }
         let count = (room / element).max(1).min(left);
         let piece = &mut buffer[..count * element];
         if string.is_copy {

@@ -75,11 +75,19 @@ impl Frame {
 
     /// Points GS at the switch, if it can, which is where translated code looks for its slots.
     pub fn prepare_for_translation(&mut self) -> bool {
-        if self.has_fsgsbase() && self.unused_gs == 0 {
+        if self.has_fsgsbase() {
             self.unused_gs = self.switch.as_ptr() as u64;
+            // Each time, since the guest may have written zero itself.
             self.set_gs_base(self.gs_base);
         }
         self.unused_gs != 0
+    }
+
+    /// Undoes that, so that the guest's own code finds the base that it set.
+    pub fn prepare_for_native_code(&mut self) {
+        if std::mem::take(&mut self.unused_gs) != 0 {
+            self.set_gs_base(self.gs_base);
+        }
     }
 
     pub fn runner(&self) -> &Runner {

@@ -165,6 +165,7 @@ impl Vcpu {
             let trap_number = GENERAL_PROTECTION_VECTOR;
             return Some(Trap::Exception(Exception { trap_number, ..refusal(libc::SIGSEGV) }));
         }
+        self.frame.prepare_for_native_code();
         self.frame.run(registers);
         self.interpret(registers)
     }

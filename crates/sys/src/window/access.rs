@@ -13,8 +13,28 @@ global_asm!(
     ".globl tessellate_copy, tessellate_load, tessellate_exchange, tessellate_add, tessellate_access_end",
     ".globl tessellate_exchange_wide",
     "tessellate_copy:",
-    "    mov rcx, rdx",
-    "    rep movsb",
+    "    xchg rcx, rdx",
+    "    cmp edx, 4",
+    "    je 3f",
+    "    cmp edx, 2",
+    "    je 4f",
+    "    jb 5f",
+    "    cmp rcx, 1",
+    "    je 2f",
+    "    rep movsq",
+    "    jmp tessellate_access_end",
+    "2:  mov rax, [rsi]",
+    "    mov [rdi], rax",
+    "    jmp 6f",
+    "3:  mov eax, [rsi]",
+    "    mov [rdi], eax",
+    "    jmp 6f",
+    "4:  mov ax, [rsi]",
+    "    mov [rdi], ax",
+    "    jmp 6f",
+    "5:  mov al, [rsi]",
+    "    mov [rdi], al",
+    "6:  xor ecx, ecx",
     "    jmp tessellate_access_end",
     "tessellate_load:",
     "    mov ecx, [rdi]",
@@ -46,8 +66,8 @@ type Outcome = Option<PageFault>;
 // Only Rust looks inside an `Outcome`; the assembly just carries its address.
 #[allow(improper_ctypes)]
 unsafe extern "C" {
-    /// Returns how many bytes were left.
-    fn tessellate_copy(to: u64, from: u64, len: usize, _: u64, fault: &mut Outcome) -> usize;
+    /// Copies `count` units of `size` bytes, and returns how many were left. Only units of 8 repeat.
+    fn tessellate_copy(to: u64, from: u64, count: u64, size: u64, fault: &mut Outcome) -> u64;
     fn tessellate_load(word: u64, _: u64, _: u64, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_exchange(word: u64, expected: u32, new: u32, _: u64, fault: &mut Outcome) -> u32;
     fn tessellate_exchange_wide(word: u64, old: u64, new: u64, _: u64, fault: &mut Outcome) -> u64;
@@ -72,7 +92,7 @@ pub fn recover(info: &libc::siginfo_t, context: &mut libc::mcontext_t) -> bool {
 pub fn read(window: Span, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
     copy_within(window, from, into.len(), Access::Read, |len, fault| {
         // SAFETY: `len` is no more than the buffer's, and a fault on the source is recovered.
-        unsafe { tessellate_copy(into.as_mut_ptr() as u64, from.0, len, 0, fault) }
+        unsafe { copy(into.as_mut_ptr() as u64, from.0, len, from, fault) }
     })
 }
 
@@ -86,7 +106,7 @@ pub fn load(window: Span, word: Addr) -> Result<u32, PageFault> {
 pub unsafe fn write(window: Span, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
     copy_within(window, to, bytes.len(), Access::Write, |len, fault| {
         // SAFETY: `len` is within both the buffer and the window, and a fault is recovered.
-        unsafe { tessellate_copy(to.0, bytes.as_ptr() as u64, len, 0, fault) }
+        unsafe { copy(to.0, bytes.as_ptr() as u64, len, to, fault) }
     })
 }
 
@@ -122,6 +142,26 @@ pub unsafe fn add(window: Span, word: Span, amount: u64) -> Result<u64, PageFaul
         // SAFETY: the word is in the window, since that ends with a page, and a fault is recovered.
         unsafe { tessellate_add(word.start.0, amount, word.len(), 0, fault) }
     })
+}
+
+/// Tears nothing that the guest's own instructions would not: neither a word that is aligned at
+/// `in_guest`, nor a whole copy of 2, 4 or 8 bytes. `rep movsb` promises only single bytes, and does
+/// tear words beside an absent page. Returns how many bytes were left.
+///
+/// # Safety
+/// The `len` bytes at `to` must be ours to write.
+unsafe fn copy(to: u64, from: u64, len: usize, in_guest: Addr, fault: &mut Outcome) -> usize {
+    let (len, mut done) = (len as u64, 0);
+    while done < len && fault.is_none() {
+        let is_aligned = |size| size == len || (in_guest.0 + done).is_multiple_of(size);
+        let fits = |&size: &u64| is_aligned(size) && done + size <= len;
+        let size = [8, 4, 2].into_iter().find(fits).unwrap_or(1);
+        let count = if size == 8 { (len - done) / 8 } else { 1 };
+        // SAFETY: these are among the caller's bytes, and a fault is recovered.
+        let left = unsafe { tessellate_copy(to + done, from + done, count, size, fault) };
+        done += (count - left) * size;
+    }
+    (len - done) as usize
 }
 
 /// Lets `copy` do as much of `len` bytes at `start` as lies in the window.

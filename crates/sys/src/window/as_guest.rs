@@ -11,23 +11,19 @@ type Outcome<T> = Result<T, PageFault>;
 
 impl Window {
     pub fn try_read(&self, from: Addr, into: &mut [u8]) -> Result<(), PartialCopy> {
-        self.copy(from, into.len(), |at, range| {
-            let rest = &mut into[range.start..];
-            match self.split.try_read(at, &mut rest[..range.len()]) {
-                Some(outcome) => Step::Split(outcome),
-                None => Step::Whole(access::read(self.span_at(at), at, rest)),
-            }
+        by_pages(from, into.len(), |at, range| {
+            let into = &mut into[range];
+            let in_parts = self.split.try_read(at, into).map(all_or_nothing);
+            in_parts.unwrap_or_else(|| access::read(self.span_at(at), at, into))
         })
     }
 
     pub fn try_write(&self, to: Addr, bytes: &[u8]) -> Result<(), PartialCopy> {
-        self.copy(to, bytes.len(), |at, range| {
-            let rest = &bytes[range.start..];
-            match self.split.try_write(at, &rest[..range.len()]) {
-                Some(outcome) => Step::Split(outcome),
-                // SAFETY: no Rust object lives in the reservation.
-                None => Step::Whole(unsafe { access::write(self.span_at(at), at, rest) }),
-            }
+        by_pages(to, bytes.len(), |at, range| {
+            let bytes = &bytes[range];
+            let in_parts = self.split.try_write(at, bytes).map(all_or_nothing);
+            // SAFETY: no Rust object lives in the reservation.
+            in_parts.unwrap_or_else(|| unsafe { access::write(self.span_at(at), at, bytes) })
         })
     }
 
@@ -69,34 +65,6 @@ impl Window {
         self.split.try_add(word, amount).unwrap_or_else(whole)
     }
 
-    /// `step` is given an address, and the part of the buffer that goes with the rest of its page.
-    fn copy(
-        &self,
-        start: Addr,
-        len: usize,
-        mut step: impl FnMut(Addr, Range<usize>) -> Step,
-    ) -> Result<(), PartialCopy> {
-        let mut done = 0;
-        while done < len {
-            let at = start + done as u64;
-            let page_end = len.min(done + rest_of_page(at));
-            done = match step(at, done..page_end) {
-                Step::Whole(Ok(())) => len,
-                Step::Split(Ok(())) => page_end,
-                Step::Whole(Err(stop))
-                    if self.split.contains(stop.fault.addr.page()) && stop.done > 0 =>
-                {
-                    done + stop.done
-                }
-                Step::Whole(Err(stop)) => {
-                    return Err(PartialCopy { done: done + stop.done, ..stop });
-                }
-                Step::Split(Err(fault)) => return Err(PartialCopy { done, fault }),
-            };
-        }
-        Ok(())
-    }
-
     /// The first or last byte of a word, if that is on a split page.
     fn split_end(&self, word: Addr) -> Option<Addr> {
         [word, word + 3].into_iter().find(|end| self.split.contains(end.page()))
@@ -107,9 +75,23 @@ fn needs_whole_page(addr: Addr) -> PageFault {
     PageFault { addr, access: Access::Write, fetch: false, cause: Cause::NeedsWholePage }
 }
 
-enum Step {
-    /// An attempt on the rest of one split page.
-    Split(Outcome<()>),
-    /// An attempt on all that remains.
-    Whole(Result<(), PartialCopy>),
+/// `step` is given an address, and the part of the buffer that goes with the rest of its page. So a
+/// copy that meets a split page has done all that lies before it, whatever the CPU.
+fn by_pages(
+    start: Addr,
+    len: usize,
+    mut step: impl FnMut(Addr, Range<usize>) -> Result<(), PartialCopy>,
+) -> Result<(), PartialCopy> {
+    let mut done = 0;
+    while done < len {
+        let at = start + done as u64;
+        let end = len.min(done + rest_of_page(at));
+        step(at, done..end).map_err(|stop| PartialCopy { done: done + stop.done, ..stop })?;
+        done = end;
+    }
+    Ok(())
+}
+
+fn all_or_nothing(outcome: Outcome<()>) -> Result<(), PartialCopy> {
+    outcome.map_err(|fault| PartialCopy { done: 0, fault })
 }

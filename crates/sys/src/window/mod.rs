@@ -91,10 +91,6 @@ impl Window {
             .map_err(|error| format!("cannot open /proc/self/mem: {error}"))?;
         let zeroes = vec![0; Extent::SIZE as usize].into();
         let huge = Huge::if_usable();
-        if huge.is_none() {
-            // Or the kernel might make some of its own accord. Only one without them refuses.
-            all().for_each(|it| _ = it.advise(it.span(), libc::MADV_NOHUGEPAGE));
-        }
         let frame_pool =
             HugeFramePool::new().ok().filter(|_| huge.as_ref().is_some_and(Huge::can_move));
         let split = SplitPages::default();
@@ -108,6 +104,10 @@ impl Window {
             frame_pool,
             split,
         };
+
+        if window.huge.is_none() {
+            window.forbid_huge_pages();
+        }
 
         // Ranges that got their first page separately can never be merged again. Touching the
         // window while it is still one range gives all its future parts a common ancestor.
@@ -197,6 +197,11 @@ impl Window {
 
     pub fn drops_many_at_once(&self) -> bool {
         self.reservation.has_batches()
+    }
+
+    /// Or the kernel might make some of its own accord. Only one without them refuses.
+    pub fn forbid_huge_pages(&self) {
+        self.reservations().for_each(|it| _ = it.advise(it.span(), libc::MADV_NOHUGEPAGE));
     }
 
     pub fn has_huge_pages(&self) -> bool {

@@ -33,6 +33,8 @@ impl Reservation {
         reservation.advise(span, libc::MADV_DONTDUMP)?;
         // A forked child would read absent pages as zeroes.
         reservation.advise(span, libc::MADV_DONTFORK)?;
+        // Merging equal pages may undo their write-protection. Only a kernel that never merges refuses.
+        let _ = reservation.advise(span, libc::MADV_UNMERGEABLE);
 
         let first_page = [span.start.page().span()];
         reservation.batch = this_process().filter(|fd| reservation.drop_at_once(fd, &first_page));

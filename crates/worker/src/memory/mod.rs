@@ -86,6 +86,9 @@ impl Memory {
         window: &'static Window,
     ) -> Memory {
         let plan = &link.plan;
+        if !plan.shortcuts.huge_pages {
+            window.forbid_huge_pages();
+        }
         let shard = |_| {
             let protocol = Shard::new(link.id, plan.nodes, plan.fan_out);
             let protocol = if starts_centralized(plan) { protocol.centralized() } else { protocol };
