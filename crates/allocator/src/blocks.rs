@@ -51,13 +51,14 @@ fn allocate_small(class: Class, site: Site) -> Option<usize> {
 }
 
 fn allocate_large(size: usize, alignment: usize, spare_pages: usize) -> Option<Block> {
-    if size.saturating_add(alignment) > LARGEST_RUN {
-        return Some(Block { addr: Huge::allocate(size, alignment)?, dirty_bytes: 0 });
-    }
-    let (addr, dirty_bytes) = thread::access()?.heap().with_arena(|arena| {
-        heap::collect(arena);
-        arena.take_large(size.div_ceil(PAGE), alignment, spare_pages)
-    })?;
+    let run = || {
+        thread::access()?.heap().with_arena(|arena| {
+            heap::collect(arena);
+            arena.take_large(size.div_ceil(PAGE), alignment, spare_pages)
+        })
+    };
+    let run = (size.saturating_add(alignment) <= LARGEST_RUN).then(run).flatten();
+    let (addr, dirty_bytes) = run.or_else(|| Some((Huge::allocate(size, alignment)?, 0)))?;
     Some(Block { addr, dirty_bytes })
 }
 

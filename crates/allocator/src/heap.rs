@@ -3,8 +3,7 @@
 //! An arena's lock is taken before its inbox's, and no thread holds the locks of two heaps.
 
 use core::cell::Cell;
-use core::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use core::sync::atomic::{AtomicU16, AtomicU64};
+use core::sync::atomic::AtomicU32;
 
 use crate::arena::{Arena, invalid};
 use crate::classes::{CLASSES, Class, MOST_CACHED};
@@ -31,7 +30,7 @@ pub struct Heap {
     id: Cell<HeapId>,
     /// Where its thread was when it took the heap.
     node: Cell<usize>,
-    next_in_pool: AtomicU16,
+    next_in_pool: AtomicU32,
     arena: Lock<Arena>,
     pub credits: Credits,
     outbox: Outbox,
@@ -61,6 +60,15 @@ fn may_discard() -> bool {
 impl Heap {
     pub fn with_arena<R>(&'static self, work: impl FnOnce(&'static Arena) -> R) -> R {
         self.arena.with(|arena| {
+            // Other threads can find a heap as soon as it is claimed, so any of them may be first.
+            if arena.id.get() < HeapId::FIRST {
+                arena.begin(
+                    Segment::of(&raw const *self as usize)
+                        .expect("a heap is in a segment")
+                        .label()
+                        .owner,
+                );
+            }
             let result = work(arena);
             if let Some(kept_pages) = arena.runs.surplus().filter(|_| may_discard()) {
                 arena.runs.discard_down_to(kept_pages);
@@ -113,13 +121,15 @@ impl Heap {
     /// An idle heap whose pages are on this node, or else a new one.
     pub fn adopt(node: usize) -> Option<&'static Heap> {
         let pool = layout::pool(node)?;
-        let idle = core::iter::from_fn(|| pop(pool)).find(|id| id.is_usable());
+        let pop = || pool.pop(|id| &HeapId(id as u16).heap().next_in_pool);
+        let idle = core::iter::from_fn(pop).map(|id| HeapId(id as u16)).find(|id| id.is_usable());
         let id = idle.or_else(HeapId::claim)?;
         let heap = id.heap();
         heap.node.set(node);
         if idle.is_none() {
             heap.id.set(id);
-            heap.with_arena(|arena| arena.begin(id));
+            // The first measures the machine as it begins.
+            heap.with_arena(drop);
         }
         Some(heap)
     }
@@ -134,7 +144,8 @@ impl Heap {
             // The next thread would fetch these pages only to overwrite them.
             self.trim();
         }
-        push(layout::pool(self.node.get()).expect("it came from there"), self.id.get());
+        let pool = layout::pool(self.node.get()).expect("it came from there");
+        pool.push(self.id.get().0.into(), &self.next_in_pool);
     }
 
     pub fn id(&self) -> HeapId {
@@ -211,22 +222,14 @@ impl Heap {
     }
 }
 
-// A pool has no lock, which a forked child might find held. Its head is a heap's id, under a count of
-// the changes so far.
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn with_top(head: u64, id: u16) -> u64 {
-    (head | 0xffff) + 1 + u64::from(id)
-}
-
-fn push(pool: &AtomicU64, id: HeapId) {
-    let _ = pool.fetch_update(Release, Relaxed, |head| {
-        id.heap().next_in_pool.store(head as u16, Relaxed);
-        Some(with_top(head, id.0))
-    });
-}
-
-fn pop(pool: &AtomicU64) -> Option<HeapId> {
-    let top = |head: u64| Some(HeapId(head as u16)).filter(|id| id.0 != 0);
-    let rest = |head| Some(with_top(head, top(head)?.heap().next_in_pool.load(Relaxed)));
-    top(pool.fetch_update(Acquire, Acquire, rest).ok()?)
+    /// Otherwise `malloc_trim` would take a relay for its inbox.
+    #[test]
+    fn a_heap_that_was_only_claimed_knows_its_id() {
+        let id = HeapId::claim().unwrap();
+        assert!(id.heap().with_arena(|arena| arena.id.get()) == id);
+    }
 }

@@ -24,7 +24,7 @@ pub struct Huge {
 impl Huge {
     pub fn allocate(size: usize, alignment: usize) -> Option<usize> {
         let len = size.checked_add(alignment.max(PAGE))?.checked_next_multiple_of(PAGE)?;
-        let start = (len < ADDRESS_SPACE).then(|| system::map(len, Commit::Checked))??;
+        let start = (len < ADDRESS_SPACE).then(|| system::map(0, len, Commit::Checked))??;
         Some(Huge::record((start + PAGE).next_multiple_of(alignment), start, len))
     }
 

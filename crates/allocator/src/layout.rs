@@ -8,14 +8,16 @@
 //! ```
 //!
 //! The owner and tier of a heap's first segments follow from the address. Further ones have a label,
-//! which never changes. Every record is valid when it is all zeroes, so none needs setting up.
+//! which changes only while they are wholly free. Every record is valid when it is all zeroes, so none
+//! needs setting up.
 
 use core::cell::Cell;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use core::sync::atomic::{AtomicU16, AtomicU32, AtomicUsize};
 
 use crate::PAGE;
 use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB};
+use crate::pool::Pool;
 use crate::system::{self, Commit};
 
 /// The runtime prefetches within these, so records that different threads write are in different ones.
@@ -26,6 +28,8 @@ pub const TIERS: usize = 4;
 const HEAP_SPAN: usize = TIERS * SEGMENT;
 const HALF: usize = crate::HEAPS_BYTES as usize / 2;
 const HEAPS: usize = HALF / HEAP_SPAN;
+/// Between the program and its first stack, where the runtime puts no mapping unasked.
+const HINT: usize = 6 << 40;
 
 pub const INBOX_AT: usize = PAGE;
 pub const INBOX_ROOM: usize = EXTENT - INBOX_AT;
@@ -71,6 +75,8 @@ pub struct OwnPage<T>(pub T);
 static BASE: OwnPage<AtomicUsize> = OwnPage(AtomicUsize::new(0));
 /// How many heaps there are, and how many further segments.
 static CLAIMED: OwnPage<[AtomicUsize; 2]> = OwnPage([const { AtomicUsize::new(0) }; 2]);
+/// The further segments that heaps have given back.
+static SPARE_SEGMENTS: OwnPage<Pool> = OwnPage(Pool::new());
 /// In a forked child, the first heap that is its own. Any of the parent's may have been locked or
 /// half changed, so the child leaves them alone, and the blocks that it frees there are not reused.
 static FIRST_AFTER_FORK: OwnPage<AtomicU16> = OwnPage(AtomicU16::new(0));
@@ -83,10 +89,11 @@ pub fn is_forked_child() -> bool {
     FIRST_AFTER_FORK.0.load(Relaxed) != 0
 }
 
-fn base() -> Option<usize> {
+/// Makes the mapping, if that has not been done.
+pub fn base() -> Option<usize> {
     if BASE.0.load(Acquire) == 0 {
         let len = 2 * HALF + HEAP_SPAN;
-        let start = system::map(len, Commit::Unchecked)?;
+        let start = system::map(HINT, len, Commit::Unchecked)?;
         let base = (start + 1).next_multiple_of(HEAP_SPAN);
         // A gap is left below. Without it, a stack there would seem to reach to the end of the heaps.
         let is_first = BASE.0.compare_exchange(0, base, AcqRel, Acquire).is_ok();
@@ -100,10 +107,10 @@ fn claim(counter: &AtomicUsize, most: usize) -> Option<usize> {
     counter.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1)).ok()
 }
 
-/// The head of a node's list of idle heaps.
-pub fn pool(node: usize) -> Option<&'static AtomicU64> {
+/// A node's idle heaps.
+pub fn pool(node: usize) -> Option<&'static Pool> {
     // SAFETY: the place of heap 0 is mapped, and holds only these and the relays.
-    Some(unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const AtomicU64) })
+    Some(unsafe { &*((base()? + node * EXTENT % HEAP_SPAN) as *const Pool) })
 }
 
 /// Where a relay for remote frees is, with as much room as an inbox. A heap must have been claimed.
@@ -155,10 +162,33 @@ pub struct Segment(usize);
 
 impl Segment {
     pub fn claim(label: Label) -> Option<Segment> {
-        let start = base()? + HALF + claim(&CLAIMED.0[1], HALF / SEGMENT)? * SEGMENT;
-        // SAFETY: it is mapped, and no other thread knows of it yet.
-        unsafe { (start as *mut Label).write(label) };
-        Some(Segment(start))
+        let spare = SPARE_SEGMENTS.0.pop(|number| Segment::further(number).next_spare());
+        let new = || claim(&CLAIMED.0[1], HALF / SEGMENT).map(|before| before as u32 + 1);
+        let segment = Segment::further(spare.or_else(new)?);
+        // SAFETY: it is mapped, and has no block whose label another thread could ask for.
+        unsafe { (segment.0 as *mut Label).write(label) };
+        Some(segment)
+    }
+
+    /// Whether any heap can have it.
+    pub fn is_further(self) -> bool {
+        self.0 >= Segment::further(1).0
+    }
+
+    /// It must be a further one, whose pages are all zeroes and whose descriptors are all spare.
+    pub fn give_back(self) {
+        let number = (self.0 - Segment::further(1).0) / SEGMENT + 1;
+        SPARE_SEGMENTS.0.push(number as u32, self.next_spare());
+    }
+
+    /// They are counted from one. A heap must have been claimed.
+    fn further(number: u32) -> Segment {
+        Segment(BASE.0.load(Relaxed) + HALF + (number as usize - 1) * SEGMENT)
+    }
+
+    fn next_spare(self) -> &'static AtomicU32 {
+        // SAFETY: the word after the label is mapped for good, and is used for nothing else.
+        unsafe { &*((self.0 + size_of::<Label>().next_multiple_of(4)) as *const _) }
     }
 
     #[inline]

@@ -26,6 +26,7 @@ pub mod interface;
 mod layout;
 mod limits;
 mod lock;
+mod pool;
 mod remote;
 mod runs;
 mod sites;

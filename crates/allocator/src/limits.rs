@@ -36,3 +36,11 @@ pub fn apart_pages() -> usize {
 pub fn kept_pages(heap: HeapId) -> usize {
     ((64 << 20) / PAGE).min(pages() / 16 / cpus().max(heap.0.into()))
 }
+
+pub const MOST_WAITING_BYTES: usize = 8 << 20;
+
+/// How much of other heaps' memory a thread may have freed and not yet sent back, in each tier.
+pub fn waiting_bytes() -> usize {
+    let share = pages() / 128 / cpus().max(HeapId::next().0.into());
+    (share * PAGE).clamp(1 << 20, MOST_WAITING_BYTES)
+}

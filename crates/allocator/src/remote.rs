@@ -10,36 +10,46 @@ use core::cell::{Cell, RefCell};
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
-use crate::layout::{self, Label, Segment, TIERS, Tier};
+use crate::classes::LARGEST_SMALL;
+use crate::layout::{self, HeapId, Label, Segment, TIERS, Tier};
+use crate::limits::{self, MOST_WAITING_BYTES};
 use crate::lock::Lock;
 
 /// By tier, how many blocks make a batch if they have few owners. The last tier's do not wait.
-const BATCH: [usize; TIERS - 1] = [2048, 128, 8];
-/// Batches grow with the number of owners, so that each still gets many blocks, up to this factor.
-const MOST_GROWTH: usize = 16;
+const USUAL_BATCH: [usize; TIERS - 1] = [2048, 128, 8];
+/// Batches grow with the number of owners, so that each still gets many blocks, up to these.
+const BATCH: [usize; TIERS - 1] =
+    [MOST_WAITING_BYTES >> 10, MOST_WAITING_BYTES / LARGEST_SMALL, MOST_WAITING_BYTES >> 20];
 /// For each tier. With a thousand owners, both steps then have as many destinations.
 const RELAYS: usize = 32;
-/// By tier, how many blocks a relay holds.
-const RELAYED: [usize; TIERS - 1] = [4096, 4096, 256];
-/// If an inbox stands for more memory than this, its owner may be asleep or gone.
-const INBOX_BYTES: usize = 16 << 20;
+/// The most blocks that a relay holds.
+const RELAYED: usize = 4096;
+/// If an inbox stands for more memory than so many batches, its owner may be asleep or gone.
+const INBOX_BATCHES: usize = 2;
 
 /// Is given blocks that all have one label.
 type Send = fn(Label, &[usize]);
 
 struct Batch<Blocks: ?Sized> {
     len: usize,
+    /// How many make it full, as of its first.
+    most: usize,
     owners_last_time: usize,
     blocks: Blocks,
 }
 
 #[repr(C)]
 pub struct Outbox {
-    large: RefCell<Batch<[usize; BATCH[2] * MOST_GROWTH]>>,
-    medium: RefCell<Batch<[usize; BATCH[1] * MOST_GROWTH]>>,
-    small: RefCell<Batch<[usize; BATCH[0] * MOST_GROWTH]>>,
+    large: RefCell<Batch<[usize; BATCH[2]]>>,
+    medium: RefCell<Batch<[usize; BATCH[1]]>>,
+    small: RefCell<Batch<[usize; BATCH[0]]>>,
     /// Room for the blocks of a full relay, so that its lock is not held while they are sent on.
-    relayed: RefCell<[usize; RELAYED[0]]>,
+    relayed: RefCell<[usize; RELAYED]>,
+}
+
+/// A block's size is in its owner's records, so each counts as the largest of its tier.
+fn batch_blocks(tier: Tier, owners: usize) -> usize {
+    (USUAL_BATCH[tier.index()] * (owners / 4).max(1)).min(limits::waiting_bytes() / tier.largest())
 }
 
 fn label(block: usize) -> Label {
@@ -68,10 +78,12 @@ impl Outbox {
     pub fn add(&self, label: Label, block: usize, send: Send) {
         let Some(batch) = self.batch(label.tier) else { return send(label, &[block]) };
         let batch = &mut *batch.borrow_mut();
+        if batch.len == 0 {
+            batch.most = batch_blocks(label.tier, batch.owners_last_time);
+        }
         batch.blocks[batch.len] = block;
         batch.len += 1;
-        let growth = (batch.owners_last_time / 4).clamp(1, MOST_GROWTH);
-        if batch.len >= BATCH[label.tier.index()] * growth {
+        if batch.len >= batch.most {
             self.flush(batch, label.tier, send);
         }
     }
@@ -90,12 +102,13 @@ impl Outbox {
         let blocks = &mut batch.blocks[..core::mem::take(&mut batch.len)];
         blocks.sort_unstable_by_key(|&block| (group(block), label(block).owner));
         batch.owners_last_time = by_owner(blocks).count();
-        // What waits in the relays is then no more than what waits in the owners' own outboxes.
         let is_scattered = batch.owners_last_time > 2 * RELAYS && !layout::is_forked_child();
-        let relayed = &mut self.relayed.borrow_mut()[..RELAYED[tier.index()]];
+        // What waits in the relays is then no more than what may wait in the owners' own outboxes.
+        let most = RELAYED.min(batch.most * usize::from(HeapId::next().0) / RELAYS);
+        let relayed = &mut *self.relayed.borrow_mut();
         for blocks in blocks.chunk_by(|&a, &b| group(a) == group(b)) {
-            if is_scattered && blocks.len() <= relayed.len() / 4 {
-                let full = Relay::of(tier, group(blocks[0])).add(blocks, relayed);
+            if is_scattered && blocks.len() <= most / 4 {
+                let full = Relay::of(tier, group(blocks[0])).add(blocks, most, relayed);
                 full.sort_unstable_by_key(|&block| label(block).owner);
                 by_owner(full).for_each(|blocks| send(label(blocks[0]), blocks));
             } else {
@@ -123,7 +136,7 @@ impl<const ROOM: usize> List<ROOM> {
     }
 }
 
-struct Relay(Lock<List<{ RELAYED[0] }>>);
+struct Relay(Lock<List<RELAYED>>);
 
 const _: () = assert!(size_of::<Relay>() <= layout::INBOX_ROOM);
 
@@ -133,10 +146,15 @@ impl Relay {
         unsafe { &*(layout::relay(tier.index() * RELAYS + group) as *const Relay) }
     }
 
-    /// If it would then hold more than `room` does, what it had is first moved there, and returned.
-    fn add<'a>(&'static self, blocks: &[usize], room: &'a mut [usize]) -> &'a mut [usize] {
+    /// If it would then hold more than `most`, what it had is first moved to `room`, and returned.
+    fn add<'a>(
+        &'static self,
+        blocks: &[usize],
+        most: usize,
+        room: &'a mut [usize; RELAYED],
+    ) -> &'a mut [usize] {
         let moved = self.0.with(|list| {
-            let moved = match list.len.get() + blocks.len() > room.len() {
+            let moved = match list.len.get() + blocks.len() > most {
                 true => list.drain().zip(&mut *room).map(|(block, to)| *to = block).count(),
                 false => 0,
             };
@@ -153,15 +171,16 @@ pub struct Inbox {
     bytes: AtomicUsize,
     /// By what factor that was too high when it was last emptied. Likewise.
     overestimate: AtomicUsize,
-    posted: Lock<List<{ INBOX_BYTES >> 10 }>>,
+    posted: Lock<List<{ INBOX_BATCHES * BATCH[0] }>>,
 }
 
 impl Inbox {
     /// Whether there was room.
     pub fn post(&'static self, tier: Tier, blocks: &[usize]) -> bool {
+        let most_bytes = INBOX_BATCHES * limits::waiting_bytes();
         self.posted.with(|posted| {
             let bytes = self.bytes.load(Relaxed) + blocks.len() * tier.largest();
-            let has_room = bytes <= INBOX_BYTES * self.overestimate.load(Relaxed).max(1)
+            let has_room = bytes <= most_bytes * self.overestimate.load(Relaxed).max(1)
                 && posted.len.get() + blocks.len() <= posted.blocks.len();
             if has_room {
                 posted.extend(blocks);

@@ -154,7 +154,13 @@ impl Runs {
             let tier = run.segment().label().tier;
             self.discarded_pages.update(|pages| pages + run.pages());
             self.remove(tier, run);
-            self.insert(tier, run, Use::Clean);
+            let run = self.insert(tier, run, Use::Clean);
+            // Or the addresses would have to last for the sum of all heaps' peaks.
+            if run.pages() == SEGMENT_PAGES - FIRST_PAGE && run.segment().is_further() {
+                self.remove(tier, run);
+                forget(run);
+                run.segment().give_back();
+            }
         }
     }
 
@@ -186,7 +192,8 @@ impl Runs {
         }
     }
 
-    fn insert(&'static self, tier: Tier, mut run: &'static Run, usage: Use) {
+    /// Returns the run that it is now part of.
+    fn insert(&'static self, tier: Tier, mut run: &'static Run, usage: Use) -> &'static Run {
         let is_alike = |other: &&Run| other.usage.get() == usage;
         run.usage.set(usage);
         if let Some(next) = after(run).filter(is_alike) {
@@ -202,6 +209,7 @@ impl Runs {
         if usage == Use::Dirty {
             self.dirty_pages.update(|pages| pages + run.pages());
         }
+        run
     }
 
     fn add_segment(&'static self, label: Label) -> Option<&'static Run> {
@@ -210,8 +218,7 @@ impl Runs {
             false => HeapId::segment(label.owner, label.tier),
         };
         let run = describe(segment, FIRST_PAGE, SEGMENT_PAGES - FIRST_PAGE);
-        self.insert(label.tier, run, Use::Clean);
-        Some(run)
+        Some(self.insert(label.tier, run, Use::Clean))
     }
 }
 
@@ -254,6 +261,10 @@ fn split(run: &'static Run, pages: usize) -> &'static Run {
 
 fn join(run: &Run, next: &'static Run) {
     resize(run, run.pages() + next.pages());
-    next.usage.set(Use::Spare);
-    next.next.set(run.segment().descriptor(0).next.replace(Some(next)));
+    forget(next);
+}
+
+fn forget(run: &'static Run) {
+    run.usage.set(Use::Spare);
+    run.next.set(run.segment().descriptor(0).next.replace(Some(run)));
 }

@@ -43,11 +43,12 @@ pub enum Commit {
     Unchecked = 0x4000,
 }
 
-pub fn map(len: usize, commit: Commit) -> Option<usize> {
+/// At `hint` if that is free.
+pub fn map(hint: usize, len: usize, commit: Commit) -> Option<usize> {
     const READ_WRITE: usize = 3;
     const PRIVATE_ANONYMOUS: usize = 0x22;
     // SAFETY: it replaces nothing.
-    unsafe { call(number::MMAP, [0, len, READ_WRITE, PRIVATE_ANONYMOUS | commit as usize]) }
+    unsafe { call(number::MMAP, [hint, len, READ_WRITE, PRIVATE_ANONYMOUS | commit as usize]) }
 }
 
 /// # Safety

@@ -12,8 +12,9 @@ use crate::layout::{self, HeapId, OwnPage};
 use crate::system;
 
 /// glibc frees a little in a thread after its destructors have run. A heap that was taken only for
-/// that would never be returned, so a thread's first few frees take none.
-const FREES_WITHOUT_HEAP: u8 = 4;
+/// that would never be returned, so none is taken once [`end`] has run. It cannot run in a thread
+/// that has made no call by then, so a thread's first frees take none either.
+const FREES_WITHOUT_HEAP: u8 = 32;
 
 #[repr(C)]
 struct Local {
@@ -83,8 +84,13 @@ pub fn access() -> Option<Access> {
 
 pub fn heap_for_free() -> Option<&'static Heap> {
     let local = local();
+    if local.only_borrows.get() {
+        return None;
+    }
     if local.heap.get().is_none() && local.frees.get() < FREES_WITHOUT_HEAP {
-        local.frees.update(|frees| frees + 1);
+        if local.frees.replace(local.frees.get() + 1) == 0 {
+            call_end_at_exit();
+        }
         return None;
     }
     if let Access::Own(heap) = access()? { Some(heap) } else { None }
@@ -94,7 +100,8 @@ pub fn heap_for_free() -> Option<&'static Heap> {
 fn begin(local: &'static Local) -> Option<Access> {
     // SAFETY: zero is `None`, and the word lasts as long as the thread.
     let situation = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
-    let Some(heap) = Heap::adopt(situation.node) else {
+    let adopted = (!local.only_borrows.get()).then(|| Heap::adopt(situation.node));
+    let Some(heap) = adopted.flatten() else {
         local.heap.set(Some(HeapId::all_usable().last()?.heap()));
         local.only_borrows.set(true);
         return access();
@@ -113,7 +120,9 @@ fn begin(local: &'static Local) -> Option<Access> {
 extern "C" fn end(_: usize) {
     let local = local();
     local.ready.set(None);
-    if let Some(heap) = local.heap.get().filter(|_| !local.only_borrows.replace(true)) {
+    if !local.only_borrows.replace(true)
+        && let Some(heap) = local.heap.get()
+    {
         // SAFETY: null names no word.
         heap.retire(unsafe { system::watch_thread(0) }.node);
     }
@@ -166,6 +175,8 @@ static CONSTRUCTOR: extern "C" fn() = {
         local.only_borrows.set(false);
     }
     extern "C" fn construct() {
+        // Later the program may have taken the addresses for itself.
+        layout::base();
         __register_atfork(None, None, Some(in_child), 0);
     }
     construct
