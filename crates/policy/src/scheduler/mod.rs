@@ -4,7 +4,8 @@
 //! Those that wait are in three queues:
 //!
 //! - A thread whose page has come goes first, since other nodes may be waiting for that page.
-//! - Next is one that gave way to such a thread when just woken, since it may hold a lock.
+//! - Next is one that gave way to such a thread when just woken, since it may hold a lock. After a
+//!   slice it joins the first queue.
 //! - The rest are ordered by *virtual runtime*, as in Linux's CFS. It grows while a thread runs, and
 //!   stays within a slice or two of the least, so that neither sleeping nor running is saved up.
 //!
@@ -84,9 +85,12 @@ pub struct Scheduler<T> {
     fair: BTreeMap<(Duration, u64), (T, usize)>,
     arrivals: u64,
     /// Threads that were preempted when just woken. The latest goes next, after those with replies.
-    displaced: Vec<(T, History)>,
+    displaced: VecDeque<(T, History, JobTime)>,
     /// The least virtual runtime of any thread that wants a core. It never falls.
     floor: Duration,
+    /// Where a thread would be that had always had its share. New ones start there: at the floor, a
+    /// stream of them would hold that down, and keep ahead of all others for ever.
+    par: Duration,
     /// When the fair queue last had a turn, or was empty.
     fair_turn: JobTime,
 }
@@ -98,9 +102,10 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             replied: VecDeque::new(),
             fair: BTreeMap::new(),
             arrivals: 0,
-            displaced: Vec::new(),
+            displaced: VecDeque::new(),
             // So that a sleeper can be a slice behind it.
             floor: SLICE,
+            par: SLICE,
             fair_turn: JobTime(0),
         }
     }
@@ -128,7 +133,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         now: JobTime,
     ) -> Option<Grant<T>> {
         self.raise_floor(now);
-        let least = if why == Wake::Start { self.floor } else { self.floor - SLICE };
+        let least = if why == Wake::Start { self.par.max(self.floor) } else { self.floor - SLICE };
         let past = History { runtime: past.runtime.max(least), ..past };
         let mut choices = [past.last_core].into_iter().chain(0..self.cores.len());
         match choices.find(|&core| self.cores[core].is_none()) {
@@ -154,6 +159,9 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.cores.swap(given, core);
         let ran = self.cores[core].take().expect("it was just found");
         let runtime = ran.runtime_at(now).min(self.floor + 2 * SLICE);
+        let rivals = 1 + self.waiting() + self.cores.iter().flatten().count();
+        let share = now.since(ran.since) / rivals as u32;
+        self.par = (self.par + share).clamp(self.floor, self.floor + 2 * SLICE);
         let next = self.next(core, now).map(|(thread, past)| self.seat(thread, past, core, now));
         (History { runtime, last_core: core, is_displaced: false }, next)
     }
@@ -178,7 +186,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             !idle && !self.replied.is_empty() && self.cores.iter().flatten().any(is_fresh);
         let (mut past, next) = self.release(thread, found_on, now);
         if is_displaced {
-            self.displaced.push((thread.clone(), History { is_displaced, ..past }));
+            self.displaced.push_back((thread.clone(), History { is_displaced, ..past }, now));
             return next;
         }
         if let Some((&(last, _), _)) = self.fair.last_key_value().filter(|_| idle) {
@@ -190,7 +198,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
 
     /// If the thread is queued, moves it to the front: it has a signal, or must stop or move.
     pub fn hurry(&mut self, thread: &T) {
-        self.replied.extend(self.displaced.extract_if(.., |(queued, _)| queued == thread));
+        let place = self.displaced.iter().position(|(queued, ..)| queued == thread);
+        place.into_iter().for_each(|place| self.promote(place));
         let found = self.fair.extract_if(.., |_, (queued, _)| queued == thread).next();
         if let Some(((runtime, _), (thread, last_core))) = found {
             self.replied.push_back((thread, History { runtime, last_core, is_displaced: false }));
@@ -201,7 +210,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
     pub fn review(&mut self, near: Option<usize>, now: JobTime) -> Review<T> {
         let victims = self.victims();
         let replied = self.replied.iter().map(|_| None);
-        let displaced = self.displaced.iter().map(|(_, past)| Some(past.runtime));
+        let displaced = self.displaced.iter().map(|(_, past, _)| Some(past.runtime));
         let fair = self.fair.keys().map(|&(runtime, _)| Some(runtime));
         let Some(rival) = replied.chain(displaced).chain(fair).nth(victims) else {
             return Review::Nothing;
@@ -229,7 +238,15 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         self.cores.iter().flatten().filter(|it| it.is_victim).count()
     }
 
+    /// Counts a displaced thread among those with replies.
+    fn promote(&mut self, place: usize) {
+        self.replied.extend(self.displaced.remove(place).map(|(thread, past, _)| (thread, past)));
+    }
+
     fn next(&mut self, core: usize, now: JobTime) -> Option<(T, History)> {
+        while self.displaced.front().is_some_and(|&(.., since)| now.since(since) >= SLICE) {
+            self.promote(0);
+        }
         // Or a stream of replies could starve the thread that they are all waiting for.
         let is_starving = !self.fair.is_empty() && now.since(self.fair_turn) >= SLICE;
         if !is_starving && !self.replied.is_empty() {
@@ -238,7 +255,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             return self.replied.remove(stays.unwrap_or(0));
         }
         if !is_starving && !self.displaced.is_empty() {
-            return self.displaced.pop();
+            return self.displaced.pop_back().map(|(thread, past, _)| (thread, past));
         }
         self.fair_turn = now;
         let ((runtime, _), (thread, last_core)) = self.fair.pop_first()?;

@@ -127,3 +127,38 @@ fn a_core_takes_a_reply_that_last_ran_on_it_first() {
     assert_eq!(scheduler.release(&1, None, at(MS)).1.unwrap().thread, 9);
     assert_eq!(scheduler.release(&9, None, at(MS)).1.unwrap().thread, 7);
 }
+
+#[test]
+fn threads_that_keep_starting_others_leave_an_old_one_its_share() {
+    let (mut scheduler, mut now) = (started(1, 5), JobTime(0));
+    let (mut running, mut turns) = (0, 0);
+    for new in 5..1000 {
+        let next = if running == 0 {
+            (now, turns) = (now + SLICE, turns + 1);
+            scheduler.preempt(&0, None, false, now)
+        } else {
+            now = now + 5 * MS;
+            scheduler.request(new, History::default(), Wake::Start, now);
+            scheduler.release(&running, None, now).1
+        };
+        running = next.unwrap().thread;
+    }
+    assert!(turns > 30, "{turns}");
+}
+
+#[test]
+fn a_displaced_thread_gets_a_core_though_replies_never_stop() {
+    let (mut scheduler, mut now, mut running) = (started(1, 1), JobTime(0), 0);
+    scheduler.request(1, History::default(), Wake::Reply, now);
+    assert!(scheduler.preempt(&running, None, false, now).is_some());
+    running = 1;
+    for replied in 2..50 {
+        now = now + MS;
+        scheduler.request(replied, History::default(), Wake::Reply, now);
+        running = scheduler.release(&running, None, now).1.unwrap().thread;
+        if running == 0 {
+            return;
+        }
+    }
+    panic!("it has waited for {now:?}");
+}
