@@ -25,6 +25,10 @@ impl Lease {
         self.renewed.notify_all();
     }
 
+    pub fn is_valid(&self) -> bool {
+        *self.until.lock() > uptime()
+    }
+
     /// Waits until the lease is good, and returns when it ends.
     pub fn await_valid(&self, mailbox: &Mailbox) -> Duration {
         let until = *self.until.lock();

@@ -236,15 +236,25 @@ impl Faults {
         self.stall.is_stuck()
     }
 
-    pub fn force_one_instruction(&mut self, vcpu: &mut Vcpu, registers: &mut Registers) -> Trap {
+    pub fn force_one_instruction(
+        &mut self,
+        vcpu: &mut Vcpu,
+        registers: &mut Registers,
+        has_lease: impl Fn() -> bool,
+    ) -> Trap {
         // If a page has been unmapped, the instruction finds that out for itself.
         let Ok(pins) = self.pinner.pin_filled(&self.stall.needs(), Patience::UntilWanted) else {
             self.stall.reset();
             return Trap::Kicked;
         };
+        let before = *registers;
         let mut trap = vcpu.step(self.parts.memory.window, registers);
-        // The pages stay pinned, or each recall's interrupt could come just ahead of the instruction.
-        while trap == Trap::Interrupted && !self.mailbox.status.is_wanted() {
+        // The pages stay pinned, or a kick or a recall's interrupt could always come just ahead of the
+        // instruction.
+        while (trap == Trap::Interrupted || trap == Trap::Kicked && *registers == before)
+            && !self.mailbox.status.is_wanted()
+            && has_lease()
+        {
             self.mailbox.admission().take_interrupt();
             trap = vcpu.step(self.parts.memory.window, registers);
         }

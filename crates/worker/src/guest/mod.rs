@@ -201,7 +201,7 @@ impl Guest {
         let let_go = thread.registers;
         self.host.vcpu.ignore_arrivals(self.link.cores.is_coalescing());
         let trap = match self.faults.is_stuck() {
-            true => self.faults.force_one_instruction(&mut self.host.vcpu, &mut thread.registers),
+            true => self.force_one_instruction(&mut thread.registers),
             false => {
                 self.host.vcpu.run_with(self.services.faults.memory.window, &mut thread.registers)
             }
@@ -218,6 +218,7 @@ impl Guest {
             }
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
+                self.spin.on_fault();
                 match self.faults.on_fault(&mut thread.registers, fault) {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
@@ -227,6 +228,14 @@ impl Guest {
                 }
             }
         }
+    }
+
+    fn force_one_instruction(&mut self, registers: &mut Registers) -> Trap {
+        let has_lease = || self.services.lease.is_valid();
+        let trap = self.faults.force_one_instruction(&mut self.host.vcpu, registers, has_lease);
+        // It may have used up the kick that was to lead here.
+        self.check_lease();
+        trap
     }
 
     /// `registers` are those that the thread was let go with, and those that it was found with.

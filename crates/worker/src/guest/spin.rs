@@ -15,6 +15,8 @@ const NEARBY_BYTES: usize = 8;
 pub struct SpinDetector {
     last_found: Registers,
     spinning: Spinning,
+    /// Since the last kick.
+    has_faulted: bool,
 }
 
 pub struct Verdict {
@@ -23,12 +25,20 @@ pub struct Verdict {
 }
 
 impl SpinDetector {
+    pub fn on_fault(&mut self) {
+        self.has_faulted = true;
+    }
+
     pub fn on_kick(
         &mut self,
         window: &Window,
         [let_go, found]: [&Registers; 2],
         is_crowded: bool,
     ) -> Verdict {
+        // The kick came while it waited for a page. If it gave way now, it would lose that unused.
+        if std::mem::take(&mut self.has_faulted) && let_go == found {
+            return Verdict { is_useful: false, must_yield: false };
+        }
         let mut code = [0; 2 * NEARBY_BYTES];
         let from = Addr(found.rip.saturating_sub(NEARBY_BYTES as u64));
         let pauses = window.try_read(from, &mut code).is_ok() && has_pause(&code);
