@@ -40,10 +40,14 @@ impl CachedMappings {
     }
 
     pub fn readable(&self, extent: Extent) -> PageSet {
-        let state = self.state.read();
-        let regions = state.regions.within(extent.span());
-        let readable = regions.filter(|region| region.mapping.prot.allows(Access::Read));
-        readable.map(|region| extent.pages_in(region.span)).collect()
+        self.pages(extent, |region| region.mapping.prot.allows(Access::Read))
+    }
+
+    /// Those that are in a region of some kind, which is shown whole.
+    pub fn pages(&self, extent: Extent, is_of_kind: impl Fn(Region) -> bool) -> PageSet {
+        let regions = &self.state.read().regions;
+        let whole = regions.within(extent.span()).filter_map(|it| regions.at(it.span.start));
+        whole.filter(|it| is_of_kind(*it)).map(|it| extent.pages_in(it.span)).collect()
     }
 
     /// Does `work` if `region` is still mapped as it was, and holds off revocations meanwhile.

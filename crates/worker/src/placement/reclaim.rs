@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Extent, PageSet};
+use tessellate_types::{Extent, PAGE_SIZE, PageSet};
 
 use crate::link::Link;
 use crate::memory::Memory;
@@ -16,16 +17,23 @@ use crate::memory::Memory;
 const PAGES_IN_FLIGHT: u32 = 2048;
 /// A page that has not come by then has been taken by another node.
 const GIVE_UP: Duration = Duration::from_millis(250);
+/// In one offer, which is one message of a few MiB. Any others come when they are missed.
+const MOST_EXTENTS: usize = 1 << 18;
 const POLL: Duration = Duration::from_micros(250);
 
 /// Spare copies and unpopulated pages too: either would cost their next writer a round trip. But
 /// an extent that this node has only read is probably a table, and stays for the next trial.
+///
+/// A page that its file can supply again stays too, since to be fetched for writing would end that.
 pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
+    let budget_bytes = memory.frames.marks.budget * PAGE_SIZE;
     let mut held = memory.survey(|extent, has, at| {
-        (!has.owned.is_empty()).then_some((Reverse(at), extent, has.held))
+        let input = memory.cached_mappings.pages(extent, |it| is_large_input(it, budget_bytes));
+        let pages = has.held - has.clean - input;
+        has.owned.overlaps(pages).then_some((Reverse(at), extent, pages))
     });
     held.sort_unstable();
-    held.into_iter().map(|(_, extent, pages)| (extent, pages)).collect()
+    held.into_iter().take(MOST_EXTENTS).map(|(_, extent, pages)| (extent, pages)).collect()
 }
 
 /// Starts to make this node the only holder of the pages, for as long as it has room.

@@ -90,7 +90,8 @@ impl Prefetcher {
             return self.plan_access(fault, region, page.span());
         }
         let is_squeezed = self.memory.is_squeezed(page.extent(), region);
-        if !region.mapping.prot.allows(Access::Write) && !is_squeezed {
+        let is_writable = region.mapping.prot.allows(Access::Write);
+        if !is_writable && !is_squeezed {
             // Nobody can be writing it, so more of it can do no harm.
             let mut plan = self.plan_access(fault, region, page.extent().span());
             plan.need.want = page.extent().pages_in(region.span);
@@ -121,10 +122,12 @@ impl Prefetcher {
         drop(predictor);
 
         let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
-        let mut plan = self.plan_access(PageFault { access: guess.access, ..fault }, region, ahead);
+        // No store can follow there, and a page that is fetched for one can no longer be dropped.
+        let access = if is_writable { guess.access } else { fault.access };
+        let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
         if guess.is_table {
             // Stores that have been busy in part of an extent leave the rest to whoever is writing it.
-            let is_part = guess.access == Access::Write && visit == Visit::Dense;
+            let is_part = access == Access::Write && visit == Visit::Dense;
             let pages = if is_part { has.held } else { PageSet::ALL };
             plan.need.want |= pages & (extent.pages_in(region.span) - hot);
         }
