@@ -1,6 +1,7 @@
-//! Where every message is handled. Nothing here waits.
+//! Where every message is handled. Nothing here waits, but for the disk to take one extent.
 
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 use std::{io, process};
 
 use serde::de::DeserializeOwned;
@@ -12,12 +13,16 @@ use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
 use crate::cores::{Poller, Service};
-use crate::eviction::adopt;
+use crate::eviction::{adopt, still_to_come};
 use crate::link::Queries;
 use crate::mailbox::Mail;
 use crate::memory::{Actions, Memory};
 use crate::messages::{Peer, PeerReply, Question, Search};
 use crate::node::{Node, Surroundings};
+
+/// While a checkpoint is being saved, any coherence message may have to wait for the disk. Those that
+/// are left after this long are put off, since a node that reads nothing is taken for dead.
+const LONGEST_POLL: Duration = Duration::from_millis(50);
 
 pub struct Inbox {
     pub surroundings: Surroundings,
@@ -49,11 +54,17 @@ impl Inbox {
 
     /// What follows from coherence messages is added to `actions`, and so sent in one batch.
     fn receive(&self, mut actions: Option<&mut Actions>) -> bool {
+        let mut began = None;
+        let mut is_late = || {
+            let now = Instant::now();
+            now - *began.get_or_insert(now) > LONGEST_POLL
+        };
         let polled = self.receiver.poll(&mut |from, bytes| match from {
             NodeId::LAUNCHER => self.on_launcher(bytes),
             _ => match (decode(from, bytes), &mut actions) {
                 (Peer::Down(orders), _) => self.on_orders(orders),
                 (Peer::Up(news), _) => self.surroundings.relay.on_child(news),
+                (Peer::Coherence(it), _) if is_late() => self.node().memory.put_off(from, it),
                 (Peer::Coherence(it), Some(actions)) => {
                     self.node().memory.on_message(actions, from, it)
                 }
@@ -174,6 +185,9 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Directory(message) => node.directory.on_message(message),
         Peer::Offer { asker, pages, stuck } => {
             link.reply(asker, PeerReply::Adopting(adopt(node.memory, pages, stuck)));
+        }
+        Peer::StillToCome { asker, pages } => {
+            link.reply(asker, PeerReply::Adopting(still_to_come(node.memory, pages)));
         }
         Peer::Query(asker, question, nodes) if nodes == [link.id] => answer(node, asker, question),
         Peer::Query(asker, question, nodes) => node.queries.ask(asker, question, nodes),

@@ -50,6 +50,11 @@ impl BulkQueue {
         None
     }
 
+    /// For any message that there is no time for now. It does not wait for the link.
+    pub fn push(&self, from: NodeId, message: Message<Content>) {
+        self.queues.lock().to_install.push_back((from, message));
+    }
+
     pub fn has_work(&self) -> bool {
         self.with_ready(|queue| !queue.is_empty())
     }

@@ -169,6 +169,13 @@ impl Memory {
         self.bulk.offer(from, message).into_iter().for_each(|it| self.handle(actions, from, it));
     }
 
+    /// The same, but it waits its turn as bulk work.
+    pub fn put_off(&self, from: NodeId, message: Message<Content>) {
+        tracing::received(from, &message);
+        self.stats.note_arrival(&message);
+        self.bulk.offer(from, message).into_iter().for_each(|it| self.bulk.push(from, it));
+    }
+
     pub fn handle(&'static self, actions: &mut Actions, from: NodeId, message: Message<Content>) {
         let _span = tracing::handling(from, &message);
         self.shard(message.extent).step(actions, |shard, host| shard.receive(host, from, message));

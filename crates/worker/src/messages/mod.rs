@@ -34,6 +34,11 @@ pub enum Peer {
         pages: Vec<(Extent, PageSet)>,
         stuck: bool,
     },
+    /// Which of these adopted pages have yet to arrive? Answered like an offer.
+    StillToCome {
+        asker: Asker,
+        pages: Vec<(Extent, PageSet)>,
+    },
     /// For these nodes: this one, or some beyond it.
     Query(Asker, Question, Vec<NodeId>),
 
