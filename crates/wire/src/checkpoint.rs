@@ -27,6 +27,9 @@ use tessellate_types::{Block, Checkpoint, NodeId, Region, Segment, Span, VectorS
 pub const DRAINED_BYTES: u64 = 1 << 20;
 /// How long threads run on while the links drain. Their own misses may keep the links full.
 pub const DRAIN_PATIENCE: Duration = Duration::from_secs(3);
+/// How long threads wait for a disk that takes nothing. It is well short of the silence that loses a
+/// node, since whoever waits for it may be handling messages.
+pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
@@ -44,6 +47,8 @@ pub enum Step {
         /// The node beside that store.
         partner: NodeId,
         base: Option<Checkpoint>,
+        /// Whether to say so if saving stands still, since the threads are waiting for it.
+        is_watched: bool,
     },
     Resume,
     /// What this node is to load. What does not fit its budget is passed on to others.

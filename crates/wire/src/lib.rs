@@ -14,7 +14,8 @@ pub mod tree;
 use std::time::Duration;
 
 pub use checkpoint::{
-    DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages, Share, Step, ThreadImage,
+    DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages, Share,
+    Step, ThreadImage,
 };
 pub use index::{Chunk, Index};
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,8 @@ pub enum ToLauncher {
     Trace(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A peer is dead or cannot be reached. The worker stays, and whatever needs that peer stalls.
     Lost(NodeId, Loss),
+    /// The saving of a watched cut has got no further for this long.
+    SaveStalled(std::time::Duration),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -77,6 +77,8 @@ pub struct Job {
     pub exit_status: OnceLock<u8>,
     pub wants_checkpoint: AtomicBool,
     pub post: Mutex<Option<Post>>,
+    /// The longest that any node has said that its saving has stood still.
+    pub save_stall: Mutex<Duration>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
     is_current: Mutex<bool>,
     bulk: Arc<BulkSender>,
@@ -98,6 +100,7 @@ impl Job {
             exit_status: OnceLock::new(),
             wants_checkpoint: AtomicBool::new(false),
             post: Mutex::default(),
+            save_stall: Mutex::default(),
             is_current: Mutex::new(true),
             origin: OnceLock::new(),
             roster: Mutex::default(),
@@ -293,6 +296,10 @@ impl Handler for Job {
             Ok(ToLauncher::Loan(file, message)) => self.on_borrower(from, file, message),
             Ok(ToLauncher::Arrived { thread, moves }) => self.on_arrival(from, thread, moves),
             Ok(ToLauncher::Warning(text)) => self.warn(&text),
+            Ok(ToLauncher::SaveStalled(time)) => {
+                let mut longest = self.save_stall.lock();
+                *longest = time.max(*longest);
+            }
             Ok(ToLauncher::Trace(batch)) => self.watch.trace.add_batch(from, &batch),
             Ok(ToLauncher::Tree(news)) => self.on_news(news),
             Ok(ToLauncher::Lost(peer, loss)) => {

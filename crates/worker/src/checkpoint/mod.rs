@@ -7,7 +7,7 @@ mod load;
 mod save;
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -91,10 +91,10 @@ impl Checkpointer {
                 }
                 report(relay, Progress::Settled);
             }
-            Step::Cut { replica, partner, base } => {
+            Step::Cut { replica, partner, base, is_watched } => {
                 // Otherwise a split between two idle nodes would fail every checkpoint for ever.
                 link.mesh.probe(partner);
-                self.cut(replica, base);
+                self.cut(replica, base, is_watched);
             }
             Step::Resume => {
                 self.round = None;
@@ -111,7 +111,7 @@ impl Checkpointer {
         }
     }
 
-    fn cut(&mut self, replica: String, base: Option<Checkpoint>) {
+    fn cut(&mut self, replica: String, base: Option<Checkpoint>, is_watched: bool) {
         let Parts { link, relay, memory, mappings, threads, accounting, .. } = self.parts;
         let (checkpoint, writer) = self.round.take().expect("a cut follows a stop");
         probe_in_turn(link, checkpoint);
@@ -135,6 +135,11 @@ impl Checkpointer {
         let last_saved = self.last_saved.clone();
         link.spawn("saver", move || {
             let saved = started.and_then(|(saving, snapshots)| {
+                let (_until_saved, over) = mpsc::channel();
+                if is_watched {
+                    let saving = saving.clone();
+                    link.spawn("save-watch", move || saving.watch(link, over));
+                }
                 let snapshots = snapshots.concat();
                 let (index, part) = saving.finish(link, memory, &snapshots, previous, &replica)?;
                 *last_saved.lock() = Some((checkpoint, index.worth_keeping()));

@@ -1,4 +1,7 @@
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -7,7 +10,7 @@ use tessellate_net::{Packing, pack};
 use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_store::Writer;
 use tessellate_types::{Extent, PAGE_SIZE, PageSet};
-use tessellate_wire::{Chunk, Index, SavedPages};
+use tessellate_wire::{Chunk, DISK_PATIENCE, Index, SavedPages, ToLauncher};
 
 use super::backlog::Backlog;
 use super::cost::Cost;
@@ -20,9 +23,6 @@ use crate::messages::Content;
 const CORES_PER_SAVER: usize = 4;
 /// Copies that wait for a writer: 16 MiB at most.
 const MOST_WAITING: usize = 64;
-/// A disk that takes no copy for this long is stuck. It is well short of the silence that loses a
-/// node, since whoever waits for it may be handling messages.
-const DISK_PATIENCE: Duration = Duration::from_secs(4);
 /// A smaller part takes neither the link nor the disk for long enough to be worth packing.
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
 
@@ -37,6 +37,8 @@ pub struct Saving {
     packs: OnceLock<bool>,
     waiting: Backlog<Copied>,
     cost: Cost,
+    /// Since [`Saving::watch`] last looked.
+    has_advanced: AtomicBool,
     /// The first error spoils the checkpoint, but never disturbs the job.
     chunks: Mutex<Result<Vec<(Extent, Chunk)>, String>>,
 }
@@ -51,7 +53,21 @@ impl Saving {
     pub(super) fn new(writer: Writer, link: &Link) -> Saving {
         let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING, DISK_PATIENCE));
         let cost = Cost::new(link.cores.allowed().len());
-        Saving { writer, packs, waiting, cost, chunks: Mutex::new(Ok(Vec::new())) }
+        let (has_advanced, chunks) = (AtomicBool::new(false), Mutex::new(Ok(Vec::new())));
+        Saving { writer, packs, waiting, cost, has_advanced, chunks }
+    }
+
+    /// Tells the launcher whenever a disk seems to be stuck, until the other end of `over` is dropped.
+    pub(super) fn watch(&self, link: &Link, over: Receiver<()>) {
+        const LOOK: Duration = Duration::from_millis(500);
+        let mut idle = Duration::ZERO;
+        while over.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+            idle =
+                if self.has_advanced.swap(false, Relaxed) { Duration::ZERO } else { idle + LOOK };
+            if idle >= DISK_PATIENCE {
+                link.tell_launcher(&ToLauncher::SaveStalled(idle));
+            }
+        }
     }
 
     pub fn add(&self, extent: Extent, pages: PageSet, content: Content) {
@@ -72,6 +88,7 @@ impl Saving {
             None => (Packing::None, content.bytes()),
         };
         let appended = self.writer.append(bytes);
+        self.has_advanced.store(true, Relaxed);
         match (&mut *self.chunks.lock(), appended) {
             (Ok(chunks), Ok(block)) => {
                 chunks.push((extent, Chunk { pages, stored: content.stored(), packing, block }));
@@ -136,7 +153,10 @@ impl Saving {
 
         let bytes = postcard::to_stdvec(&index).expect("an index can be serialized");
         let block = self.writer.append(&bytes).map_err(|error| error.to_string())?;
-        let give_way = |took| thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
+        let give_way = |took| {
+            self.has_advanced.store(true, Relaxed);
+            thread::sleep(self.cost.add_batch(took, wants_link(link, memory)));
+        };
         self.writer.finish_paced(replica, give_way).map_err(|error| error.to_string())?;
 
         let mut segments = index.segments();

@@ -3,6 +3,7 @@
 //! It may be stuck on a silent store when its epoch ends, and nobody waits for it. Whatever it does
 //! afterwards is refused by the record or by a fence.
 
+mod hold;
 mod take;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ use anyhow::{Error, Result};
 use tessellate_linux::Cluster;
 use tessellate_origin::NotNow;
 use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
-use tessellate_wire::{Progress, SavedPages};
+use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
 use super::job::{Event, Job, Post};
 use crate::Pace;
@@ -51,6 +52,8 @@ pub struct Rounds {
     attempt: Checkpoint,
     /// The last checkpoint that was committed in this epoch.
     base: Option<Checkpoint>,
+    /// How long threads that are held for a change of members wait for a disk that stands still.
+    patience: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +63,11 @@ struct Over;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Delayed(NotNow);
+
+/// The checkpoint is committed, but the job has gone on from it.
+#[derive(Debug, thiserror::Error)]
+#[error("the threads did not wait for a slow disk")]
+struct LetGo;
 
 impl Rounds {
     pub fn new(
@@ -85,6 +93,7 @@ impl Rounds {
             timing: Timing::default(),
             attempt,
             base: None,
+            patience: DISK_PATIENCE,
         }
     }
 
@@ -127,7 +136,9 @@ impl Rounds {
     }
 
     fn keep_going(&mut self) -> Result<(), Over> {
-        let mut since = self.board.tally.lock().last_commit;
+        // However overdue it is, a checkpoint of an epoch's first moments would pass for progress.
+        let waited = self.board.tally.lock().last_commit.elapsed();
+        let mut since = Instant::now() - waited.min(self.pace.interval_after(self.timing) / 2);
         loop {
             let order = self.await_occasion(since)?;
             let wish = order.as_ref().map_or(Wish::Checkpoint, |order| order.wish.clone());
@@ -135,18 +146,25 @@ impl Rounds {
                 order.inspect(|order| self.board.answer(order, Err(why)));
                 continue;
             }
-            let (started, mut outcome) = (Instant::now(), self.take(&wish));
+            let (started, mut outcome) = (Instant::now(), self.take(order.as_ref()));
             if outcome.as_ref().is_err_and(Error::is::<Lost>) {
                 self.build_on_nothing();
-                outcome = self.take(&wish);
+                outcome = self.take(order.as_ref());
             }
             while outcome.as_ref().is_err_and(Error::is::<Delayed>)
                 && started.elapsed() < DELAY_PATIENCE
             {
                 self.rest(RETRY_PAUSE)?;
-                outcome = self.take(&wish);
+                outcome = self.take(order.as_ref());
             }
             self.scribe.sweep(self.attempt);
+            if outcome.as_ref().is_err_and(Error::is::<LetGo>) {
+                // The disk was only slow. The order is taken up again, unless it has been answered.
+                self.patience *= 4;
+                since = Instant::now();
+                continue;
+            }
+            self.patience = DISK_PATIENCE;
             match (outcome, order) {
                 (Ok(()), Some(order)) if !matches!(wish, Wish::Checkpoint) => {
                     self.job.report(Event::Regroup(order));

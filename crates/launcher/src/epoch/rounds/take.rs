@@ -1,5 +1,6 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,8 +9,9 @@ use tessellate_origin::Cut;
 use tessellate_types::{JobTime, NodeId};
 use tessellate_wire::{DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step};
 
-use super::{Delayed, Over, Rounds};
-use crate::board::Wish;
+use super::hold::{Hold, Stall, Watched};
+use super::{Delayed, LetGo, Over, Rounds};
+use crate::board::{Order, Wish};
 use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::epoch::job::Event;
@@ -25,8 +27,10 @@ struct Snapshot {
 }
 
 impl Rounds {
-    /// For a change of members the threads stay stopped, so that no work is done twice.
-    pub(super) fn take(&mut self, wish: &Wish) -> Result<()> {
+    /// For a stop or a change of members the threads stay stopped, so that no work is done twice.
+    pub(super) fn take(&mut self, order: Option<&Arc<Order>>) -> Result<()> {
+        let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
+        let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
         let has_two_machines = self.scribe.check_machines()?;
         // A job that is down to one machine can only gain by a second, even if it must go back.
         if !has_two_machines && matches!(wish, Wish::Join(_)) {
@@ -41,19 +45,28 @@ impl Rounds {
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
-        let snapshot = self.cut(&replicas);
+        let snapshot = self.cut(&replicas, change.is_some());
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
         if !is_held {
             self.tell_all(Step::Resume);
             self.board.tally.lock().pauses.push(started.elapsed());
         }
         let (pause, until_resumed) = (started.elapsed(), began.elapsed());
-        let saved = self.save(snapshot?).and_then(|manifest| {
+        let snapshot = snapshot?;
+        let (saved, is_still_held) = match change.cloned() {
+            Some(order) => {
+                let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
+                Hold { job, board, order, patience }.during(|stall| self.save(snapshot, stall))
+            }
+            None => (self.save(snapshot, &Stall::default()), is_held),
+        };
+        let saved = saved.and_then(|manifest| {
             self.timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
             self.board.tally.lock().note_timing(&manifest, pause, self.timing);
+            ensure!(is_held == is_still_held, LetGo);
             self.check_room(wish, &manifest)
         });
-        if is_held && saved.is_err() {
+        if is_still_held && saved.is_err() {
             self.tell_all(Step::Resume);
         }
         saved
@@ -66,7 +79,7 @@ impl Rounds {
         }
     }
 
-    fn cut(&self, replicas: &[&Member]) -> Result<Snapshot> {
+    fn cut(&self, replicas: &[&Member], is_watched: bool) -> Result<Snapshot> {
         self.tell_all(Step::Stop);
         let sent = self.gather(|progress| match progress {
             Progress::Stopped { sent } => Some(sent),
@@ -84,7 +97,7 @@ impl Rounds {
             let Member { name, address, .. } = replicas[node.index()];
             let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
             let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
-            Step::Cut { replica: address.clone(), partner, base: self.base }
+            Step::Cut { replica: address.clone(), partner, base: self.base, is_watched }
         };
         self.job.tell_each(self.job.nodes().map(cut));
         let images = self.gather(|progress| match progress {
@@ -94,11 +107,15 @@ impl Rounds {
         Ok(Snapshot { origin, signals, time: self.job.mesh.now(), images })
     }
 
-    fn save(&mut self, snapshot: Snapshot) -> Result<Manifest> {
+    fn save(&mut self, snapshot: Snapshot, stall: &Stall) -> Result<Manifest> {
         let Snapshot { origin, signals, time, images } = snapshot;
-        let files = self.scribe.store_bulk(self.attempt, |sink| origin.save(sink));
+        stall.on_progress();
+        let files =
+            self.scribe.store_bulk(self.attempt, |sink| origin.save(&mut Watched(sink, stall)));
+        stall.on_wait_for_nodes();
         // Even if that failed: one round must end before the next begins.
         let parts = gather(&self.job, || Ok(Some(self.parts.recv().map_err(|_| Over)?)))?;
+        stall.on_progress();
 
         let nodes =
             self.scribe.members.iter().zip(images).zip(parts).map(|((member, image), part)| {
