@@ -25,7 +25,7 @@ pub struct Board {
     pub scene: Mutex<Scene>,
     pub tally: Mutex<Tally>,
     pub watch: Watch,
-    /// Each stays until it is answered, through any number of recoveries.
+    /// Each stays until it is answered, through any number of epochs.
     orders: Mutex<VecDeque<Arc<Order>>>,
     /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
     signals: Mutex<Signals>,
@@ -55,6 +55,7 @@ pub struct Order {
     pub wish: Wish,
     /// Set once the pool has lost or gained this node. Only the copies are then left to be made.
     pub carried_out_on: OnceLock<Name>,
+    setback: OnceLock<String>,
     reply: Sender<Answer>,
 }
 
@@ -125,6 +126,7 @@ impl Board {
         self.orders.lock().push_back(Arc::new(Order {
             wish,
             carried_out_on: OnceLock::new(),
+            setback: OnceLock::new(),
             reply,
         }));
         self.job().inspect(|job| job.nudge());
@@ -135,8 +137,26 @@ impl Board {
         self.orders.lock().front().cloned()
     }
 
+    /// A failure has undone work that the waiting orders were to keep. A checkpoint is therefore
+    /// refused. A change of members is still made, and its answer tells of this.
+    pub fn note_setback(&self, text: &str) {
+        let orders = self.orders.lock().clone();
+        for order in orders.iter().filter(|order| order.carried_out_on.get().is_none()) {
+            match order.wish {
+                Wish::Checkpoint => {
+                    self.answer(order, Err(format!("no checkpoint was made: {text}")))
+                }
+                _ => drop(order.setback.set(text.into())),
+            }
+        }
+    }
+
     pub fn answer(&self, order: &Arc<Order>, answer: Answer) {
         self.orders.lock().retain(|other| !Arc::ptr_eq(other, order));
+        let answer = match order.setback.get() {
+            Some(setback) => answer.map(|text| format!("{text}; but first {setback}")),
+            None => answer,
+        };
         // The operator may have stopped waiting.
         let _ = order.reply.send(answer);
     }

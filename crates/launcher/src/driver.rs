@@ -126,6 +126,7 @@ impl Driver {
             self.board.tally.lock().recoveries.push(since.elapsed());
             let from =
                 record.standing.saved.map_or("the start".into(), |it| it.checkpoint.to_string());
+            self.board.note_setback(&format!("the job went back to {from}: {cause}"));
             tell_user(format_args!(
                 "{cause}; going on from {from} on {}",
                 counted(job.mesh.nodes().into(), "node")

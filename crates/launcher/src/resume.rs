@@ -71,16 +71,21 @@ pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
 }
 
 fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
-    let register = record::locate(site)?.expect("there is a directory");
+    let mut register = locate(site)?;
+    let mut has_waited = false;
     let (version, mut record) = match resumption.source {
         Source::Record => find_vacant(&register)?,
-        Source::Standby => stand_by(&register),
+        Source::Standby => stand_by(&mut register, site, &mut has_waited),
         Source::Copies(job) => {
             ensure!(register.read()?.is_none(), "there is a record here: use a new directory");
             (Version::NONE, salvage(resumption, site, job)?)
         }
     };
     if let Some(status) = record.exit_status {
+        // A standby sees the job end, and by then its output may rightly have been moved on.
+        if !has_waited {
+            commit::check_outputs(&record.outputs, status)?;
+        }
         return Ok(Takeover::TooLate(status));
     }
     let recipe = &mut record.recipe;
@@ -137,7 +142,7 @@ impl Claim {
         let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
         let is_gone = record.holder.is_none() || record.is_abandoned() && !were_hired;
         // A record's copy may name a launcher that has had successors.
-        let predecessor = Predecessor::new(is_gone && version != Version::NONE);
+        let is_gone = is_gone && version != Version::NONE;
         let recipe = &mut record.recipe;
         recipe.nodes = nodes.with_store_of(&recipe.nodes);
         let directory = Path::new(&recipe.working_directory);
@@ -149,7 +154,7 @@ impl Claim {
         // In one swap with the claim, so that no late swap of the old epoch can follow it.
         record.standing = record.standing.successor();
         let keeper = Keeper::claim(Some(register), version, record, site)?;
-        Ok(Claim { keeper, pool: pool.into(), predecessor })
+        Ok(Claim { keeper, pool: pool.into(), predecessor: Predecessor::new(is_gone) })
     }
 
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
@@ -179,11 +184,21 @@ fn find_vacant(register: &Register) -> Result<(Version, JobRecord)> {
         .context("another launcher is still driving the job: stop that one first, or add --standby")
 }
 
-/// The record may not be there yet, and its keepers may be out of reach for a time.
-fn stand_by(register: &Register) -> (Version, JobRecord) {
+fn locate(site: &Site) -> Result<Register> {
+    Ok(record::locate(site)?.expect("there is a directory"))
+}
+
+/// The record may not be there yet, nor what says where it is. Its keepers may be out of reach for a time.
+fn stand_by(register: &mut Register, site: &Site, has_waited: &mut bool) -> (Version, JobRecord) {
     let mut last_complaint = String::new();
     loop {
         let found = record::read(register);
+        *has_waited |= !matches!(&found, Ok(Some((_, record))) if record.exit_status.is_some());
+        if matches!(found, Ok(None))
+            && let Ok(located) = locate(site)
+        {
+            *register = located;
+        }
         match found.and_then(|it| it.map_or(Ok(None), |it| record::await_vacancy(register, it))) {
             Ok(Some(vacant)) => return vacant,
             Ok(None) => {}

@@ -50,6 +50,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         revision: 0,
         holder: None,
         exit_status: None,
+        outputs: Default::default(),
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
     let outcome =

@@ -58,6 +58,7 @@ pub struct AdoptedMapping {
 impl Origin {
     /// For the first epoch of a host that is adopting, before any call.
     pub fn adopt_files(&self, files: AdoptedFiles) -> Result<()> {
+        self.0.files.tracker().inspect(|tracker| tracker.was_adopted());
         self.0.files.adopt(self.0.pid, files)
     }
 }

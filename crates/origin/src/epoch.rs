@@ -14,7 +14,7 @@ use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
 use tessellate_types::{Epoch, JobTime, Tid};
 
-use crate::files::{Files, SavedDescriptors};
+use crate::files::{BorrowedRoom, Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage, Sink, Source};
 use crate::streams::{HeldOutput, ReplayedInput, SavedInput};
 use crate::undo::{self, FilesCut, Tracker};
@@ -172,6 +172,11 @@ impl Origin {
         Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
     }
 
+    /// For as long as a cut is being saved, and until what the stores do not need has been swept.
+    pub fn borrow_room(&self) -> BorrowedRoom {
+        self.0.files.room.borrow()
+    }
+
     /// The pids of the real children that are running, and the CPU time of those that were waited for.
     pub fn children(&self) -> (Vec<i32>, std::time::Duration) {
         let table = self.0.table.lock();
@@ -204,6 +209,7 @@ impl Origin {
             self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
         }
         host.commit_streams(image);
+        self.0.files.room.note_commit(tracker.fence.device().ok());
     }
 
     /// The job is over for good. Returns once all its output has been released.
@@ -219,6 +225,7 @@ impl Origin {
     /// submitted later are interrupted.
     pub fn retire(&self) {
         let job = &self.0;
+        job.files.room.close();
         *job.is_retired.write() = true;
         job.files.loans.abandon();
         job.update(|table| table.is_finished = true);

@@ -10,7 +10,7 @@ use tessellate_types::{Epoch, Segment};
 use crate::epoch::Rollback;
 use crate::image::{Sink, Source};
 use crate::streams::{HeldOutput, SavedOutput};
-use crate::{Host, Origin};
+use crate::{Host, Origin, Outputs, disk};
 
 /// Each stream with its final length.
 #[derive(Default)]
@@ -20,6 +20,24 @@ pub struct Tail(BTreeMap<i32, (Arc<HeldOutput>, u64)>);
 pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 
 impl Origin {
+    /// For when the program has ended. Its status counts only once this has succeeded. `is_recorded`
+    /// says that the status will outlast a loss of power.
+    pub fn sync_outputs(&self, is_recorded: bool) -> Result<Outputs> {
+        let files = &self.0.files;
+        files.sync_mapped()?;
+        let Some(tracker) = files.tracker() else {
+            is_recorded.then(|| disk::sync_unknown_writes(std::iter::empty())).transpose()?;
+            return Ok(Outputs::default());
+        };
+        self.retire();
+        tracker.sync_outputs()
+    }
+
+    /// Whether a successor may be putting the job's files back.
+    pub fn is_fenced_off(&self) -> bool {
+        self.0.files.tracker().is_some_and(|tracker| tracker.fence.check().is_err())
+    }
+
     /// For when the program has ended. [`Origin::commit_exit`] must still follow.
     pub fn tail(&self) -> Result<Tail> {
         let Some(Rollback { host, tracker }) = &self.0.files.rollback else {

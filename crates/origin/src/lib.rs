@@ -6,16 +6,19 @@
 //! - `process` has the threads, signals, timers and children, and `files` the descriptors and sockets.
 //! - `undo` returns files to a checkpoint. `streams` holds back or replays what cannot be returned.
 //! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
+//! - `disk` has the syncs. The `outputs` are what an `exit` leaves.
 //! - The `host` is what outlasts epochs, with the descriptors that the launcher was `given`.
 
 mod adopted;
 mod cancel;
+mod disk;
 mod epoch;
 mod exit;
 mod files;
 mod given;
 mod host;
 mod image;
+mod outputs;
 mod pool;
 mod process;
 mod program;
@@ -30,8 +33,10 @@ use std::sync::{Arc, mpsc};
 pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
+pub use files::BorrowedRoom;
 pub use host::{Host, Settings};
 pub use image::{OriginImage, Sink, Source};
+pub use outputs::Outputs;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::ignored_signals;
 pub use program::{CannotRun, resolve_program};

@@ -160,13 +160,7 @@ impl Diagnosis {
     }
 
     fn memory(&mut self, rows: &[Row], needs: &Needs) {
-        let budget = |Row { machine, .. }: &Row| {
-            let neighbours = rows.iter().filter(|row| row.machine.boot_id == machine.boot_id);
-            let usable = machine.available_bytes.min(machine.cgroup_bytes.unwrap_or(u64::MAX));
-            guest_share(
-                (usable / neighbours.count() as u64).min(needs.granted_bytes.unwrap_or(u64::MAX)),
-            )
-        };
+        let budget = |row| budget(row, rows, needs);
         let total = rows.iter().map(budget).sum();
         let after_loss = total - rows.iter().map(budget).max().unwrap_or(0);
         let text = format!("the nodes' memory holds a heap of {}", size(total));
@@ -205,11 +199,15 @@ impl Diagnosis {
     fn checkpoints(&mut self, rows: &[Row], disks: &[&Disk], needs: &Needs) {
         let count = disks.len() as u64;
         let least_free = disks.iter().map(|disk| disk.free_bytes).min().unwrap_or(0);
-        let room = least_free / COPIES * if needs.shares_disk { 1 } else { count };
+        // A heap fills the first nodes before it uses others, and each saves to its own disk.
+        let holds_full_node =
+            rows.iter().all(|row| budget(row, rows, needs) <= least_free / COPIES);
+        let room =
+            least_free / COPIES * if holds_full_node && !needs.shares_disk { count } else { 1 };
         let text = format!("there is room for the checkpoints of a heap of {}", size(room));
         let Some(heap) = needs.heap_bytes else { return self.overall(Note, text) };
         if heap > room {
-            return self.overall(Warning, text + ": choose a larger --store or --job-dir");
+            return self.overall(Fault, text + ": choose a larger --store or --job-dir");
         }
         // A node writes its own share and another's, and sends its own once.
         let writes = disks.iter().map(|disk| disk.bytes_per_second / 2);
@@ -218,6 +216,13 @@ impl Diagnosis {
         let advice = format!("use --checkpoint-every {}m", (10 * seconds).div_ceil(60));
         self.overall(Note, format!("a full checkpoint should take about {seconds} s: {advice}"));
     }
+}
+
+/// How much of a heap the node may hold.
+fn budget(Row { machine, .. }: &Row, rows: &[Row], needs: &Needs) -> u64 {
+    let neighbours = rows.iter().filter(|row| row.machine.boot_id == machine.boot_id);
+    let usable = machine.available_bytes.min(machine.cgroup_bytes.unwrap_or(u64::MAX));
+    guest_share((usable / neighbours.count() as u64).min(needs.granted_bytes.unwrap_or(u64::MAX)))
 }
 
 impl fmt::Display for Diagnosis {

@@ -9,7 +9,7 @@ const GIB: u64 = 1 << 30;
 
 fn healthy(number: usize) -> Row {
     let name = format!("n{number}");
-    let (free_bytes, bytes_per_second) = (100 * GIB, GIB);
+    let (free_bytes, bytes_per_second) = (380 * GIB, GIB);
     let disk = Disk { machine: name.clone(), free_bytes, is_memory: false, bytes_per_second };
     let machine = Machine {
         release: "6.14".into(),
@@ -72,7 +72,17 @@ fn memory_must_outlast_a_node_and_respect_a_cgroup() {
 #[test]
 fn a_shared_disk_is_counted_once() {
     let shared = findings(Needs { shares_disk: true, ..heap(96) }, |_| ());
-    assert!(shared.starts_with("warning: there is room for the checkpoints of a heap of 25 GiB"));
+    assert!(shared.starts_with("fault: there is room for the checkpoints of a heap of 95 GiB"));
+}
+
+#[test]
+fn each_disk_must_hold_a_full_node_unless_the_heap_is_smaller() {
+    let shrink = |machine: &mut Machine| {
+        machine.disk.as_mut().unwrap().as_mut().unwrap().free_bytes = 100 * GIB;
+    };
+    let room = "fault: there is room for the checkpoints of a heap of 25 GiB";
+    assert!(findings(heap(26), shrink).starts_with(room));
+    assert!(findings(heap(25), shrink).starts_with("note"));
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tessellate_origin::{Host, Origin, Tail};
+use tessellate_origin::{Host, Origin, Outputs, Tail};
 use tessellate_store::{Error, Inventory, Reader, Routine};
 use tessellate_types::Checkpoint;
 
@@ -13,26 +13,29 @@ use super::opening::{client, try_reopen};
 use super::{Ending, Opened, Stage, Stored};
 use crate::pool::{self, Name, Pool};
 use crate::record::{Deposed, JobRecord, Keeper};
+use crate::resume::Unrestorable;
 use crate::tell_user;
 
 /// Cleaning a store is worth only a short wait.
 const PATIENCE: Duration = Duration::from_secs(2);
 const UNRELEASED: &str = "the program has ended, but its output cannot be released";
 
-/// Returns `status` once the held output has been released.
+/// Returns `status` once the program's files are on disk, and its held output has been released.
 pub fn conclude(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, origin: &Origin) -> Result<u8> {
+    let outputs = origin.sync_outputs(keeper.is_durable())?;
     let tail = origin.tail()?;
     let is_kept = match tail.is_empty() || !keeper.is_durable() {
         true => tail.is_empty(),
-        false => unless_deposed(commit_tail(keeper, pool, status, &tail))?.is_ok(),
+        false => unless_deposed(commit_tail(keeper, pool, status, &tail, &outputs))?.is_ok(),
     };
     // If no successor could finish the release, the origin makes sure that none runs the program.
     if is_kept { tail.release() } else { origin.commit_exit() }.context(UNRELEASED)?;
-    close(keeper, pool, status)?;
+    let is_recorded = record_exit(keeper, status, &outputs)?;
     if let Some(Err(error)) = is_kept.then(|| origin.commit_exit()) {
+        ensure!(is_recorded || !origin.is_fenced_off(), Deposed);
         tell_user(format_args!("warning: after the program ended: {error:#}"));
     }
-    Ok(status)
+    close(keeper, pool, is_recorded).map(|()| status)
 }
 
 /// The same, for a launcher that finds the exit committed already.
@@ -40,37 +43,77 @@ pub fn conclude_for_another(
     keeper: &Keeper,
     pool: &mut Pool,
     host: &Host,
-    Ending { status, tail }: Ending,
+    Ending { status, tail, outputs }: Ending,
     Opened { scribe, catalog, .. }: Opened,
 ) -> Result<u8> {
+    check_outputs(&outputs, status).map_err(Unrestorable)?;
     let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
     tail.release(host, scribe.client.epoch, &mut source).context(UNRELEASED)?;
-    close(keeper, pool, status).map(|()| status)
+    let is_recorded = record_exit(keeper, status, &outputs)?;
+    close(keeper, pool, is_recorded).map(|()| status)
+}
+
+/// Whoever saw the last launcher fail may have deleted or emptied them since.
+pub fn check_outputs(outputs: &Outputs, status: u8) -> Result<()> {
+    outputs.check().with_context(|| format!("the job has already finished, with status {status}"))
 }
 
 /// In an epoch of its own, with no workers, so that a node that was just lost is no obstacle.
-fn commit_tail(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, tail: &Tail) -> Result<()> {
+fn commit_tail(
+    keeper: &Arc<Keeper>,
+    pool: &mut Pool,
+    status: u8,
+    tail: &Tail,
+    outputs: &Outputs,
+) -> Result<()> {
     let mut scribe = try_reopen(keeper, pool, 0)?.scribe;
     let checkpoint = Checkpoint(scribe.committed().0 + 1);
     let tail = scribe.store_bulk(checkpoint, |sink| tail.save(sink))?;
-    scribe.commit(checkpoint, &Stage::Ended(Ending { status, tail }))
+    scribe.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs: outputs.clone() }))
 }
 
-/// Closing each store's ledger also keeps the job from being salvaged and run again.
-fn close(keeper: &Keeper, pool: &mut Pool, status: u8) -> Result<()> {
-    let recorded = unless_deposed(keeper.update(|record| record.exit_status = Some(status)))?;
+/// Says whether it could.
+fn record_exit(keeper: &Keeper, status: u8, outputs: &Outputs) -> Result<bool> {
+    let recorded = unless_deposed(keeper.update(|record| {
+        (record.exit_status, record.outputs) = (Some(status), outputs.abridged());
+    }))?;
     if let Err(error) = &recorded {
         tell_user(format_args!("warning: after the program ended: {error:#}"));
     }
+    Ok(recorded.is_ok())
+}
+
+/// Closing each store's ledger also keeps the job from being salvaged and run again.
+fn close(keeper: &Keeper, pool: &mut Pool, is_recorded: bool) -> Result<()> {
     let record = keeper.record();
-    if record.recipe.checkpoint_every.is_some() {
-        // If the record does not say that the job is over, local stores must stay to say so.
-        let stay = record.stores.iter().filter(|name| recorded.is_err() || !pool::is_local(name));
-        forget(pool, &record, stay.collect());
+    if record.recipe.checkpoint_every.is_none() {
+        // Nobody could go on with it.
+    } else if is_recorded {
+        forget(pool, &record, record.stores.iter().filter(|it| !pool::is_local(it)).collect());
+    } else {
+        shut_successors_out(pool, &record)?;
     }
-    if recorded.is_ok() {
+    if is_recorded {
         pool.clean();
     }
+    Ok(())
+}
+
+/// If the record does not say that the job is over, so many stores must that no epoch can be opened.
+/// Otherwise a successor could put the files back under whoever reads them next.
+fn shut_successors_out(pool: &Pool, record: &JobRecord) -> Result<()> {
+    // First only a look, since a successor needs what they hold.
+    let inventories = ask_briefly::<Inventory>(pool, record, record.stores.iter(), Routine::List);
+    let is_ours = |it: &Inventory| it.ledger.admit(record.standing.epoch).is_ok();
+    ensure!(inventories.iter().flatten().all(is_ours), Deposed);
+    let answers = ask_briefly::<()>(pool, record, record.stores.iter(), Routine::Forget);
+    ensure!(!answers.iter().any(|it| it.as_ref().is_err_and(Error::is_fenced)), Deposed);
+    let both = inventories.into_iter().zip(answers);
+    let closed = both.filter_map(|(inventory, answer)| Some(answer.and(inventory).ok()?.identity));
+    ensure!(
+        record.standing.has_majority_in(&closed.collect()),
+        "the program has ended, but neither its record nor its nodes can be told"
+    );
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Cluster;
-use tessellate_origin::{OriginImage, SavedTail};
+use tessellate_origin::{OriginImage, Outputs, SavedTail};
 use tessellate_store::Reader;
 use tessellate_types::{Block, JobTime, Segment};
 use tessellate_wire::{NodeImage, SavedPages};
@@ -40,6 +40,7 @@ pub struct SavedNode {
 pub struct Ending {
     pub status: u8,
     pub tail: SavedTail,
+    pub outputs: Outputs,
 }
 
 impl Stage {

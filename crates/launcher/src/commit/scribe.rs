@@ -68,6 +68,16 @@ impl Scribe {
         self.leader.record().checkpoint()
     }
 
+    /// Whether all of that checkpoint is known to be on two of the members' machines.
+    pub fn is_secure(&self) -> bool {
+        self.leader.dismissal().is_some()
+    }
+
+    /// Whether the stores are keeping an attempt that failed at its very end.
+    pub fn has_doubts(&self) -> bool {
+        self.leader.has_doubts()
+    }
+
     /// Checks that every member's store answers, and says whether they are on two machines.
     pub fn check_machines(&mut self) -> Result<bool> {
         let answers = self.client.everywhere::<Inventory>(&addresses(&self.members), Routine::List);

@@ -7,12 +7,14 @@ mod stamp;
 mod takeover;
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tessellate_origin::Outputs;
 use tessellate_protocol::commit;
 use tessellate_record::{Directory, Etcd};
 use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
@@ -47,6 +49,8 @@ pub struct JobRecord {
     pub revision: u64,
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
+    /// What the program had written when it ended.
+    pub outputs: Outputs,
 }
 
 /// `None` if the job has nowhere to keep a record.
@@ -72,9 +76,19 @@ pub fn locate_anew(site: &Site) -> Result<Option<Register>> {
 /// Lets `resume` find a record that is kept elsewhere.
 pub fn leave_pointer(site: &Site) -> Result<()> {
     if let (Some(url), Some(job_dir)) = (&site.record, &site.job_dir) {
-        fs::write(job_dir.join(POINTER), url).context("cannot write in the job's directory")?;
+        write_whole(&job_dir.join(POINTER), url).context("cannot write in the job's directory")?;
     }
     Ok(())
+}
+
+/// Whoever reads the file finds the old text or the new, even after a loss of power.
+fn write_whole(path: &Path, text: &str) -> io::Result<()> {
+    let directory = path.parent().expect("it is in the job's directory");
+    let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+    draft.write_all(text.as_bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    fs::File::open(directory)?.sync_all()
 }
 
 pub fn is_in(job_dir: &Path) -> bool {

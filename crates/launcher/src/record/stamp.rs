@@ -3,9 +3,8 @@
 //! A record in the job's directory is as old as the undo log beside it. One in etcd says nothing of
 //! that, so its revision is noted in the undo directory too.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use tessellate_types::JobId;
@@ -27,12 +26,7 @@ impl Stamp {
     }
 
     pub fn write(&self, revision: u64) -> io::Result<()> {
-        let directory = self.path.parent().expect("it is in the undo directory");
-        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-        write!(draft, "{revision}")?;
-        draft.as_file().sync_all()?;
-        draft.persist(&self.path)?;
-        File::open(directory)?.sync_all()
+        super::write_whole(&self.path, &revision.to_string())
     }
 
     /// `witnessed` is the highest revision that any store has heard of.

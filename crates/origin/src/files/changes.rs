@@ -22,6 +22,19 @@ use super::{Description, Files};
 
 impl Files {
     pub fn write(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {
+        let write = |at, bytes| self.with_room(file, || self.write_once(file, at, bytes));
+        let mut count = write(at, bytes)?;
+        // A disk that fills cuts a write short.
+        while count < bytes.len() as u64 && file.file_type.is_file() && self.room.may_be_taken(file)
+        {
+            let at = if let Position::At(start) = at { Position::At(start + count) } else { at };
+            let Ok(more @ 1..) = write(at, &bytes[count as usize..]) else { break };
+            count += more;
+        }
+        Ok(count)
+    }
+
+    fn write_once(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {
         let offset = if let Position::At(offset) = at { Some(offset) } else { None };
         let write = || match at {
             Position::Current => io::write(file, bytes),
@@ -42,7 +55,9 @@ impl Files {
             true => fs::sendfile(to, from, from_offset.as_mut(), len),
             false => fs::copy_file_range(from, from_offset.as_mut(), to, to_offset.as_mut(), len),
         };
-        self.on_content(to, || extent(to, offset, len), || Ok(copy()? as u64))
+        self.with_room(to, || {
+            self.on_content(to, || extent(to, offset, len), || Ok(copy()? as u64))
+        })
     }
 }
 

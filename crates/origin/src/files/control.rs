@@ -138,7 +138,8 @@ impl Request<'_> {
     pub fn sync(&self, fd: Fd, data_only: bool) -> Outcome {
         let file = self.file(fd)?;
         self.settle(file.kind, false, || Ok(0..u64::MAX))?;
-        done(if data_only { fs::fdatasync(file) } else { fs::fsync(file) })
+        let sync = || Ok(if data_only { fs::fdatasync(file) } else { fs::fsync(file) }?);
+        done(self.files.let_guest_sync(sync))
     }
 
     pub fn advise(&self, fd: Fd, offset: u64, len: u64, advice: i32) -> Outcome {

@@ -192,10 +192,14 @@ impl Description {
             && rustix::fs::fstat(self).is_ok_and(|it| it.st_rdev == number)
     }
 
-    pub fn close(self: Arc<Description>) -> io::Result<()> {
-        Arc::into_inner(self)
-            .map(|last| last.real)
-            .map_or(Ok(()), tessellate_sys::descriptor::close)
+    /// Linux flushes a file at every close, and not only the last. To do so takes a real close, which
+    /// releases the `fcntl` locks on it.
+    pub fn close(self: Arc<Description>, flushes: bool) -> io::Result<()> {
+        let real = match Arc::try_unwrap(self) {
+            Ok(last) => Some(last.real),
+            Err(shared) => flushes.then(|| shared.real.try_clone().ok()).flatten(),
+        };
+        real.map_or(Ok(()), tessellate_sys::descriptor::close)
     }
 }
 

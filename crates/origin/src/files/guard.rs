@@ -1,6 +1,7 @@
 //! Tells the undo tracker what a call is about to change. Without checkpoints it does nothing.
 
 use std::ffi::OsStr;
+use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -65,6 +66,13 @@ impl Files {
 
     pub fn tracker(&self) -> Option<&Tracker> {
         self.rollback.as_ref().map(|rollback| &*rollback.tracker)
+    }
+
+    pub fn let_guest_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        match self.tracker() {
+            Some(tracker) => tracker.let_guest_sync(sync),
+            None => sync(),
+        }
     }
 
     /// The guest is about to wait for this file, or to let a child do so.

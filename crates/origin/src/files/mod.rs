@@ -21,6 +21,7 @@ mod open;
 mod read;
 mod request;
 mod resolve;
+mod room;
 mod saved;
 mod sockets;
 mod table;
@@ -34,9 +35,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use anyhow::Context;
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
+pub use room::BorrowedRoom;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
@@ -50,11 +53,12 @@ use self::loans::Loans;
 use self::mapped::MappedFiles;
 use self::named_pipes::NamedPipes;
 use self::request::{Request, Stop};
+use self::room::Room;
 use self::sockets::Network;
 use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
-use crate::{Asker, Job, Served};
+use crate::{Asker, Job, Served, disk};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
 /// that have not yet called `execve`.
@@ -64,6 +68,7 @@ pub(crate) struct Files {
     pub named_pipes: NamedPipes,
     pub network: Network,
     pub loans: Arc<Loans>,
+    pub room: Room,
     /// Transfers of more than a chunk that are under way, by thread. Nothing interrupts one.
     reads: Mutex<HashMap<Tid, read::Claim>>,
     writes: Mutex<HashMap<Tid, write::LongWrite>>,
@@ -105,6 +110,7 @@ impl Files {
             named_pipes: NamedPipes::default(),
             network: Network::default(),
             loans: Arc::default(),
+            room: Room::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
             image: Mutex::default(),
@@ -159,7 +165,12 @@ impl Files {
             survey,
             deadline,
         };
-        let outcome = request.serve(&call);
+        let outcome = match call {
+            FileCall::Open { .. } | FileCall::Change(_) => {
+                self.room.wait_for(|| request.serve(&call))
+            }
+            _ => request.serve(&call),
+        };
         if !self.writes.lock().contains_key(&caller.thread) {
             self.mapped.end_change(caller.thread);
         }
@@ -205,11 +216,7 @@ impl Files {
     /// its parent's. To the kernel they are one process.
     fn spare_locks(&self, file: Arc<Description>) -> Option<Arc<Description>> {
         let tables = self.tables.read();
-        let may_be_locked = |inode: Inode| {
-            tables.values().map(|table| table.lock()).any(|table| {
-                table.has_posix_locks && table.iter().any(|(_, slot)| slot.file.inode == inode)
-            })
-        };
+        let may_be_locked = |inode| may_be_locked(&tables, inode);
         let mut kept_open = self.kept_open.lock();
         kept_open.retain(|kept| may_be_locked(kept.inode));
         if Arc::strong_count(&file) > 1 || !file.file_type.is_file() || !may_be_locked(file.inode) {
@@ -218,6 +225,15 @@ impl Files {
         let _ = flock(&file, FlockOperation::Unlock);
         kept_open.push(file);
         None
+    }
+
+    /// Stores may have reached these only after the guest closed them, so it could hear of no error.
+    pub fn sync_mapped(&self) -> anyhow::Result<()> {
+        for writer in self.mapped.all().0.into_values().filter_map(|mapped| mapped.writer) {
+            let name = || String::from_utf8_lossy(&writer.path().unwrap_or_default()).into_owned();
+            disk::sync(&writer).with_context(|| format!("cannot write {}", name()))?;
+        }
+        Ok(())
     }
 
     pub fn close_all(&self) {
@@ -247,6 +263,12 @@ impl Files {
     fn table(&self, process: Tid) -> Result<Arc<Mutex<Table>>, Errno> {
         self.tables.read().get(&process).cloned().ok_or(Errno::ESRCH)
     }
+}
+
+fn may_be_locked(tables: &HashMap<Tid, Arc<Mutex<Table>>>, inode: Inode) -> bool {
+    tables.values().map(|table| table.lock()).any(|table| {
+        table.has_posix_locks && table.iter().any(|(_, slot)| slot.file.inode == inode)
+    })
 }
 
 /// How the launcher was started, descriptors aside.

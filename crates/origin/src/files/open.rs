@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{EventfdFlags, epoll, eventfd};
-use rustix::fs::{FlockOperation, MemfdFlags, OFlags, fcntl_lock, fstat, memfd_create};
+use rustix::fs::{
+    FlockOperation, MemfdFlags, OFlags, fcntl_getfl, fcntl_lock, fstat, memfd_create,
+};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
@@ -14,11 +16,11 @@ use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Path};
 use tessellate_protocol::loan::Scope;
 
-use super::Description;
 use super::description::{Kind, Made};
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;
+use super::{Description, may_be_locked};
 
 /// `eventfd` and sockets use the same bit as `open`.
 const CLOSE_ON_EXEC: u32 = libc::O_CLOEXEC as u32;
@@ -161,14 +163,23 @@ impl Request<'_> {
             self.embargo(Scope::Writes)?;
         }
         // Closing even a duplicate releases these, but the real descriptor then stays open.
-        if self.with_table(|table| Ok(table.has_posix_locks))? {
+        let unlocks = self.with_table(|table| Ok(table.has_posix_locks))?;
+        if unlocks {
             let _ = fcntl_lock(&slot.file, FlockOperation::NonBlockingUnlock);
         }
+        let is_written = slot.file.file_type.is_file()
+            && fcntl_getfl(&slot.file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE));
+        if is_written {
+            self.will_use(&slot.file)?;
+        }
+        let flushes =
+            is_written && (unlocks || !may_be_locked(&self.files.tables.read(), slot.file.inode));
         self.will_close_socket(&slot.file);
         let file = match self.caller.process == self.job.pid {
             true => Some(slot.file),
             false => self.files.spare_locks(slot.file),
         };
-        done(file.map_or(Ok(()), Description::close))
+        let close = || file.map_or(Ok(()), |file| file.close(flushes));
+        done(if is_written { self.files.let_guest_sync(close) } else { close() })
     }
 }

@@ -156,7 +156,11 @@ impl Request<'_> {
                 mapped.write(self.files, file, offset, bytes)
             }
             MappedLen(file) => Ok(FileReply::Number(mapped.len(file)?)),
-            SyncMapped(file) => done(mapped.reader(file).map_or(Ok(()), rustix::fs::fdatasync)),
+            SyncMapped(file) => {
+                done(self.files.let_guest_sync(|| {
+                    Ok(mapped.reader(file).map_or(Ok(()), rustix::fs::fdatasync)?)
+                }))
+            }
             BeginSweep => self.begin_sweep(),
             EndSweep(ref mapped) => self.end_sweep(mapped),
         }

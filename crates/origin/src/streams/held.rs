@@ -2,9 +2,7 @@
 //!
 //! Positions count bytes since the job began: `released <= committed <= end`.
 
-use std::fs::File;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +16,7 @@ use tessellate_types::Block;
 
 use super::progress::Progress;
 use super::{becomes_ready, discard, stream_name};
+use crate::disk::{self, Scratch};
 use crate::image::{Sink, Source};
 use crate::start_thread;
 use crate::terminal::{inode_of, make_way};
@@ -37,7 +36,7 @@ pub struct HeldOutput {
     real: Arc<OwnedFd>,
     number: i32,
     /// Each byte is at its own position.
-    spool: File,
+    spool: Scratch,
     progress: Mutex<Progress>,
     state: Mutex<State>,
     release_ended: Condvar,
@@ -70,7 +69,7 @@ impl HeldOutput {
         Ok(Arc::new(HeldOutput {
             real,
             number,
-            spool: fence.scratch_file()?,
+            spool: Scratch::new(fence.scratch_file()?),
             progress: Mutex::new(Progress::create(fence, number)?),
             state: Mutex::new(state),
             release_ended: Condvar::new(),
@@ -237,6 +236,9 @@ impl HeldOutput {
             Ok(count) => Step::Reached(from + count.context("cannot write")? as u64),
         };
         let done = if let Step::Reached(position) = step { position } else { from };
+        if done == limit {
+            disk::sync(&self.real).context("cannot write")?;
+        }
         progress.note(done, done, limit).map(|()| step)
     }
 }

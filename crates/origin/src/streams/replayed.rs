@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 
 use super::{becomes_ready, discard, stream_name};
+use crate::disk::Scratch;
 use crate::start_thread;
 use crate::undo::Fence;
 
@@ -34,7 +34,7 @@ pub struct ReplayedInput {
     real: Option<Arc<OwnedFd>>,
     number: i32,
     /// Each byte is at its own position.
-    spool: File,
+    spool: Scratch,
     /// Not empty once any launcher has taken input.
     was_taken: File,
     started: Once,
@@ -84,7 +84,7 @@ impl ReplayedInput {
         Ok(Arc::new(ReplayedInput {
             real,
             number,
-            spool: fence.scratch_file()?,
+            spool: Scratch::new(fence.scratch_file()?),
             was_taken,
             started: Once::new(),
             state: Mutex::new(State { taken: saved.position, has_ended, ..State::default() }),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
@@ -81,6 +82,7 @@ impl Tracker {
         let mark = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
         ledger.start_generation(Log::new(self.fence.clone(), mark));
         ledger.is_saving = true;
+        self.has_lost_write.store(false, SeqCst);
         Ok(FilesCut {
             tracker: self.clone(),
             image: SavedFiles {
@@ -209,25 +211,31 @@ impl Ledger {
     }
 }
 
-fn parents<'a>(names: impl IntoIterator<Item = &'a Location>) -> impl Iterator<Item = Location> {
+pub fn parents<'a>(
+    names: impl IntoIterator<Item = &'a Location>,
+) -> impl Iterator<Item = Location> {
     names.into_iter().filter_map(|name| name.parent()).map(Location::from)
 }
 
 impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
+        self.tracker.prepare_to_sync(self.changed.iter().map(|(file, _)| file))?;
         while let Some((file, blocks)) = self.changed.last() {
             let saved = self.image.files.get_mut(&file.key).expect("it was described");
             let opened = {
                 let _names_stand_still = self.tracker.ledger.lock();
                 file.open_for_saving()
             };
-            let content = opened.and_then(|()| file.save(saved.len, blocks, &self.sparse, sink));
+            let synced = opened.and_then(|()| self.tracker.sync_content(file));
+            let content = synced.and_then(|()| file.save(saved.len, blocks, &self.sparse, sink));
             let name = || self.image.names.iter().find(|it| *it.1 == Entry::File(file.key));
             let name = || name().map_or("a deleted file".into(), |it| it.0.display().to_string());
             saved.content = Some(content.with_context(name)?);
             file.state.lock().stop_saving();
             self.changed.pop();
         }
+        self.tracker.check_syncs()?;
+        self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;
         self.accept_changes_to_closed_inputs();
         self.image.mounts = self.image.translation.mounts()?;

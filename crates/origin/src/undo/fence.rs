@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tessellate_types::Epoch;
 
 use super::saved::{Location, is_silly_name};
+use crate::disk;
 
 const PREFIX: &str = "epoch-";
 const FINISHED: &str = "finished";
@@ -89,6 +90,10 @@ impl Fence {
         tempfile::tempfile_in(&self.directory)
     }
 
+    pub fn device(&self) -> io::Result<u64> {
+        Ok(fs::metadata(&self.directory)?.dev())
+    }
+
     pub fn sync(&self, file: &File) -> io::Result<()> {
         if self.is_durable { file.sync_all() } else { Ok(()) }
     }
@@ -99,7 +104,15 @@ impl Fence {
 
     /// Those that have gone, or that we may not read, cannot be synced.
     pub fn sync_directories(&self, paths: &BTreeSet<Location>) -> io::Result<()> {
-        paths.iter().flat_map(|path| File::open(path.join("."))).try_for_each(|it| self.sync(&it))
+        use ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+        for path in paths.iter().filter(|_| self.is_durable) {
+            match File::open(path.join(".")).map_err(|error| (error.kind(), error)) {
+                Err((NotFound | NotADirectory | PermissionDenied | InvalidFilename, _)) => {}
+                Err((_, error)) if error.raw_os_error() == Some(libc::ELOOP) => {}
+                directory => disk::sync(directory.map_err(|(_, error)| error)?)?,
+            }
+        }
+        Ok(())
     }
 
     /// From now on nobody rolls the job back.

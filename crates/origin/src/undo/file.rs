@@ -19,6 +19,7 @@ use rustix::fs::{OFlags, SeekFrom, fstat, seek};
 use tessellate_types::Segment;
 
 use super::saved::{Attributes, Blocks, Key, Location, Mark, SavedFile};
+use crate::disk::Scratch;
 use crate::files::{Inode, reopen, reopen_as_owner};
 use crate::image::Sink;
 
@@ -69,6 +70,8 @@ pub struct State {
 struct Reader {
     must_stay_open: bool,
     open: Option<File>,
+    /// Another, since a sync is made without the lock.
+    for_sync: Option<File>,
 }
 
 struct Saving {
@@ -85,7 +88,7 @@ struct Saving {
 
 /// For blocks that were about to change before they had been saved.
 pub struct Spool {
-    file: File,
+    file: Scratch,
     len: AtomicU64,
     /// Each handle has a clone.
     handles: Arc<()>,
@@ -93,7 +96,7 @@ pub struct Spool {
 
 impl Spool {
     pub fn new(file: File) -> Arc<Spool> {
-        Arc::new(Spool { file, len: 0.into(), handles: Arc::default() })
+        Arc::new(Spool { file: Scratch::new(file), len: 0.into(), handles: Arc::default() })
     }
 }
 
@@ -340,6 +343,21 @@ impl Tracked {
             self.state.lock().saving.as_mut().expect("a save is under way").keep_open(found)?;
         }
         Ok(())
+    }
+
+    /// `None` if it has gone. Its names must not change meanwhile.
+    pub fn open_for_sync(&self) -> io::Result<Option<File>> {
+        let found = self.find();
+        let State { saving, reader, .. } = &mut *self.state.lock();
+        let handle = saving.as_ref().and_then(|it| it.handle.as_ref()).map(|it| &it.0);
+        let Some(file) = handle.or(found.as_ref()) else { return Ok(None) };
+        let open = || reopen_as_owner(file, OFlags::RDONLY).map(File::from);
+        Ok(Some(reader.for_sync.take().map_or_else(open, Ok)?))
+    }
+
+    pub fn close_after_sync(&self, file: File) {
+        let reader = &mut self.state.lock().reader;
+        reader.for_sync = reader.must_stay_open.then_some(file);
     }
 
     /// The base, with the `changed` blocks as they were at the cut.

@@ -17,6 +17,7 @@ use rustix::fs::{AtFlags, CWD, linkat};
 use super::fence::{Fence, remove_if_there};
 use super::file::Tracked;
 use super::saved::{Key, Location, Mark};
+use crate::disk;
 use crate::files::magic_link;
 
 const PREFIX: &str = "kept-";
@@ -102,7 +103,7 @@ impl Kept {
             original.rewind()?;
             io::copy(&mut original, &mut copy)
         })?;
-        self.fence.sync(&copy)?;
+        disk::sync(&copy)?;
         fs::rename(draft, path(&self.fence, file.key, Form::Copy))?;
         remove_if_there(&path(&self.fence, file.key, Form::Link))
     }

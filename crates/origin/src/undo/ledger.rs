@@ -36,6 +36,8 @@ pub struct Ledger {
     pub inputs: BTreeMap<Location, Identity>,
     pub translation: Arc<Translation>,
     pub child_ran: bool,
+    /// Another process has written for the job, and a power failure could lose that.
+    pub has_unknown_writes: bool,
     pub is_irreversible: bool,
     pub is_unrepeatable: bool,
     pub has_traffic: bool,
@@ -83,6 +85,7 @@ impl Ledger {
             inputs: BTreeMap::new(),
             translation: Arc::default(),
             child_ran: false,
+            has_unknown_writes: false,
             is_irreversible: false,
             is_unrepeatable: false,
             has_traffic: false,

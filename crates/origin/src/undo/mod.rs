@@ -16,8 +16,10 @@ mod ledger;
 mod log;
 mod restore;
 mod saved;
+mod syncing;
 
 use std::os::fd::AsFd;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -28,7 +30,7 @@ pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use ledger::{Ledger, Renaming};
 pub use log::{discard_undone, frame, unframe};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 pub use restore::{Plan, Restored};
 use rustix::fs::fstat;
 pub use saved::{Attributes, Key, Location, SavedFiles};
@@ -46,6 +48,10 @@ pub struct Tracker {
     /// Held across each change to a name, so that paths stay true.
     pub ledger: Mutex<Ledger>,
     save_ended: Condvar,
+    /// Held for reading by whoever syncs a file, until they have noted what came of it.
+    syncs: RwLock<()>,
+    /// Whether the guest has been told of one since the last cut.
+    has_lost_write: AtomicBool,
     failure: OnceLock<String>,
     events: Arc<dyn Events>,
 }
@@ -55,12 +61,16 @@ impl Tracker {
     /// carry on to a different answer.
     pub fn or_halt<T>(&self, record: impl FnOnce() -> Result<T>) -> Result<T, Errno> {
         self.check().and_then(|()| record()).map_err(|error| {
-            let why = format!("cannot record how to undo the job's changes to files: {error:#}");
-            if self.failure.set(why.clone()).is_ok() {
-                self.events.halt(&why);
-            }
+            self.halt(format!("cannot record how to undo the job's changes to files: {error:#}"));
             Errno(libc::EIO)
         })
+    }
+
+    /// From now on no checkpoint is cut, and no exit counts.
+    pub fn halt(&self, why: String) {
+        if self.failure.set(why.clone()).is_ok() {
+            self.events.halt(&why);
+        }
     }
 
     pub fn now(&self) -> JobTime {
@@ -144,6 +154,7 @@ impl Tracker {
         self.or_halt(|| {
             let mut ledger = self.ledger.lock();
             ledger.kept.doubt_copies();
+            ledger.has_unknown_writes = true;
             if !std::mem::replace(&mut ledger.child_ran, true) {
                 ledger.log.add(Record::Child(program));
             }

@@ -112,6 +112,10 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         &self.members
     }
 
+    pub fn has_doubts(&self) -> bool {
+        !self.doubtful.is_empty()
+    }
+
     /// Fences older epochs, and marks the record's checkpoint again so that it outranks any that
     /// they had begun to mark. Until it is done, no epoch but the first may restore or sweep.
     pub fn open(&mut self) -> Step<Store, Block> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 
 use crate::Cause;
 
@@ -20,6 +20,11 @@ const SYNC_EVERY_BYTES: u64 = 16 << 20;
 const UNSYNCED_LIMIT_BYTES: u64 = 128 << 20;
 /// The end of the file stays cached, or the next write would have to read half a page back.
 const CACHED_TAIL_BYTES: u64 = 2 << 20;
+
+/// How often the disk's room is looked at. So a small segment, which a recovery needs, may use the last.
+const LOOK_EVERY_BYTES: u64 = 1 << 20;
+/// Of a small disk, one part in 32 is left free.
+const MOST_LEFT_FREE_BYTES: u64 = 256 << 20;
 
 pub struct Spool(Arc<Shared>);
 
@@ -57,7 +62,12 @@ impl Spool {
     }
 
     pub fn write_at(&self, position: u64, bytes: &[u8]) -> Result<(), Cause> {
-        let outcome = self.0.file.write_all_at(bytes, position);
+        let end = position + bytes.len() as u64;
+        let outcome = match position / LOOK_EVERY_BYTES < end / LOOK_EVERY_BYTES && self.is_tight()
+        {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => self.0.file.write_all_at(bytes, position),
+        };
         let mut state = self.0.state.lock();
         state.note(outcome);
         state.written += bytes.len() as u64;
@@ -65,6 +75,14 @@ impl Spool {
             self.0.changed.notify_all();
         }
         state.health()
+    }
+
+    /// The disk may also hold the program's own files, and the job's record.
+    fn is_tight(&self) -> bool {
+        fstatvfs(&self.0.file).is_ok_and(|disk| {
+            let margin = (disk.f_blocks * disk.f_frsize / 32).min(MOST_LEFT_FREE_BYTES);
+            disk.f_bavail * disk.f_frsize < margin
+        })
     }
 
     pub fn append(&self, bytes: &[u8]) -> Result<(), Cause> {

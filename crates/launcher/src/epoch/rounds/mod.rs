@@ -115,6 +115,12 @@ impl Rounds {
                 self.complain("the lost copies were not made again", error, order)
             }
             Ok(()) => {
+                if !self.scribe.is_secure()
+                    && self.scribe.replica_for(0).is_some()
+                    && order.is_some()
+                {
+                    self.job.wants_checkpoint.store(true, Ordering::Relaxed);
+                }
                 self.scribe.sweep(self.attempt);
                 order.inspect(|order| self.board.answer(order, self.verdict_on(order)));
                 Ok(())
@@ -129,6 +135,10 @@ impl Rounds {
             (Wish::Drain(_), _) if self.scribe.replica_for(0).is_none() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
             }
+            (Wish::Drain(_), _) if !self.scribe.is_secure() => Err(format!(
+                "{name} runs no threads, but keep it up until `tessellate checkpoint` succeeds: a \
+                 store did not answer, so the others may have only one copy"
+            )),
             (Wish::Drain(_), _) => Ok(format!("{name} is drained")),
             (_, Some(place)) => Ok(format!("{name} has joined as node {place}")),
             (_, None) => Err(format!("{name} could not be used")),
@@ -157,7 +167,6 @@ impl Rounds {
                 self.rest(RETRY_PAUSE)?;
                 outcome = self.take(order.as_ref());
             }
-            self.scribe.sweep(self.attempt);
             if outcome.as_ref().is_err_and(Error::is::<LetGo>) {
                 // The disk was only slow. The order is taken up again, unless it has been answered.
                 self.patience *= 4;

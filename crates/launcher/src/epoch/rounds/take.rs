@@ -37,6 +37,10 @@ impl Rounds {
             return Ok(());
         }
         ensure!(has_two_machines, "all of the job's nodes are on one machine");
+        // An attempt that fails at the record must be kept, so those would fill the stores.
+        if self.scribe.has_doubts() {
+            self.job.keeper.update(|_| ())?;
+        }
         self.attempt.0 += 1;
         let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
         let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
@@ -46,6 +50,7 @@ impl Rounds {
         self.drain(began);
         let started = Instant::now();
         let snapshot = self.cut(&replicas, change.is_some());
+        let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
         if !is_held {
             self.tell_all(Step::Resume);
@@ -69,6 +74,8 @@ impl Rounds {
         if is_still_held && saved.is_err() {
             self.tell_all(Step::Resume);
         }
+        self.scribe.sweep(self.attempt);
+        drop(room);
         saved
     }
 

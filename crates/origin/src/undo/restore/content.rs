@@ -14,7 +14,6 @@ use rustix::fs::{
 use rustix::stdio::{dup2_stderr, stderr};
 
 use super::{Plan, Wanted};
-use crate::Events;
 use crate::files::{Description, Inode, Kind, reopen};
 use crate::given::Role;
 use crate::image::Source;
@@ -23,6 +22,7 @@ use crate::undo::fence::remove_if_there;
 use crate::undo::file::{BLOCK, block_len};
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::{Entry, Key, Location};
+use crate::{Events, disk};
 
 /// The way to a file. There may be more files than we can have open.
 pub enum Way {
@@ -245,7 +245,8 @@ impl Plan<'_> {
             .map_or_else(|| self.fence.scratch_file(), |it| Ok(it.into()))?)
     }
 
-    /// Fetches only the blocks that the file does not have already.
+    /// Fetches only the blocks that the file does not have already. It is synced, since it takes the
+    /// place of one that may have been, and since NFS reports a lack of room no sooner.
     fn fill(
         &self,
         mut file: &File,
@@ -257,8 +258,7 @@ impl Plan<'_> {
             let mut copy = File::open(kept::path(self.fence, key, Form::Copy))?;
             file.rewind()?;
             file.set_len(io::copy(&mut copy, &mut file)?)?;
-            // The copy goes at the next commit, and no image has this.
-            return Ok(self.fence.sync(file)?);
+            return Ok(disk::sync(file)?);
         };
         let (old_len, len) = (file.metadata()?.len(), wanted.saved.len);
         file.set_len(len)?;
@@ -279,6 +279,6 @@ impl Plan<'_> {
             ensure!(bytes.len() == block_len(index, len), "a block has the wrong length");
             file.write_all_at(&bytes, index * BLOCK)?;
         }
-        Ok(())
+        Ok(disk::sync(file)?)
     }
 }

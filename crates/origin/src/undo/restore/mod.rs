@@ -233,6 +233,8 @@ impl<'a> Plan<'a> {
             fence: self.fence.clone(),
             ledger: ledger.into(),
             save_ended: Default::default(),
+            syncs: Default::default(),
+            has_lost_write: Default::default(),
             failure: Default::default(),
             events,
         });

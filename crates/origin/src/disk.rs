@@ -1,0 +1,133 @@
+//! Getting what was written onto the disk, and hearing if it did not arrive.
+//!
+//! A network file system takes a write into the cache, and may refuse it later. It says so only at
+//! a sync or a close, and from then on reads give zeroes.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, fstatfs, fsync, syncfs};
+use rustix::io::Errno;
+
+/// These set room aside before a write returns.
+const PROMPT_FILE_SYSTEMS: [libc::c_long; 5] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::TMPFS_MAGIC,
+    libc::OVERLAYFS_SUPER_MAGIC,
+];
+
+/// What has no disk behind it, such as a pipe, has nothing to sync.
+pub fn sync(file: impl AsFd) -> io::Result<()> {
+    match fsync(file) {
+        Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+        synced => Ok(synced?),
+    }
+}
+
+/// Whether the error says that there was no room.
+pub fn is_full(errno: i32) -> bool {
+    [libc::ENOSPC, libc::EDQUOT].contains(&errno)
+}
+
+/// For writes that we know nothing of. It syncs this machine's own disks, and the file systems of
+/// the working directory and of `directories`. Any other may be a dead server's, and never answer.
+pub fn sync_unknown_writes<'a>(directories: impl Iterator<Item = &'a Path>) -> io::Result<()> {
+    let mounts = fs::read("/proc/self/mountinfo")?;
+    let disks = mounts.split(|&byte| byte == b'\n').filter_map(writable_disk);
+    sync_file_systems(directories.map(PathBuf::from).chain([".".into()]).chain(disks))
+}
+
+/// Each once. A directory that has gone, or that we may not read, is passed over.
+pub fn sync_file_systems(directories: impl Iterator<Item = PathBuf>) -> io::Result<()> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let open = |path| rustix::fs::open(path, flags, Mode::empty()).map(File::from);
+    let mut synced = BTreeSet::new();
+    for directory in directories.flat_map(open) {
+        if synced.insert(directory.metadata()?.dev()) {
+            // The first call also reports any write that ever failed there, whoever made it.
+            syncfs(&directory).or_else(|_| syncfs(&directory))?;
+        }
+    }
+    Ok(())
+}
+
+/// The mount point in a line of `mountinfo`, if it is one of those.
+fn writable_disk(line: &[u8]) -> Option<PathBuf> {
+    let mut words = line.split(|&byte| byte == b' ');
+    let (device, place, options) = (words.nth(2)?, words.nth(1)?, words.next()?);
+    let kind = words.skip_while(|word| *word != b"-").nth(1)?;
+    let is_disk = !device.starts_with(b"0:") || matches!(kind, b"btrfs" | b"zfs" | b"overlay");
+    (is_disk && options.starts_with(b"rw")).then(|| unescape(place))
+}
+
+/// A backslash is followed by three octal digits.
+fn unescape(word: &[u8]) -> PathBuf {
+    let mut pieces = word.split(|&byte| byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+/// A scratch file of ours. A read gives what was written, or fails.
+pub struct Scratch {
+    file: File,
+    refuses_late: bool,
+    is_in_doubt: AtomicBool,
+    /// The kernel reports it only once.
+    failure: Mutex<Option<String>>,
+}
+
+impl Scratch {
+    pub fn new(file: File) -> Scratch {
+        let is_prompt = fstatfs(&file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type));
+        Scratch { file, refuses_late: !is_prompt, is_in_doubt: false.into(), failure: None.into() }
+    }
+
+    pub fn write_all_at(&self, bytes: &[u8], at: u64) -> io::Result<()> {
+        let written = self.file.write_all_at(bytes, at);
+        self.is_in_doubt.store(self.refuses_late, SeqCst);
+        written
+    }
+
+    pub fn read_exact_at(&self, bytes: &mut [u8], at: u64) -> io::Result<()> {
+        let mut failure = self.failure.lock();
+        if failure.is_none() && self.is_in_doubt.swap(false, SeqCst) {
+            *failure = sync(&self.file).err().map(|error| error.to_string());
+        }
+        if let Some(why) = &*failure {
+            return Err(io::Error::other(format!("cannot write in the job's directory: {why}")));
+        }
+        drop(failure);
+        self.file.read_exact_at(bytes, at)
+    }
+}
+
+impl std::ops::Deref for Scratch {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.file
+    }
+}
+
+#[test]
+fn only_disks_that_can_be_written_are_taken_from_the_mounts() {
+    let disk = |line: &str| writable_disk(line.as_bytes());
+    assert_eq!(disk(r"3 1 8:1 / /a\040b rw shared:1 - ext4 /dev/sda1 rw"), Some("/a b".into()));
+    assert_eq!(disk("3 1 0:30 / /b rw - btrfs /dev/sdb rw"), Some("/b".into()));
+    assert_eq!(disk("3 1 8:1 / /c ro - ext4 /dev/sda1 rw"), None);
+    assert_eq!(disk("3 1 0:31 / /d rw - nfs4 server:/ rw"), None);
+}

@@ -1,0 +1,116 @@
+//! Makes sure that what the job wrote has reached its files, before a checkpoint or the exit counts.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use anyhow::{Context, Result, ensure};
+
+use super::Tracker;
+use super::cut::parents;
+use super::file::Tracked;
+use super::saved::Location;
+use crate::disk;
+use crate::outputs::{Output, Outputs};
+
+/// Beyond this many files, it is quicker to sync their whole file systems first.
+const MOST_SYNCED_SINGLY: usize = 256;
+
+impl Tracker {
+    /// For a sync or a close of the guest's. If that fails, it has used up the news of a lost write,
+    /// which a checkpoint that was cut earlier must not hide from it.
+    pub fn let_guest_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let _under_way = self.syncs.read();
+        sync().inspect_err(|error| {
+            if error.raw_os_error().is_some_and(|it| it == libc::EIO || disk::is_full(it)) {
+                self.has_lost_write.store(true, SeqCst);
+            }
+        })
+    }
+
+    /// The job has begun with writes that we know nothing of.
+    pub fn was_adopted(&self) {
+        self.ledger.lock().has_unknown_writes = true;
+    }
+
+    /// For a file that is being saved. A failure halts the job, since the guest would not hear of it.
+    pub(super) fn sync_content(&self, file: &Tracked) -> Result<()> {
+        let opened = {
+            let _names_stand_still = self.ledger.lock();
+            file.open_for_sync()?
+        };
+        let Some(opened) = opened else { return Ok(()) };
+        let _under_way = self.syncs.read();
+        if let Err(error) = disk::sync(&opened) {
+            let what = "a write that the program was told had succeeded has failed";
+            self.halt(format!("{}: {what}: {error}", Location::shown(&opened).display()));
+        }
+        file.close_after_sync(opened);
+        self.check()
+    }
+
+    /// Fails if any sync since the cut has, even one that another thread is still in.
+    pub(super) fn check_syncs(&self) -> Result<()> {
+        drop(self.syncs.write());
+        ensure!(!self.has_lost_write.load(SeqCst), "a write of the program's has failed");
+        self.check()
+    }
+
+    pub(super) fn prepare_to_sync<'a>(
+        &self,
+        files: impl ExactSizeIterator<Item = &'a Arc<Tracked>>,
+    ) -> io::Result<()> {
+        if files.len() <= MOST_SYNCED_SINGLY {
+            return Ok(());
+        }
+        let directory =
+            |file: &Arc<Tracked>| Some(file.state.lock().names.last()?.parent()?.into());
+        disk::sync_file_systems(BTreeSet::from_iter(files.filter_map(directory)).into_iter())
+    }
+
+    /// No image holds what a child wrote, or what an adopted process had written and closed.
+    pub(super) fn sync_unknown_writes(&self) -> Result<()> {
+        let ledger = self.ledger.lock();
+        if !ledger.has_unknown_writes || !self.fence.is_durable {
+            return Ok(());
+        }
+        let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.keys());
+        let directories = BTreeSet::from_iter(parents(names));
+        drop(ledger);
+        disk::sync_unknown_writes(directories.iter().map(|it| &**it))
+            .context("syncing what other processes wrote for the job")?;
+        self.ledger.lock().has_unknown_writes = false;
+        Ok(())
+    }
+
+    /// For when the program has ended, and nothing can write its files any more.
+    pub fn sync_outputs(&self) -> Result<Outputs> {
+        let ledger = self.ledger.lock();
+        let written = ledger.named.values().filter(|file| file.state.lock().is_written);
+        let written = Vec::from_iter(written.cloned());
+        let mut directories = ledger.unsynced.clone();
+        directories.extend(parents(&ledger.touched));
+        let child_ran = ledger.child_ran;
+        drop(ledger);
+
+        // The checkpoint that has the others synced them.
+        let is_unsynced = |file: &&Arc<Tracked>| child_ran || !file.state.lock().is_settled();
+        let unsynced = Vec::from_iter(written.iter().filter(is_unsynced));
+        self.prepare_to_sync(unsynced.iter().copied())?;
+        unsynced.into_iter().try_for_each(|file| self.sync_content(file))?;
+        self.sync_unknown_writes()?;
+        self.fence.sync_directories(&directories).context("syncing the job's directories")?;
+        drop(self.syncs.write());
+        self.check()?;
+
+        let describe = |file: &Arc<Tracked>| {
+            let found = file.find()?;
+            let mut state = file.state.lock();
+            let (name, is_given) = (state.names.last()?.clone(), state.given.is_some());
+            Some(state.read(found, |open| Output::of(name, is_given, open)))
+        };
+        let outputs = written.iter().filter(|_| self.fence.is_durable).filter_map(describe);
+        Ok(Outputs::new(outputs.collect::<io::Result<_>>().context("reading the job's output")?))
+    }
+}
