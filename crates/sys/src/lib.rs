@@ -10,7 +10,7 @@
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
 //! - [`socket`] makes a guest's calls on real sockets, from the plain bytes that it gave.
 //! - [`frozen`] reads the threads of a process that is to be adopted.
-//! - [`ours`] says whether a directory or a peer is our user's.
+//! - [`ours`] says whether a directory or a peer is our user's, and [`capabilities`] gives up privileges.
 //!
 //! It takes over `SIGSEGV`, `SIGBUS`, `SIGILL`, `SIGFPE`, `SIGTRAP`, `SIGSYS`, `SIGURG`, `SIGVTALRM` and `SIGIO` for
 //! the whole process, and no thread may block the first two.
@@ -20,6 +20,7 @@
 #![allow(unsafe_code)]
 
 mod alarm;
+pub mod capabilities;
 pub mod child;
 pub mod cpu;
 pub mod descriptor;

@@ -66,10 +66,28 @@ pub fn check_owner(path: &Path) -> io::Result<()> {
     follow(path)?.filter(|found| !found.is_ours()).map_or(Ok(()), |found| Err(found.foreign()))
 }
 
+/// For what may be a colleague's: it refuses only what anyone could have planted.
+pub fn check_way(path: &Path) -> io::Result<()> {
+    follow(path).map(drop)
+}
+
+/// Refuses a directory in which any user could replace what we make.
+pub fn check_place(path: &Path) -> io::Result<()> {
+    match follow(path)? {
+        Some(found) if found.facts.mode() & (S_IWOTH | S_ISVTX) == S_IWOTH => {
+            let name = path.display();
+            Err(found
+                .refusal(format_args!("and anyone can replace what is in it: `chmod +t {name}`")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// `None` if the path leads nowhere.
 fn follow(path: &Path) -> io::Result<Option<Found>> {
     let backwards = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
     let (mut here, mut ahead, mut links) = (None::<Found>, backwards(path), 0);
+    let mut is_in_doubt = false;
     if path.is_relative() {
         ahead.push(".".into());
     }
@@ -78,12 +96,19 @@ fn follow(path: &Path) -> io::Result<Option<Found>> {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             next => next?,
         };
-        let is_open_to_all = here.as_ref().is_some_and(|it| it.facts.mode() & S_IWOTH != 0);
-        let is_entry = name.file_name().is_some();
-        let is_last_link = ahead.is_empty() && next.facts.is_symlink();
-        if (is_open_to_all && is_entry || is_last_link) && next.facts.uid() != 0 && !next.is_ours()
-        {
-            return Err(next.foreign());
+        if next.facts.uid() != 0 && !next.is_ours() {
+            let is_exposed =
+                name.file_name().is_some() && here.as_ref().is_some_and(Found::is_open_to_all);
+            let is_planted = if Some(next.facts.uid()) == *ANYONE && next.facts.is_dir() {
+                // It may be root's. Another user would have to leave a way in for us.
+                is_in_doubt |= is_exposed;
+                is_in_doubt && next.is_open_to_all()
+            } else {
+                is_exposed || ahead.is_empty() && next.facts.is_symlink()
+            };
+            if is_planted {
+                return Err(next.foreign());
+            }
         }
         if !next.facts.is_symlink() {
             here = Some(next);
@@ -133,15 +158,19 @@ impl Found {
         format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.handle))
     }
 
+    fn is_open_to_all(&self) -> bool {
+        self.facts.mode() & S_IWOTH != 0
+    }
+
     fn has_other_writers(&self) -> bool {
         // With a list, the group's bits stand for everyone who is on it.
         let has_list = || getxattr(self.own_name(), "system.posix_acl_access", &mut [0; 0]).is_ok();
-        let mode = self.facts.mode();
-        mode & S_IWOTH != 0 || mode & S_IWGRP != 0 && (has_list() || !is_only_us(self.facts.gid()))
+        self.is_open_to_all()
+            || self.facts.mode() & S_IWGRP != 0 && (has_list() || !is_only_us(self.facts.gid()))
     }
 
     fn foreign(&self) -> io::Error {
-        self.refusal("not to you: use a directory of your own")
+        self.refusal("not to you")
     }
 
     fn refusal(&self, rest: impl Display) -> io::Error {
