@@ -14,18 +14,20 @@ use std::os::unix::process::CommandExt;
 use std::process::{self, Command, Stdio};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::net::sockopt::socket_peercred;
-use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessellate_sys::outsiders;
+use tessellate_sys::{ours, outsiders};
 
 use crate::crew::{Answers, Terms, Tethers};
 use crate::{Host, Search, Shelf, Venue};
+
+const AFTER_FAILURE: Duration = Duration::from_millis(10);
 
 /// The name of our agent's socket, if we have one.
 static AGENT: OnceLock<String> = OnceLock::new();
@@ -85,13 +87,18 @@ pub fn serve_agent(launcher: u32, detaches: bool) -> Result<Infallible> {
     });
     let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
     loop {
-        let (client, _) = listener.accept()?;
-        thread::spawn(move || serve(&client));
+        // Anyone on this machine can call, and our end would be the end of every node.
+        match listener.accept() {
+            Ok((client, _)) if ours::is_peer(&client) => {
+                let _ = thread::Builder::new().spawn(move || serve(&client));
+            }
+            Ok(_) => {}
+            Err(_) => thread::sleep(AFTER_FAILURE),
+        }
     }
 }
 
 fn serve(client: &UnixStream) -> Result<()> {
-    check_owner(client)?;
     let (replies, mut crew) = (Arc::new(Mutex::new(client.try_clone()?)), None);
     for request in receive(client) {
         let reply = match request {
@@ -122,7 +129,11 @@ impl Agent {
         let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).context(
             "cannot start nodes from inside the container: let it share this machine's network",
         )?;
-        check_owner(&socket)?;
+        // The requests hold the key.
+        ensure!(
+            ours::is_peer(&socket),
+            "the container must run as the same user, and not under the id of `nobody`"
+        );
         let ((to_replies, replies), reader) = (mpsc::channel(), socket.try_clone()?);
         thread::spawn(move || {
             for reply in receive(&reader) {
@@ -159,12 +170,6 @@ impl Drop for Agent {
         let _ = self.socket.shutdown(Shutdown::Write);
         let _ = self.replies.lock().recv();
     }
-}
-
-/// Anyone on this machine can reach the socket, and the requests hold the key and name commands.
-fn check_owner(socket: &UnixStream) -> Result<()> {
-    ensure!(socket_peercred(socket)?.uid == geteuid(), "the container must run as the same user");
-    Ok(())
 }
 
 fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {

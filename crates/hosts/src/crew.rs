@@ -124,16 +124,15 @@ impl Tethers {
             Access::Ssh(ssh) => ssh::command(ssh, host, &executable)?,
         };
         let orders = Orders {
-            credentials: self.terms.credentials.clone(),
             host: host.clone(),
             shelf: shelf.clone(),
             probe: probe.map(Into::into),
             signals: self.terms.signals.clone(),
         };
         let (chorus, number) = (self.chorus.clone(), self.tethers.len());
-        let on_signal = self.on_signal.clone();
+        let (on_signal, credentials) = (self.on_signal.clone(), self.terms.credentials.clone());
         chorus.lock().living += 1;
-        let (tether, greeting) = Tether::start(command, &orders, move |news| {
+        let (tether, greeting) = Tether::start(command, &orders, credentials, move |news| {
             let agreed = chorus.lock().hear(number, news);
             agreed.map(&*on_signal);
         })?;

@@ -9,9 +9,11 @@ use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
 use signal_hook::iterator::Signals;
+use tessellate_net::{Credentials, Handover};
 use tessellate_store::{Machine, Store};
-use tessellate_sys::{outsiders, thread as cores};
+use tessellate_sys::{ours, outsiders, thread as cores};
 
 use crate::orders::{Orders, Report, Shelf};
 use crate::{Host, Interface};
@@ -25,9 +27,7 @@ const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share
 pub fn serve_hired() -> Result<Infallible> {
     // Slurm signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
-    let mut line = String::new();
-    io::stdin().read_line(&mut line)?;
-    let (orders, listener, store) = prepare(&line).inspect_err(|error| {
+    let (orders, credentials, listener, store) = prepare().inspect_err(|error| {
         tell(Report::Refused(format!("{error:#}")));
     })?;
     let mut signals = Signals::new(&orders.signals)?;
@@ -43,18 +43,27 @@ pub fn serve_hired() -> Result<Infallible> {
             tell(Report::Alive);
         }
     });
-    tessellate_node::serve(listener, orders.credentials, store)
+    tessellate_node::serve(listener, credentials, store)
 }
 
-fn prepare(line: &str) -> Result<(Orders, TcpListener, Option<Store>)> {
-    let orders: Orders = serde_json::from_str(line)
-        .context("install the same build of Tessellate on every node, at the same path")?;
+fn prepare() -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
+    let orders: Orders = hear()?;
+    let (handover, request) = Handover::ask();
+    tell(Report::WantsKey(request));
+    let credentials = handover.open(&hear::<Vec<u8>>()?).context("the key did not arrive")?;
     orders.host.cores.map(confine).transpose().context("cannot choose cores")?;
     orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
-    let store = open_store(&orders)?;
+    let store = open_store(&orders, &credentials)?;
     let (listener, address) = listen(&orders.host)?;
     tell(Report::Listening(address));
-    Ok((orders, listener, store))
+    Ok((orders, credentials, listener, store))
+}
+
+fn hear<T: DeserializeOwned>() -> Result<T> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line)?;
+    serde_json::from_str(&line)
+        .context("install the same build of Tessellate on every node, at the same path")
 }
 
 fn tell(report: Report) {
@@ -88,18 +97,22 @@ fn check_sharing(probe: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open_store(Orders { credentials, host, shelf, .. }: &Orders) -> Result<Option<Store>> {
+fn open_store(
+    Orders { host, shelf, .. }: &Orders,
+    credentials: &Credentials,
+) -> Result<Option<Store>> {
     let (path, store) = match shelf {
         Shelf::None => return Ok(None),
         Shelf::Shared(path) => (path, Store::stand_in(path.as_ref(), credentials.clone())),
         Shelf::Own(path) => {
             let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
-            (path, Store::open(path.as_ref(), machine, credentials.clone()))
+            let disk = Path::new(path).parent().map_or(Ok(()), ours::check_place);
+            (path, disk.and_then(|()| Store::open(path.as_ref(), machine, credentials.clone())))
         }
     };
     store.map(Some).with_context(|| {
         format!(
-            "cannot keep checkpoints in {} (choose a --store that you may write in)",
+            "cannot keep checkpoints in {} (choose a --store that you may write in, and others cannot change)",
             path.display()
         )
     })

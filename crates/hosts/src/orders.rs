@@ -5,17 +5,16 @@ use std::path::Path;
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
-use tessellate_net::Credentials;
 
 use crate::Host;
 
 /// Login scripts print things too.
 const MARK: &str = "tessellate-says ";
 
-/// They hold the key, which must be on no command line and in no file.
+/// The first line in. Slurm carries it as plain text, so the key comes sealed, in the second.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Orders {
-    pub credentials: Credentials,
     pub host: Host,
     pub shelf: Shelf,
     /// A file beside a shared store, which the launcher has locked.
@@ -36,6 +35,8 @@ pub enum Shelf {
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
+    /// The request of a [`Handover`](tessellate_net::Handover).
+    WantsKey(Vec<u8>),
     /// At this `HOST:PORT`.
     Listening(String),
     Refused(String),

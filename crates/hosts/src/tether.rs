@@ -2,12 +2,14 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tessellate_net::{Credentials, Handover};
 use tessellate_sys::outsiders;
 use tessellate_sys::trace::Held;
 
@@ -20,6 +22,7 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// It is killed when this is dropped, or when the thread that started it ends.
 pub struct Tether {
     process: Child,
+    input: Option<Arc<ChildStdin>>,
     deafness: Option<Held>,
 }
 
@@ -34,6 +37,7 @@ impl Tether {
     pub fn start(
         mut command: Command,
         orders: &Orders,
+        credentials: Credentials,
         hear: impl Fn(Option<i32>) + Send + 'static,
     ) -> Result<(Tether, Greeting)> {
         command.arg("hired-node").process_group(0);
@@ -44,14 +48,21 @@ impl Tether {
             format!("cannot run {program} (put it on the PATH, or use this host with --nodes 1)")
         })?;
         let (stdout, stderr) = process.stdout.take().zip(process.stderr.take()).expect("piped");
-        // If it has failed already, it has said why.
-        let _ = writeln!(process.stdin.as_ref().expect("piped"), "{}", serde_json::json!(orders));
+        let input = Arc::new(process.stdin.take().expect("piped"));
+        send(&input, orders);
+        // Taken by the first to ask. It must not keep the input open.
+        let mut for_key = Some(Arc::downgrade(&input));
 
         let ((to_answer, answer), (to_complaint, complaint)) = (mpsc::channel(), mpsc::channel());
         thread::spawn(move || to_complaint.send(first_complaint(stderr)));
         thread::spawn(move || {
             for report in lines(stdout).filter_map(|line| Report::from_line(&line)) {
                 match report {
+                    Report::WantsKey(request) => {
+                        if let Some(input) = for_key.take().and_then(|it| it.upgrade()) {
+                            send(&input, &Handover::answer(&request, &credentials).ok());
+                        }
+                    }
                     Report::Listening(address) => drop(to_answer.send(Ok(address))),
                     Report::Refused(why) => drop(to_answer.send(Err(Failure::Unfit(why)))),
                     Report::Signalled(signal) => hear(Some(signal)),
@@ -60,7 +71,7 @@ impl Tether {
             }
             hear(None);
         });
-        Ok((Tether { process, deafness: None }, Greeting { answer, complaint }))
+        Ok((Tether { process, input: Some(input), deafness: None }, Greeting { answer, complaint }))
     }
 
     /// For an `srun` whose step has started.
@@ -71,7 +82,7 @@ impl Tether {
     /// Tells the daemon to end.
     pub fn release(&mut self) {
         self.deafness = None;
-        drop(self.process.stdin.take());
+        self.input = None;
     }
 
     pub fn await_end(&mut self, deadline: Instant) {
@@ -98,6 +109,11 @@ impl Drop for Tether {
         self.release();
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+/// If it has failed already, it has said why.
+fn send(mut input: &ChildStdin, message: &impl serde::Serialize) {
+    let _ = input.write_all(format!("{}\n", serde_json::json!(message)).as_bytes());
 }
 
 fn lines(pipe: impl Read) -> impl Iterator<Item = Vec<u8>> {

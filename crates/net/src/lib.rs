@@ -23,7 +23,7 @@ pub use mesh::{
     Polled, Receiver, Seat, SlowLink, Switchboard, monotonic_now,
 };
 pub use packing::{Packing, pack, unpack};
-pub use secure::{Credentials, Gate, Key, MAX_MESSAGE_BYTES, Purpose, Session};
+pub use secure::{Credentials, Gate, Handover, Key, MAX_MESSAGE_BYTES, Purpose, Session};
 
 /// Reads a message that was sent with [`Mesh::send`]. It may borrow from `bytes`.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Error> {

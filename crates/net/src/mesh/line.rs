@@ -14,16 +14,15 @@ use std::time::Duration;
 use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use rustix::io::{Errno, retry_on_intr};
-use rustix::net::sockopt::socket_peercred;
+use rustix::io::{Errno, ioctl_fionbio, retry_on_intr};
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, Shutdown, SocketAddrUnix, SocketFlags, SocketType,
     accept_with, bind, connect, listen, recv, send, shutdown, socket_with,
 };
-use rustix::process::{Resource, geteuid, getrlimit};
+use rustix::process::{Resource, getrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessellate_sys::Slate;
+use tessellate_sys::{Slate, ours};
 use tessellate_types::NodeId;
 
 use super::clock::Stamp;
@@ -84,9 +83,10 @@ impl Mesh {
         let (mesh, switchboard) = (self.clone(), Switchboard(Arc::downgrade(&listener)));
         thread::Builder::new().name("switchboard".into()).spawn(move || {
             while let Ok(socket) = retry_on_intr(|| accept_with(&listener, SocketFlags::CLOEXEC)) {
+                let Ok(bell) = of_same_user(socket) else { continue };
                 let (mesh, serve) = (mesh.clone(), serve.clone());
                 // If either fails the socket closes, and the worker does without.
-                let answer = move || mesh.answer_line(node, socket).map(serve);
+                let answer = move || mesh.answer_line(node, bell).map(serve);
                 let _ = thread::Builder::new().name("line".into()).spawn(answer);
             }
         })?;
@@ -96,18 +96,21 @@ impl Mesh {
     /// Fails if the launcher is elsewhere, or takes no lines from this node.
     pub fn open_line(&self) -> Result<Line, Error> {
         let socket = new_socket()?;
+        // Another user may have taken the name, and never accept.
+        ioctl_fionbio(&socket, true)?;
         connect(&socket, &self.line_address(self.id())?)?;
+        ioctl_fionbio(&socket, false)?;
         let bell = of_same_user(socket)?;
         let (_, file) = bell.receive::<u8>()?;
         self.line(NodeId::LAUNCHER, Slate::open(file.ok_or(Error::Malformed)?)?, bell)
     }
 
-    fn answer_line(&self, node: NodeId, socket: OwnedFd) -> Result<Line, Error> {
+    fn answer_line(&self, node: NodeId, bell: Hatch) -> Result<Line, Error> {
         // The limit applies to shared memory too, and a signal enforces it.
         if getrlimit(Resource::Fsize).current.is_some_and(|it| it <= 2 * MAX_MESSAGE_BYTES as u64) {
             return Err(Errno::FBIG.into());
         }
-        let (bell, (slate, file)) = (of_same_user(socket)?, Slate::new(MAX_MESSAGE_BYTES)?);
+        let (slate, file) = Slate::new(MAX_MESSAGE_BYTES)?;
         let line = self.line(node, slate, bell)?;
         line.bell.send(&0_u8, Some(file.as_fd()))?;
         Ok(line)
@@ -138,8 +141,7 @@ fn new_socket() -> Result<OwnedFd, Errno> {
 
 /// Anyone on the machine can use the address, but our own user could as well read the key.
 fn of_same_user(socket: OwnedFd) -> Result<Hatch, Error> {
-    let is_ours = socket_peercred(&socket)?.uid == geteuid();
-    if is_ours { Ok(Hatch(socket)) } else { Err(Error::Forged) }
+    if ours::is_peer(&socket) { Ok(Hatch(socket)) } else { Err(Error::Forged) }
 }
 
 impl Line {

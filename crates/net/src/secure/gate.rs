@@ -2,7 +2,7 @@
 //!
 //! One thread serves all visitors without blocking on any. Until it is authenticated, a visitor
 //! gets one descriptor, a fixed buffer and [`VISIT_LIMIT`] of time, and the oldest is turned out
-//! when there are [`MAX_VISITORS`]. So idle connections cannot keep a real peer out.
+//! when there is no more [`room`]. So idle connections cannot keep a real peer out.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
@@ -11,13 +11,17 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Resource, getrlimit};
 
 use super::frame;
 use super::handshake::{Ciphers, GREETING_BYTES, Greeting, begins_greeting};
 use super::session::send_all;
 use crate::{Credentials, Error, Purpose, Session};
 
-const MAX_VISITORS: usize = 512;
+const FEWEST_VISITORS: u64 = 8;
+const MOST_VISITORS: u64 = 512;
+/// Enough for the daemon of a small job.
+const OWN_DESCRIPTORS: u64 = 128;
 const VISIT_LIMIT: Duration = Duration::from_secs(10);
 /// Every other node of a large cluster may dial at once.
 const BACKLOG: i32 = 4096;
@@ -89,10 +93,16 @@ impl Gate {
             // It left while it was in the queue.
             Err(_) => {}
         }
-        if self.visitors.len() > MAX_VISITORS {
+        if self.visitors.len() > room() {
             self.visitors.pop_front();
         }
     }
+}
+
+/// How many visitors may wait. Most of the process's descriptors are kept for its work.
+fn room() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit.saturating_sub(OWN_DESCRIPTORS) / 4).clamp(FEWEST_VISITORS, MOST_VISITORS) as usize
 }
 
 impl Visitor {

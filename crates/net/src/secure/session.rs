@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::frame::{self, Cipher};
-use super::handshake::{Ciphers, GREETING_BYTES, Offer, begins_greeting};
+use super::handshake::{Ciphers, GREETING_BYTES, Greeting, Offer, begins_greeting};
 use crate::{Credentials, Error, Hatch, Purpose, decode};
 
 pub struct Session {
@@ -38,7 +38,7 @@ impl Session {
     ) -> Result<(Session, T), Error> {
         let started = Instant::now();
         loop {
-            match Session::dial_once(connect(address, patience)?, credentials, purpose) {
+            match Session::dial_once(connect(address, patience)?, credentials, purpose, patience) {
                 Err(Error::Closed) if started.elapsed() < patience => {
                     thread::sleep((started.elapsed() / 2).min(Duration::from_millis(250)));
                 }
@@ -48,20 +48,15 @@ impl Session {
     }
 
     fn dial_once<T: DeserializeOwned>(
-        mut socket: TcpStream,
+        socket: TcpStream,
         credentials: &Credentials,
         purpose: Purpose,
+        patience: Duration,
     ) -> Result<(Session, T), Error> {
         let (offer, greeting) = Offer::new(credentials, purpose);
         send_all(&socket, &greeting)?;
-        let mut answer = [0; GREETING_BYTES];
-        // Another kind of server may say little and then wait.
-        let (start, rest) = answer.split_at_mut(4);
-        socket.read_exact(start)?;
-        if !begins_greeting(start) {
-            return Err(Error::Stranger);
-        }
-        socket.read_exact(rest)?;
+        let answer = await_greeting(&socket, patience)?;
+        socket.set_read_timeout(Some(patience))?;
         let mut session = Session::new(socket, offer.conclude(&answer)?);
         session.send(&())?;
         let first = session.receive()?;
@@ -118,6 +113,30 @@ impl AsFd for Session {
     }
 }
 
+/// Anyone may be at the other end, so the patience is for the whole of it, and not for each byte.
+fn await_greeting(mut socket: &TcpStream, patience: Duration) -> Result<Greeting, Error> {
+    let (mut greeting, mut filled, mut left) = ([0; GREETING_BYTES], 0, patience);
+    while filled < GREETING_BYTES {
+        let began = Instant::now();
+        socket.set_read_timeout(Some(left.max(Duration::from_millis(1))))?;
+        filled += match socket.read(&mut greeting[filled..]) {
+            Ok(0) => return Err(Error::Closed),
+            // We may have been paused, which is not the other end's fault.
+            Err(error) if error.kind() == ErrorKind::Interrupted => {
+                left = left.saturating_sub(began.elapsed().min(patience / 10));
+                continue;
+            }
+            count => count?,
+        };
+        left = left.saturating_sub(began.elapsed());
+        // Another kind of server may say little and then wait.
+        if !begins_greeting(&greeting[..filled]) {
+            return Err(Error::Stranger);
+        }
+    }
+    Ok(greeting)
+}
+
 /// Tries each address that the name has.
 fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
     let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
@@ -125,7 +144,6 @@ fn connect(address: &str, patience: Duration) -> Result<TcpStream, Error> {
         match TcpStream::connect_timeout(&candidate, patience) {
             Ok(socket) => {
                 socket.set_nodelay(true)?;
-                socket.set_read_timeout(Some(patience))?;
                 return Ok(socket);
             }
             Err(error) => failure = error,
