@@ -121,6 +121,8 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
         cpu_model: tessellate_sys::cpu::detect(),
         cpus: process::cpus()?,
     };
+    // What we were lent in order to trace it is not the job's, and would keep the proxy out.
+    tessellate_sys::capabilities::keep_only_those_of(pid)?;
     let (fingerprint, given) = (Fingerprint::of(&stat), descriptors.given);
     Ok((original, Snapshot { command, fingerprint, process: adopted, given, files, image }))
 }

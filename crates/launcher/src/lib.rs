@@ -34,8 +34,8 @@ mod watch;
 
 pub use adoptee::Adoptee;
 pub use control::{
-    NodeStatus, State, Status, checkpoint, drain, is_job, join, known_jobs, live, migrate, report,
-    status,
+    DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
+    is_own_job, join, known_jobs, live, migrate, report, status,
 };
 pub use options::{Nodes, Recipe, Site};
 pub use pace::Pace;

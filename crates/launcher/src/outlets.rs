@@ -30,6 +30,8 @@ pub struct Outlets {
 
 impl Outlets {
     pub fn open(site: &Site, enter: fn(&Path) -> Result<JobDir>) -> Result<Outlets> {
+        // Before anything is changed.
+        site.job_dir.as_deref().map(JobDir::check).transpose()?;
         Ok(Outlets {
             started: Instant::now(),
             stats: site.stats.as_deref().map(StatsFile::create).transpose()?,

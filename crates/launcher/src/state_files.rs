@@ -9,6 +9,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{env, str};
 
@@ -28,11 +29,12 @@ pub struct Entry {
 }
 
 impl StateFiles {
-    /// It fails for a user without a home.
+    /// It fails for a user without a home, or with another's.
     pub fn of_user() -> io::Result<StateFiles> {
         let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let state = given.or_else(|| Some(env::home_dir()?.join(".local/state")));
-        Ok(StateFiles(state.ok_or(io::ErrorKind::NotFound)?.join("tessellate")))
+        let directory = state.ok_or(io::ErrorKind::NotFound)?.join("tessellate");
+        tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
     }
 
     pub fn unfinished(&self) -> Vec<Entry> {
@@ -60,7 +62,7 @@ impl StateFiles {
             return Ok(());
         }
         let directory = self.0.join("jobs");
-        fs::create_dir_all(&directory)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         let mut draft = tempfile::NamedTempFile::new_in(&directory)?;
         draft.write_all(
             &[format!("{revision} ").as_bytes(), job_dir.as_os_str().as_bytes()].concat(),

@@ -1,8 +1,8 @@
 //! What the launcher was given, and keeps from one epoch to the next.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
+use tessellate_sys::ours;
 use tessellate_types::{Epoch, Tid};
 
 use crate::AdoptedProcess;
@@ -92,11 +93,15 @@ impl Host {
         let (directory, temporary) = match &settings.directory {
             Some(directory) => (directory.clone(), None),
             None => {
-                let temporary = TempDir::with_prefix("tessellate-")?;
+                let private = Permissions::from_mode(0o700);
+                let temporary = tempfile::Builder::new()
+                    .prefix("tessellate-")
+                    .permissions(private)
+                    .tempdir()?;
                 (temporary.path().join("undo"), Some(temporary))
             }
         };
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+        let made = ours::make_directory(&directory);
         made.with_context(|| format!("making {}", directory.display()))?;
         let directory = directory.canonicalize()?;
         let prefix = format!("launcher-{}-", boot_id());
@@ -128,6 +133,8 @@ impl Host {
     }
 
     pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
+        // Its log says what the next rollback writes, and where.
+        ours::check(&self.directory)?;
         Fence::raise(&self.directory, epoch, self.settings.directory.is_some())
     }
 

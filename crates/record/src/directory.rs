@@ -50,6 +50,8 @@ impl Directory {
     }
 
     fn list(&self) -> io::Result<Vec<Listed>> {
+        // It may have been made or replaced since we last looked.
+        tessellate_sys::ours::check(&self.0)?;
         let mut files = Vec::new();
         for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
             let path = entry?.path();

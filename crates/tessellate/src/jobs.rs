@@ -9,13 +9,14 @@ use std::{env, fs};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use tessellate_launcher::{State, Status, is_job, known_jobs, status, tell_user};
+use tessellate_launcher::{
+    DEFAULT_JOB_DIRS, State, Status, is_job, is_own_job, known_jobs, status, tell_user,
+};
 use tessellate_report::{fit, host_list};
 use tessellate_types::{OWN_FAILURE, Size};
 
 use crate::cli::values;
 use crate::show;
-use crate::venue::DEFAULT_JOB_DIRS;
 
 #[derive(Args)]
 pub struct JobsArguments {
@@ -117,11 +118,11 @@ fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 fn in_or_under(directory: &Path) -> Vec<PathBuf> {
-    if is_job(directory) {
+    if is_own_job(directory) {
         return vec![directory.into()];
     }
     let below = entries(directory).chain(entries(&directory.join(DEFAULT_JOB_DIRS)));
-    below.filter(|it| is_job(it)).collect()
+    below.filter(|it| is_own_job(it)).collect()
 }
 
 /// Each once, the one that ran last at the end.

@@ -6,12 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use tessellate_launcher::tell_user;
 use tessellate_net::Key;
+use tessellate_sys::ours;
 
 const SHORTEST_SECRET: usize = 16;
 
 pub fn read(path: &Path) -> Result<Key> {
     let name = path.display();
-    let secret = fs::read(path).with_context(|| {
+    let secret = ours::check_way(path).and_then(|()| fs::read(path)).with_context(|| {
         format!(
             "cannot read the key {name} (you need your own copy of the one that the nodes hold)"
         )

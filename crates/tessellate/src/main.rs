@@ -18,7 +18,7 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tessellate_launcher::{Stopped, tell_user};
@@ -55,6 +55,12 @@ fn status_after(error: &anyhow::Error) -> u8 {
 
 /// Returns the exit status.
 fn execute(command: Command) -> Result<u8> {
+    // Every worker would gain them again, with the user's code in it.
+    ensure!(
+        !tessellate_sys::capabilities::come_from_file()?,
+        "this file gives its capabilities to every user's program: have them removed with \
+         `setcap -r`, and see docs/adopting.md for how to lend one to `adopt`"
+    );
     match command {
         Command::Run(arguments) => return run::run(*arguments),
         Command::Adopt(arguments) => return run::adopt(*arguments),

@@ -13,12 +13,11 @@ use anyhow::{Result, ensure};
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
 use tessellate_hosts::{Search, slurm};
-use tessellate_launcher::{Nodes, Recipe, tell_user};
+use tessellate_launcher::{DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, tell_user};
 use tessellate_origin::ignored_signals;
 
 use crate::cli::{Launching, Stopping};
 
-pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Launching {
@@ -84,6 +83,9 @@ pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
 /// For one from [`job_dir_for`], once it is of no more use. Given the `status` to exit with, it may
 /// not return.
 pub fn discard(job_dir: &Path, status: Option<&u8>) {
+    if check_job_dir(job_dir).is_err() {
+        return;
+    }
     // Half of a record must never be found under its name.
     let doomed = job_dir.with_added_extension(format!("over-{}", std::process::id()));
     if fs::rename(job_dir, &doomed).is_ok()

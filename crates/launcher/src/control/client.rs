@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tessellate_report::{Live, Run};
+use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
 use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
@@ -24,11 +25,18 @@ pub fn is_job(directory: &Path) -> bool {
     directory.join(LAST_STATUS).exists()
 }
 
+/// For a search, which must not come upon what another user has left.
+pub fn is_own_job(directory: &Path) -> bool {
+    let is_ours = ours::check_owner(directory).or_else(|_| ours::check(directory));
+    is_ours.is_ok() && is_job(directory) && ours::check_owner(&directory.join(LAST_STATUS)).is_ok()
+}
+
 /// The directories of this user's unfinished jobs. Those that are gone are forgotten.
 pub fn known_jobs() -> Vec<PathBuf> {
     let Ok(files) = StateFiles::of_user() else { return Vec::new() };
     let (known, gone): (Vec<_>, Vec<_>) = files.unfinished().into_iter().partition(|entry| {
-        last_status(&entry.job_dir).is_ok_and(|it| it.job == format!("{:016x}", entry.job.0))
+        is_own_job(&entry.job_dir)
+            && last_status(&entry.job_dir).is_ok_and(|it| it.job == format!("{:016x}", entry.job.0))
     });
     // One that is only out of reach from here comes back when its launcher next writes.
     gone.iter().for_each(|entry| _ = files.retire(entry.job));

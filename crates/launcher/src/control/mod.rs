@@ -14,12 +14,17 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
-pub use client::{checkpoint, drain, is_job, join, known_jobs, live, migrate, report, status};
+pub use client::{
+    checkpoint, drain, is_job, is_own_job, join, known_jobs, live, migrate, report, status,
+};
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};
 
+/// Holds the directories of jobs that were given none.
+pub const DEFAULT_JOB_DIRS: &str = ".tessellate";
 const SOCKET: &str = "control.sock";
 const LAST_STATUS: &str = "status.json";
 const LAST_LIVE: &str = "live.json";
@@ -36,6 +41,12 @@ enum Request {
     Checkpoint,
     Drain(NodeId),
     Join(Option<String>),
+}
+
+/// Whoever can write a job's directory chooses what it runs, so it must be ours alone.
+pub fn check_job_dir(path: &Path) -> io::Result<()> {
+    path.parent().filter(|it| it.ends_with(DEFAULT_JOB_DIRS)).map_or(Ok(()), ours::check)?;
+    ours::check(path)
 }
 
 /// A directory named through its descriptor, because a socket's path must fit in 108 bytes and

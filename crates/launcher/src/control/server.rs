@@ -1,6 +1,6 @@
-use std::fs::{self, DirBuilder, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,15 +9,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, Mode, access, fchmod};
 use rustix::net::sockopt::socket_peercred;
+use rustix::net::{
+    AddressFamily, SocketAddrUnix, SocketFlags, SocketType, bind, listen, socket_with,
+};
 use rustix::process::geteuid;
 use tessellate_net::Credentials;
 use tessellate_store::Client;
+use tessellate_sys::ours;
 use tessellate_types::{JobId, NodeId, Tid};
 use tessellate_wire::ToWorker;
 
-use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
+use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status, check_job_dir};
 use crate::board::{Board, Wish};
 use crate::{Nodes, tell_user};
 
@@ -54,14 +58,24 @@ impl JobDir {
     /// For a job whose launcher may be paused, and so still hold the lock.
     pub fn enter(path: &Path) -> Result<JobDir> {
         tessellate_sys::revalidate_paths([path]);
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        let made = ours::make_directory(path).and_then(|()| check_job_dir(path));
         let writable = made.and_then(|()| Ok(access(path, Access::WRITE_OK)?));
         let opened = writable.and_then(|()| Directory::open(path)).map(JobDir);
-        opened.with_context(|| format!("cannot use {} (choose another --job-dir)", path.display()))
+        opened.with_context(|| unusable(path))
+    }
+
+    pub fn check(path: &Path) -> Result<()> {
+        check_job_dir(path).with_context(|| unusable(path))
     }
 
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
         job_dir.join(format!("{UNDO}{:016x}", job.0))
+    }
+
+    /// Never through a link or into a file that another user has put there.
+    fn write_anew(path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let _ = fs::remove_file(path);
+        File::options().write(true).create_new(true).mode(0o644).open(path)?.write_all(bytes)
     }
 
     /// Removes the undo directories, and what a launcher leaves for other commands.
@@ -81,7 +95,7 @@ impl JobDir {
     /// For whoever holds the record. It takes the socket from any earlier launcher.
     pub fn serve(self, board: Arc<Board>, credentials: Credentials) -> Result<Arc<Control>> {
         let _ = fs::remove_file(self.0.join(SOCKET));
-        let listener = UnixListener::bind(self.0.join(SOCKET)).context("cannot make the socket")?;
+        let listener = listen_in_private(&self.0.join(SOCKET)).context("cannot make the socket")?;
         let socket_inode = fs::metadata(self.0.join(SOCKET))?.ino();
         let (directory, pen) = (self.0, Mutex::default());
         let control = Arc::new(Control { directory, socket_inode, board, credentials, pen });
@@ -96,7 +110,7 @@ impl JobDir {
             }
         })?;
         thread::Builder::new().name("control".into()).spawn(move || {
-            for client in listener.incoming().flatten() {
+            for client in listener.incoming().flatten().filter(may_give_orders) {
                 let control = served.clone();
                 // A client that is not answered says so itself.
                 let _ = thread::Builder::new().spawn(move || control.answer(client));
@@ -145,13 +159,11 @@ impl Control {
 
     fn leave(&self, name: &str, note: &impl serde::Serialize) -> io::Result<()> {
         let draft = self.directory.join(name).with_extension("new");
-        fs::write(&draft, serde_json::to_vec(note)?)?;
+        JobDir::write_anew(&draft, &serde_json::to_vec(note)?)?;
         fs::rename(draft, self.directory.join(name))
     }
 
     fn answer(&self, client: UnixStream) -> Result<()> {
-        let user = socket_peercred(&client)?.uid;
-        ensure!(user == geteuid() || user.is_root(), "the job is another user's");
         let outcome = match serde_json::from_reader(&client)? {
             Request::Status => return send(client, &self.board.status()),
             Request::Live => return send(client, &self.board.live()),
@@ -209,6 +221,24 @@ impl Control {
         }
         bail!("{thread} has not moved after {:.0?}", started.elapsed())
     }
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use {} (choose another --job-dir)", path.display())
+}
+
+/// The kernel then keeps other users out, even those whom a container shows under our own id.
+fn listen_in_private(path: &Path) -> io::Result<UnixListener> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    fchmod(&socket, Mode::RUSR | Mode::WUSR)?;
+    bind(&socket, &SocketAddrUnix::new(path)?)?;
+    listen(&socket, i32::MAX)?;
+    Ok(socket.into())
+}
+
+/// Some file systems keep no modes.
+fn may_give_orders(client: &UnixStream) -> bool {
+    socket_peercred(client).is_ok_and(|it| it.uid == geteuid() || it.uid.is_root())
 }
 
 fn send(mut client: UnixStream, answer: &impl serde::Serialize) -> Result<()> {

@@ -17,12 +17,14 @@ use serde::{Deserialize, Serialize};
 use tessellate_origin::Outputs;
 use tessellate_protocol::commit;
 use tessellate_record::{Directory, Etcd};
+use tessellate_sys::ours;
 use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
 
 pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
 pub use takeover::{Predecessor, await_vacancy, falls_silent, read};
 
+use crate::control::check_job_dir;
 use crate::pool::Name;
 use crate::{Recipe, Site, VERSION};
 
@@ -55,9 +57,16 @@ pub struct JobRecord {
 
 /// `None` if the job has nowhere to keep a record.
 pub fn locate(site: &Site) -> Result<Option<Register>> {
+    if let Some(job_dir) = &site.job_dir {
+        check_job_dir(job_dir)?;
+        ours::check_owner(&job_dir.join(POINTER))?;
+    }
     Ok(match (location(site), &site.job_dir) {
         (Some(url), _) => Some(Box::new(url.trim().parse::<Etcd>()?)),
-        (None, Some(job_dir)) => Some(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?)),
+        (None, Some(job_dir)) => {
+            ours::check(&job_dir.join(SUBDIRECTORY))?;
+            Some(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?))
+        }
         (None, None) => None,
     })
 }

@@ -11,7 +11,7 @@ use tempfile::NamedTempFile;
 use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
 use tessellate_types::{Epoch, JobId, Segment};
 
-use super::{Directory, format, make_private, names};
+use super::{Directory, format, names};
 use crate::Cause;
 
 const LEDGER: &str = "ledger";
@@ -97,7 +97,7 @@ impl JobShelf<'_> {
     }
 
     fn lock(&self) -> io::Result<File> {
-        make_private(&self.path)?;
+        self.store.make(&self.path)?;
         let path = self.path.join(LOCK);
         // Whoever finds the file can count on this having been done.
         if !path.try_exists()? {

@@ -16,14 +16,15 @@ mod job;
 mod names;
 mod spool;
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::num::NonZeroU64;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{self, Path, PathBuf};
 
 use rustix::fs::{Advice, fadvise};
 use tempfile::NamedTempFile;
+use tessellate_sys::ours;
 use tessellate_types::{JobId, Segment};
 
 pub use job::JobShelf;
@@ -40,7 +41,9 @@ impl Directory {
     pub fn prepare(path: &Path) -> io::Result<Directory> {
         let directory = Directory(path::absolute(path)?);
         tessellate_sys::revalidate_paths([&*directory.0]);
-        make_private(&directory.0.join(DRAFTS))?;
+        ours::make_directory(&directory.0)?;
+        ours::check(&directory.0.join(IDENTITY))?;
+        ours::make_directory(&directory.0.join(DRAFTS))?;
         for draft in fs::read_dir(directory.0.join(DRAFTS))? {
             let path = draft?.path();
             // NFS locks only a file that is open for writing.
@@ -78,10 +81,15 @@ impl Directory {
     /// It is removed when dropped.
     pub fn draft(&self) -> io::Result<NamedTempFile> {
         // The disk may have been emptied under us.
-        make_private(&self.0.join(DRAFTS))?;
+        self.make(&self.0.join(DRAFTS))?;
         let draft = NamedTempFile::new_in(self.0.join(DRAFTS))?;
         draft.as_file().lock()?;
         Ok(draft)
+    }
+
+    /// For a directory in this one.
+    fn make(&self, path: &Path) -> io::Result<()> {
+        ours::make_directory(&self.0).and_then(|()| ours::make_directory(path))
     }
 
     pub fn job(&self, job: JobId) -> JobShelf<'_> {
@@ -90,6 +98,9 @@ impl Directory {
 
     /// Removes what is ours, for when no job will use the store again.
     pub fn demolish(&self) {
+        if ours::check(&self.0).is_err() {
+            return;
+        }
         let shelves = self.jobs().into_iter().flatten().map(|job| self.job(job).path);
         shelves.chain([self.0.join(DRAFTS)]).for_each(|path| _ = fs::remove_dir_all(path));
         let _ = fs::remove_file(self.0.join(IDENTITY)).and_then(|()| fs::remove_dir(&self.0));
@@ -97,7 +108,8 @@ impl Directory {
 
     fn jobs(&self) -> io::Result<impl Iterator<Item = JobId>> {
         let names = fs::read_dir(&self.0)?.flatten().map(|entry| entry.file_name());
-        Ok(names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok().map(JobId)))
+        let jobs = names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok().map(JobId));
+        Ok(jobs.filter(|&job| ours::check(&self.job(job).path).is_ok()))
     }
 
     pub fn marked_jobs(&self) -> io::Result<Vec<JobId>> {
@@ -115,10 +127,6 @@ impl Directory {
         file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
-}
-
-fn make_private(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// Drops what has been read from the page cache.
