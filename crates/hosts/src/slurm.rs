@@ -1,7 +1,10 @@
 //! The Slurm allocation that this process is in.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
@@ -33,6 +36,57 @@ pub fn is_in_allocation() -> bool {
 pub fn has_several_nodes() -> bool {
     let names = env::var("SLURM_JOB_NODELIST").ok().and_then(|list| hostlist::expand(&list));
     is_in_allocation() && names.is_some_and(|names| names.len() > 1)
+}
+
+/// The files that Slurm opened for the batch script's output, as far as it will say.
+pub fn logs() -> Vec<PathBuf> {
+    let Some(job) = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation()) else {
+        return Vec::new();
+    };
+    let mut scontrol = Command::new("scontrol");
+    scontrol.args(["show", "job"]).arg(job).stdin(Stdio::null());
+    let listing = scontrol.output().map(|it| it.stdout).unwrap_or_default();
+    let lines = listing.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_start);
+    let names = lines.filter_map(|it| it.strip_prefix(b"StdOut=").or(it.strip_prefix(b"StdErr=")));
+    names.map(|name| OsStr::from_bytes(name).into()).collect()
+}
+
+/// Whether `file` is that one of the [`logs`].
+pub fn is_log(log: &Path, file: &Path) -> bool {
+    let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    let is_file = |path: &Path| inode(path).is_some_and(|it| Some(it) == inode(file));
+    // `scontrol` leaves some fields of the name, such as `%N`, for the node to fill in.
+    let (Some(directory), Some(pattern)) = (log.parent(), log.file_name()) else { return false };
+    let name = fs::read_link(file).ok().and_then(|it| Some(it.file_name()?.to_owned()));
+    is_file(log)
+        || name.is_some_and(|name| {
+            fits(pattern.as_bytes(), name.as_bytes(), &|it| env::var(it).ok())
+                && is_file(&directory.join(name))
+        })
+}
+
+fn fits(pattern: &[u8], name: &[u8], variable: &dyn Fn(&str) -> Option<String>) -> bool {
+    let Some((&first, rest)) = pattern.split_first() else { return name.is_empty() };
+    let digits = rest.iter().take_while(|it| it.is_ascii_digit()).count();
+    let Some((field, after)) = rest[digits..].split_first().filter(|_| first == b'%') else {
+        return name.strip_prefix(&[first]).is_some_and(|name| fits(rest, name, variable));
+    };
+    let value = match field {
+        b'%' => Some("%".into()),
+        b'A' => variable("SLURM_ARRAY_JOB_ID").or(variable("SLURM_JOB_ID")),
+        b'a' => variable("SLURM_ARRAY_TASK_ID").or(Some("4294967294".into())),
+        b'j' | b'J' => variable("SLURM_JOB_ID"),
+        b'N' => variable("SLURMD_NODENAME"),
+        b'n' | b't' => Some("0".into()),
+        b's' => Some("batch".into()),
+        b'u' => variable("SLURM_JOB_USER"),
+        b'x' => variable("SLURM_JOB_NAME"),
+        _ => None,
+    };
+    // A number may be padded.
+    let zeroes = name.iter().take_while(|&&it| it == b'0').count();
+    let rests = (0..=zeroes).filter_map(|it| name[it..].strip_prefix(value.as_ref()?.as_bytes()));
+    rests.into_iter().any(|name| fits(after, name, variable))
 }
 
 /// `None` outside Slurm.
@@ -129,6 +183,14 @@ mod tests {
         assert_eq!(memory("SLURM_MEM_PER_NODE", "2048"), Some(2 << 30));
         assert_eq!(memory("SLURM_MEM_PER_CPU", "1024"), Some(4 << 30));
         assert_eq!(memory("SLURM_MEM_PER_NODE", "0"), None);
+    }
+
+    #[test]
+    fn a_logs_name_is_filled_in_as_the_node_would() {
+        let variable = |name: &str| Some(if name == "SLURM_JOB_ID" { "17" } else { "n1" }.into());
+        let fits = |pattern: &str, name: &str| fits(pattern.as_bytes(), name.as_bytes(), &variable);
+        assert!(fits("%N-%5j.%t.out", "n1-00017.0.out") && fits("a%%", "a%"));
+        assert!(!fits("%N.out", "result.out") && !fits("%j", "170"));
     }
 
     #[test]

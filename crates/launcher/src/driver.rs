@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
 use signal_hook::iterator::Signals;
-use tessellate_origin::{Host, Origin};
+use tessellate_origin::{Host, Origin, Undelivered};
 use tessellate_report::{EventKind, counted};
 
 use crate::board::{Board, Order, Wish};
@@ -78,8 +78,9 @@ impl Driver {
     /// Returns the program's exit status, once all its output has been released.
     pub fn drive(&mut self, mut opened: Opened) -> Result<u8> {
         if let (Some(ending), Some(host)) = (opened.ending.take(), &self.host) {
-            let keeper = &self.board.keeper;
-            return commit::conclude_for_another(keeper, &mut self.pool, host, ending, opened);
+            let (keeper, status) = (&self.board.keeper, ending.status);
+            let ended = commit::conclude_for_another(keeper, &mut self.pool, host, ending, opened);
+            return ended.map_err(|error| self.keep_undelivered(error, status));
         }
         loop {
             let members = opened.scribe.members.clone();
@@ -90,7 +91,11 @@ impl Driver {
                     return Err(self.step_down());
                 }
                 Ok(End::Exited(status, origin)) => {
-                    return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin);
+                    if let Some(host) = &self.host {
+                        host.hurry_when(signals::is_told_to_end(self.board.clone(), status));
+                    }
+                    return commit::conclude(&self.board.keeper, &mut self.pool, status, &origin)
+                        .map_err(|error| self.keep_undelivered(error, status));
                 }
                 Err(error) if error.is::<Deposed>() => Err(error),
                 // The process is better off going on than waiting for another attempt.
@@ -163,6 +168,18 @@ impl Driver {
         can_go_on && self.stop_rule.is_some() && is_forced(status, &self.board.recent_signals())
     }
 
+    /// The stores have the program's ending, so a successor can release the rest of its output.
+    fn keep_undelivered(&self, error: Error, status: u8) -> Error {
+        match error.downcast_ref::<Undelivered>().filter(|_| self.stop_rule.is_some()) {
+            Some(why) => {
+                tell_user(why);
+                self.board.begin_stopping(why.status_instead_of(status));
+                self.step_down()
+            }
+            None => error,
+        }
+    }
+
     /// No thread runs and no file is being written, so a successor has nothing to wait for.
     fn step_down(&self) -> Error {
         let (keeper, host) = (&self.board.keeper, self.host.as_ref().expect("it can be stopped"));
@@ -174,6 +191,7 @@ impl Driver {
                 host.undo_files(epoch, warn_user).context("the job's files are not undone")
             }
         });
+        host.hurry_when(|| true);
         let left = host.leave();
         let stepped = keeper.update(|record| drop(record.holder.take_if(|_| left.is_ok())));
         match stepped.and(left).and(undone) {

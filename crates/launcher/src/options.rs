@@ -101,6 +101,7 @@ pub struct Site {
     pub output_is_log: bool,
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
+    pub is_standby: bool,
     pub adoptee: Option<crate::Adoptee>,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
@@ -122,6 +123,7 @@ impl Site {
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,
+            is_standby: false,
             adoptee: None,
             credentials,
         }

@@ -100,6 +100,7 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
+        is_standby: site.is_standby,
     };
     if let (None, Some(original)) = (&site.adoptee, &recipe.original)
         && original.end_leftover()?

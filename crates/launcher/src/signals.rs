@@ -9,6 +9,7 @@ use libc::{
     SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH,
 };
 use signal_hook::iterator::Signals;
+use tessellate_origin::ignored_signals;
 use tessellate_types::Checkpoint;
 
 use crate::board::{Board, Wish};
@@ -60,6 +61,19 @@ pub fn is_forced(status: u8, passed_on: &[i32]) -> bool {
     let died_of = |signal: i32| i32::from(status) == 128 + signal;
     let is_cause = |&signal: &i32| died_of(signal) || status != 0 && ENDING.contains(&signal);
     died_of(SIGPIPE) || passed_on.iter().any(is_cause)
+}
+
+/// For when the program has just ended with `status`. Whoever sends a signal that ends it, or one
+/// that would have, expects us to end too.
+pub fn is_told_to_end(board: Arc<Board>, status: u8) -> impl Fn() -> bool + Send {
+    let before = board.recent_signals();
+    let was_killed = before.iter().any(|&signal| is_forced(status, &[signal]));
+    let ends = |signal: &i32| ENDING.contains(signal) && !ignored_signals().contains(*signal);
+    move || {
+        was_killed
+            || board.is_stopping()
+            || board.recent_signals().iter().skip(before.len()).any(ends)
+    }
 }
 
 /// Until this is called a signal acts on the launcher itself, whose nodes die with it. From then

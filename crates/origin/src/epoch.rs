@@ -16,7 +16,7 @@ use tessellate_types::{Epoch, JobTime, Tid};
 
 use crate::files::{BorrowedRoom, Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage, Sink, Source};
-use crate::streams::{HeldOutput, ReplayedInput, SavedInput};
+use crate::streams::{HeldOutput, SavedInput, Streams};
 use crate::undo::{self, FilesCut, Tracker};
 use crate::{Events, Host, Origin};
 
@@ -78,7 +78,7 @@ impl Host {
         self.undo_files(epoch, warn)?;
         let fence = self.raise_fence(epoch)?;
         undo::discard_undone(&fence, None)?;
-        Ok(ReplayedInput::forget_all(&fence)?)
+        Ok(Streams::forget_all(&fence)?)
     }
 }
 
@@ -125,7 +125,7 @@ impl Origin {
         let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
-        let pipes = host.attach_streams(&fence, image, source.as_deref_mut())?;
+        let pipes = host.attach_streams(&fence, &events, image, source.as_deref_mut())?;
         let mut restored = plan.carry_out(source, events.clone())?;
         let tracker = restored.tracker.clone();
         let origin = match image {
@@ -169,7 +169,9 @@ impl Origin {
         let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
         let process = ProcessImage { table, program, usage: job.usage(), descriptors };
-        Ok(Cut { process, files: tracker.cut(open)?, outputs, inputs })
+        let files = tracker.cut(open)?;
+        host.streams.let_flow(false);
+        Ok(Cut { process, files, outputs, inputs })
     }
 
     /// For as long as a cut is being saved, and until what the stores do not need has been swept.

@@ -14,7 +14,10 @@ use crate::{Host, Origin, Outputs, disk};
 
 /// Each stream with its final length.
 #[derive(Default)]
-pub struct Tail(BTreeMap<i32, (Arc<HeldOutput>, u64)>);
+pub struct Tail {
+    outputs: BTreeMap<i32, (Arc<HeldOutput>, u64)>,
+    host: Option<Host>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedTail(BTreeMap<i32, SavedOutput>);
@@ -45,24 +48,26 @@ impl Origin {
         };
         self.retire();
         tracker.check()?;
-        Ok(Tail(host.cut_streams()?.0))
+        Ok(Tail { outputs: host.cut_streams()?.0, host: Some(host.clone()) })
     }
 }
 
 impl Tail {
     pub fn is_empty(&self) -> bool {
-        self.0.values().all(|(output, end)| output.released() == *end)
+        self.outputs.values().all(|(output, end)| output.released() == *end)
     }
 
     pub fn save(&self, sink: &mut dyn Sink) -> Result<SavedTail> {
-        let saved = self.0.iter().map(|(&number, (it, end))| Ok((number, it.save(*end, sink)?)));
+        let saved =
+            self.outputs.iter().map(|(&number, (it, end))| Ok((number, it.save(*end, sink)?)));
         saved.collect::<Result<_>>().map(SavedTail)
     }
 
     /// All at once, since one reader may be waiting on several.
     pub fn release(&self) -> Result<()> {
-        self.0.values().for_each(|(output, end)| output.commit(*end));
-        self.0.values().try_for_each(|(output, _)| output.await_release())
+        self.outputs.values().for_each(|(output, end)| output.commit(*end));
+        let outputs = self.outputs.values().map(|(output, _)| output);
+        self.host.as_ref().map_or(Ok(()), |host| host.streams.await_release(outputs))
     }
 }
 
@@ -73,10 +78,11 @@ impl SavedTail {
 
     /// Releases what an earlier launcher did not, and touches no file of the job's.
     pub fn release(&self, host: &Host, epoch: Epoch, source: &mut dyn Source) -> Result<()> {
-        let (fence, mut tail) = (Arc::new(host.raise_fence(epoch)?), Tail::default());
+        let fence = Arc::new(host.raise_fence(epoch)?);
+        let mut tail = Tail { outputs: BTreeMap::new(), host: Some(host.clone()) };
         for (&number, saved) in &self.0 {
             let output = host.take_output_over(number, &fence, saved, Some(source))?;
-            tail.0.insert(number, (output, saved.end));
+            tail.outputs.insert(number, (output, saved.end));
         }
         tail.release()
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstat, tell};
 
 use crate::files::{Description, Inode, Kind, Start};
+use crate::streams::lacks;
 use crate::undo::Key;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +81,20 @@ impl Given {
 
     pub fn get(&self, number: i32) -> Result<Slot> {
         let slot = self.slots.lock().get(&number).cloned();
-        slot.with_context(|| format!("the job needs descriptor {number}, which is not open"))
+        slot.with_context(|| lacks(number))
+    }
+
+    /// What can take the place of a stream that the job read. `/dev/null` or a terminal is only
+    /// what a command has when it is given nothing.
+    pub fn input(&self, number: i32) -> Option<Arc<OwnedFd>> {
+        let slot = self.get(number).ok()?;
+        matches!(slot.role, Role::Replayed | Role::Read).then_some(slot.file)
+    }
+
+    /// What can take the place of a stream that the job wrote.
+    pub fn output(&self, number: i32) -> Option<Arc<OwnedFd>> {
+        let file = self.get(number).ok()?.file;
+        fcntl_getfl(&file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE)).then_some(file)
     }
 
     pub fn describe(&self, number: i32) -> Result<Arc<Description>> {

@@ -17,7 +17,7 @@ use crate::AdoptedProcess;
 use crate::files::KeptSockets;
 use crate::given::Given;
 use crate::process::{self, Table};
-use crate::streams::Streams;
+use crate::streams::{Streams, Undelivered};
 use crate::undo::{Fence, Tracker};
 
 #[derive(Clone, Debug, Default)]
@@ -38,6 +38,8 @@ pub struct Settings {
     /// The job is resumed because its command was run again. So whatever is at the far end of its
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
+    /// This launcher was started to wait for another's death.
+    pub is_standby: bool,
 }
 
 /// A launcher has one for all its epochs. A handle; clones share it.
@@ -126,9 +128,18 @@ impl Host {
         Ok(host)
     }
 
+    /// While this is true, a reader that takes none of its output is not waited for long.
+    pub fn hurry_when(&self, is_told_to_end: impl Fn() -> bool + Send + 'static) {
+        *self.streams.hurry.lock() = Some(Box::new(is_told_to_end));
+    }
+
     /// For a launcher whose last origin has retired, and that will write nothing more.
     pub fn leave(&self) -> Result<()> {
-        self.streams.await_release()?;
+        match self.streams.await_release(self.streams.outputs().iter()) {
+            // The checkpoint has the rest.
+            Err(error) if error.is::<Undelivered>() => {}
+            released => released?,
+        }
         Ok(fs::remove_file(&self.sign_of_life.0)?)
     }
 

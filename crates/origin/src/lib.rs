@@ -40,6 +40,7 @@ pub use outputs::Outputs;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::ignored_signals;
 pub use program::{CannotRun, resolve_program};
+pub use streams::Undelivered;
 use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};

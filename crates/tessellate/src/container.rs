@@ -2,13 +2,20 @@
 
 use std::env;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use tessellate_hosts::slurm;
 
 use crate::cli::Launching;
 
 impl Launching {
+    /// Inside an image, Slurm cannot be asked.
+    pub fn slurm_logs(&self) -> Vec<PathBuf> {
+        if self.agent.is_some() { self.slurm_log.clone() } else { slurm::logs() }
+    }
+
     /// Returns only once this process is where the program's files are.
     pub fn enter_container(&self) -> Result<()> {
         if let Some(agent) = &self.agent {
@@ -22,6 +29,8 @@ impl Launching {
         let mut own = env::args_os().skip(1);
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).arg(env::current_exe()?).args(own.next());
+        command
+            .args(slurm::logs().iter().flat_map(|log| ["--slurm-log".as_ref(), log.as_os_str()]));
         let error = command.args(["--agent", &tessellate_hosts::start_agent()?]).args(own).exec();
         Err(error).with_context(|| format!("cannot run {} (put it on the PATH)", words[0]))
     }

@@ -94,7 +94,7 @@ fn site(arguments: &RunArguments) -> Result<Site> {
         stats: arguments.stats.clone(),
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
-        output_is_log: arguments.stopping.output_is_log(),
+        output_is_log: arguments.stopping.output_is_log(&arguments.launching),
         ..Site::new(credentials_from)
     })
 }
@@ -121,9 +121,10 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         output_received: arguments.output_received,
         keep_new_files: arguments.keep_new_files,
         trust_copy: arguments.trust_copy,
+        is_standby: arguments.standby,
         stop_signals: arguments.stopping.signals(),
         watching: arguments.watching.watching(),
-        output_is_log: arguments.stopping.output_is_log(),
+        output_is_log: arguments.stopping.output_is_log(&arguments.launching),
         ..Site::new(credentials_from)
     };
     let local =

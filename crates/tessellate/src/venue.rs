@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
@@ -63,12 +63,11 @@ impl Stopping {
         terminals.chain(warnings).chain([SIGTERM]).collect()
     }
 
-    /// Slurm's log has both streams and the script's own lines, and each submission has a new one.
-    pub fn output_is_log(&self) -> bool {
-        let inode = |number| {
-            fs::metadata(format!("/proc/self/fd/{number}")).ok().map(|it| (it.dev(), it.ino()))
-        };
-        self.stdout_is_log || slurm::is_in_allocation() && inode(1) == inode(2)
+    /// Slurm's log has the script's own lines too, and each submission has a new one.
+    pub fn output_is_log(&self, launching: &Launching) -> bool {
+        let output = Path::new("/proc/self/fd/1");
+        let is_output = |log: &PathBuf| slurm::is_log(log, output);
+        self.stdout_is_log || output.is_file() && launching.slurm_logs().iter().any(is_output)
     }
 }
 

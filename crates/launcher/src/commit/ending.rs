@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tessellate_origin::{Host, Origin, Outputs, Tail};
+use tessellate_origin::{Host, Origin, Outputs, Tail, Undelivered};
 use tessellate_store::{Error, Inventory, Reader, Routine};
 use tessellate_types::Checkpoint;
 
@@ -29,7 +29,11 @@ pub fn conclude(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, origin: &Orig
         false => unless_deposed(commit_tail(keeper, pool, status, &tail, &outputs))?.is_ok(),
     };
     // If no successor could finish the release, the origin makes sure that none runs the program.
-    if is_kept { tail.release() } else { origin.commit_exit() }.context(UNRELEASED)?;
+    let released = if is_kept { tail.release() } else { origin.commit_exit() };
+    let status = match released.as_ref().err().and_then(|it| it.downcast_ref::<Undelivered>()) {
+        Some(why) if !is_kept => why.status_instead_of(status),
+        _ => released.context(UNRELEASED).map(|()| status)?,
+    };
     let is_recorded = record_exit(keeper, status, &outputs)?;
     if let Some(Err(error)) = is_kept.then(|| origin.commit_exit()) {
         ensure!(is_recorded || !origin.is_fenced_off(), Deposed);

@@ -51,7 +51,7 @@ impl Request<'_> {
     pub fn device(&self, fd: Fd, request: u32, argument: &[u8]) -> Outcome {
         let file = self.file(fd)?;
         if u64::from(request) == libc::FIONREAD {
-            self.files.will_read(&file);
+            self.files.will_read(&file)?;
         }
         let mut bytes = [0; IOCTL_ROOM];
         bytes[..argument.len()].copy_from_slice(argument);

@@ -76,14 +76,37 @@ impl Files {
     }
 
     /// The guest is about to wait for this file, or to let a child do so.
-    pub fn will_read(&self, file: &Description) {
-        if let (Some(Rollback { host, .. }), Kind::Stream) = (&self.rollback, file.kind) {
-            host.streams.is_wanted(file.inode);
+    pub fn will_read(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        if file.kind == Kind::Stream {
+            host.streams
+                .is_wanted(file.inode)
+                .map_err(|error| tracker.halt(format!("{error:#}")))?;
         }
+        Ok(())
+    }
+
+    /// A pipe that is open both ways may carry questions and answers, so nothing in it is held.
+    pub fn will_send(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        let is_stderr =
+            || host.given.get(libc::STDERR_FILENO).is_ok_and(|it| it.inode == file.inode);
+        if file.file_type.is_fifo()
+            && let Some(number) = host.given.passed(file.inode).filter(|_| !is_stderr())
+        {
+            tracker
+                .unrepeatable(format!("has written to the pipe that is its descriptor {number}"))?;
+        }
+        Ok(())
     }
 
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        if file.file_type.is_fifo() {
+            host.streams
+                .was_read(file.inode)
+                .map_err(|error| tracker.halt(format!("{error:#}")))?;
+        }
         let is_passed = || host.given.passed(file.inode).is_some();
         if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {
             tracker.unrepeatable("has read from a terminal or a socket".into())?;
@@ -101,6 +124,8 @@ impl Files {
                 if let Some(name) = Location::of(file) {
                     file.named_pipe.get_or_init(|| self.named_pipes.open());
                     tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
+                    // No checkpoint will release output, which its other end may be waiting for.
+                    host.streams.let_flow(true);
                 }
             }
             _ => {}
@@ -112,7 +137,7 @@ impl Files {
     pub fn will_start_child(&self, program: &[u8], open: &[&Description]) -> Result<(), Errno> {
         let Some(tracker) = self.tracker() else { return Ok(()) };
         for file in open {
-            self.will_read(file);
+            self.will_read(file)?;
             file.will_share_socket();
             self.ready_to_write(file)?;
         }
@@ -154,7 +179,13 @@ impl Files {
         extent: impl FnOnce() -> Outcome<Extent>,
         change: impl FnOnce() -> rustix::io::Result<u64>,
     ) -> Outcome<u64> {
-        let Some(tracked) = self.ready_to_write(file)? else { return Ok(change()?) };
+        let Some(tracked) = self.ready_to_write(file)? else {
+            let outcome = change();
+            if let (Err(rustix::io::Errno::PIPE), Some(rollback)) = (outcome, &self.rollback) {
+                rollback.host.streams.has_refused_write(file.inode);
+            }
+            return Ok(outcome?);
+        };
         let mut state = tracked.state.lock();
         let (bytes, start) = match extent()? {
             Extent::Appended => (0..0, None),

@@ -60,7 +60,7 @@ impl Request<'_> {
             let bytes = self.receive(&file, len, 0, 0, false)?.bytes;
             return Ok(FileReply::Data { bytes, more: false });
         }
-        self.files.will_read(&file);
+        self.files.will_read(&file)?;
         if let (Some(Made::Timer(schedule)), Position::Current) = (&file.made, at) {
             return self.read_timer(&file, schedule, len);
         }

@@ -22,7 +22,10 @@ impl Request<'_> {
                 None if fd.0 < 0 => {}
                 None => found[place] = PollFlags::NVAL,
                 Some(file) => {
-                    self.files.will_read(file);
+                    // Many programs begin by asking only whether their descriptors are open.
+                    if !wanted.is_empty() || timeout != Some(Duration::ZERO) {
+                        self.files.will_read(file)?;
+                    }
                     if !file.unread.lock().is_empty() {
                         found[place] = wanted & (PollFlags::IN | PollFlags::RDNORM);
                     }
@@ -40,7 +43,7 @@ impl Request<'_> {
 
     pub fn epoll_control(&self, set: Fd, operation: i32, fd: Fd, event: EpollEvent) -> Outcome {
         let (set, file) = (self.file(set)?, self.file(fd)?);
-        self.files.will_read(&file);
+        self.files.will_read(&file)?;
         done(set.control_watch(operation, &file, event))
     }
 

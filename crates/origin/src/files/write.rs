@@ -30,6 +30,7 @@ impl Request<'_> {
         if file.made_up.is_some() {
             return self.write_made_up(&file, bytes);
         }
+        self.files.will_send(&file)?;
         let len = bytes.len() as u64;
         self.settle(file.kind, true, || destination(&file, at, len))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
@@ -94,7 +95,8 @@ impl Request<'_> {
         }
         self.will_change(to.kind)?;
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
-        self.files.will_read(&from);
+        self.files.will_read(&from)?;
+        self.files.will_send(&to)?;
         if to.file_type.is_socket() {
             return self.sending(&to, None, copy).map(FileReply::Number);
         }

@@ -8,21 +8,24 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Condvar, Mutex};
 use rustix::event::PollFlags;
-use rustix::fs::{FileType, OFlags, fcntl_setfl, fstat};
-use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{PIPE_BUF, PipeFlags, pipe_with};
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::ioctl_fionread;
+use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
 use super::progress::Progress;
-use super::{becomes_ready, discard, stream_name};
-use crate::disk::{self, Scratch};
+use super::release::Release;
+use super::spool::Spool;
+use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
+use crate::files::reopen;
 use crate::image::{Sink, Source};
 use crate::start_thread;
-use crate::terminal::{inode_of, make_way};
 use crate::undo::Fence;
 
-const BLOCK: u64 = 1 << 20;
+pub(super) const BLOCK: u64 = 1 << 20;
+/// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
+const MOST_BEHIND: u64 = 64 << 20;
 
 /// The bytes that had not been released when it was saved.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,58 +36,50 @@ pub struct SavedOutput {
 }
 
 pub struct HeldOutput {
-    real: Arc<OwnedFd>,
-    number: i32,
-    /// Each byte is at its own position.
-    spool: Scratch,
-    progress: Mutex<Progress>,
-    state: Mutex<State>,
-    release_ended: Condvar,
+    /// `None` if this launcher was not given it.
+    pub(super) real: Option<Arc<OwnedFd>>,
+    pub(super) number: i32,
+    pub(super) progress: Mutex<Progress>,
+    pub(super) state: Mutex<State>,
+    pub(super) has_released: Condvar,
 }
 
-struct State {
-    released: u64,
-    committed: u64,
-    end: u64,
-    /// Our end of the guest's pipe.
-    inlet: Option<Arc<OwnedFd>>,
-    fence: Arc<Fence>,
-    is_releasing: bool,
-    reader_has_gone: bool,
-    failure: Option<String>,
+pub(super) struct State {
+    pub spool: Spool,
+    pub released: u64,
+    pub committed: u64,
+    pub release: Release,
+    pub fence: Arc<Fence>,
+    /// The guest has had the error that Linux gives, so what it does about that stands.
+    pub knows_of_loss: bool,
+    /// A save is reading the spool from here on.
+    saving_from: Option<u64>,
+    /// Each byte is committed as it comes.
+    is_flowing: bool,
+    inlet: Inlet,
+    alarm: Alarm,
+}
+
+/// Our hold on the guest's pipe.
+enum Inlet {
+    None,
+    Open(Arc<OwnedFd>),
+    /// An end for writing. The guest's writes fail, and we can still get at its earlier ones.
+    Shut(OwnedFd),
 }
 
 impl HeldOutput {
-    pub fn new(real: Arc<OwnedFd>, number: i32, fence: &Arc<Fence>) -> Result<Arc<HeldOutput>> {
-        let state = State {
-            released: 0,
-            committed: 0,
-            end: 0,
-            inlet: None,
-            fence: fence.clone(),
-            is_releasing: false,
-            reader_has_gone: false,
-            failure: None,
-        };
-        Ok(Arc::new(HeldOutput {
-            real,
-            number,
-            spool: Scratch::new(fence.scratch_file()?),
-            progress: Mutex::new(Progress::create(fence, number)?),
-            state: Mutex::new(state),
-            release_ended: Condvar::new(),
-        }))
-    }
-
     /// Goes on from the very byte at which earlier launchers stopped, or not at all.
     pub fn take_over(
-        &self,
+        number: i32,
+        real: Option<Arc<OwnedFd>>,
+        fence: &Arc<Fence>,
         saved: &SavedOutput,
         received: Option<u64>,
         source: Option<&mut (dyn Source + '_)>,
-    ) -> Result<()> {
-        let (mut state, name) = (self.state.lock(), stream_name(self.number));
-        let noted = Progress::read_last(&state.fence, self.number)?;
+    ) -> Result<Arc<HeldOutput>> {
+        let name = stream_name(number);
+        let noted = Progress::read_last(fence, number)?;
         let (least, most) = noted.map_or((saved.start, saved.end), |range| range.into_inner());
         let (least, most) = received.map_or((least.max(saved.start), most), |count| (count, count));
         ensure!(
@@ -98,178 +93,149 @@ impl HeldOutput {
             saved.start,
             saved.end
         );
+        ensure!(real.is_some() || least == saved.end, super::lacks(number));
+        let mut spool = Spool::new(fence.scratch_file()?, saved.start);
         if let Some(source) = source {
-            for (block, at) in saved.blocks.iter().zip((saved.start..).step_by(BLOCK as usize)) {
-                self.spool.write_all_at(&source.read(block)?, at)?;
+            for block in &saved.blocks {
+                spool.make_room().map_err(|full| full.error).context("cannot hold output")?;
+                spool.add(&source.read(block)?);
             }
         }
-        (state.released, state.committed, state.end) = (least, least, saved.end);
-        self.progress.lock().note(least, least, least)
+        let mut progress = Progress::create(fence, number)?;
+        progress.note(least, least, least)?;
+        let state = State {
+            spool,
+            released: least,
+            committed: least,
+            release: Release::Idle,
+            fence: fence.clone(),
+            knows_of_loss: false,
+            saving_from: None,
+            is_flowing: false,
+            inlet: Inlet::None,
+            alarm: Alarm::default(),
+        };
+        let (progress, state, has_released) = (progress.into(), state.into(), Condvar::new());
+        Ok(Arc::new(HeldOutput { real, number, progress, state, has_released }))
     }
 
     /// Forgets what came after `end`, and returns the guest's end of a new pipe.
-    pub fn attach(self: &Arc<Self>, fence: &Arc<Fence>, end: u64) -> Result<OwnedFd> {
+    pub fn attach(self: &Arc<Self>, fence: &Arc<Fence>, alarm: Alarm, end: u64) -> Result<OwnedFd> {
         let (inlet, guests) = pipe_with(PipeFlags::CLOEXEC)?;
         fcntl_setfl(&inlet, OFlags::NONBLOCK)?;
         let mut state = self.state.lock();
-        assert!((state.committed..=state.end).contains(&end), "a rollback is to the last commit");
-        self.spool.set_len(end)?;
-        (state.end, state.fence) = (end, fence.clone());
-        if !state.reader_has_gone {
-            let inlet = Arc::downgrade(state.inlet.insert(Arc::new(inlet)));
-            let this = Arc::downgrade(self);
-            start_thread("origin-hold", move || while collect(&this, &inlet).is_some() {});
-        }
+        assert!(state.committed <= end, "a rollback is to the last commit");
+        state.spool.forget_after(end);
+        let inlet = Arc::new(inlet);
+        let (this, watched) = (Arc::downgrade(self), Arc::downgrade(&inlet));
+        (state.fence, state.alarm, state.inlet) = (fence.clone(), alarm, Inlet::Open(inlet));
+        (state.is_flowing, state.knows_of_loss) = (false, false);
+        start_thread("origin-hold", move || while collect(&this, &watched).is_some() {});
         Ok(guests)
+    }
+
+    pub fn has_refused_write(&self) {
+        self.state.lock().knows_of_loss = true;
     }
 
     pub fn released(&self) -> u64 {
         self.state.lock().released
     }
 
-    /// Returns the length of all that the guest has written.
-    pub fn cut(&self) -> Result<u64> {
+    /// Returns the length of all that the guest has written. It must be stopped.
+    pub fn cut(self: &Arc<Self>) -> Result<u64> {
         let mut state = self.state.lock();
-        self.drain(&mut state);
-        self.check(&state).map(|()| state.end)
+        self.drain(&mut state).map(|_| state.spool.end())
     }
 
-    fn check(&self, state: &State) -> Result<()> {
-        let Some(why) = &state.failure else { return Ok(()) };
-        bail!("{}: {why}", stream_name(self.number))
+    /// For as long as no rollback can pass the present moment, there is no reason to hold anything.
+    pub fn let_flow(self: &Arc<Self>, is_flowing: bool) {
+        let mut state = self.state.lock();
+        state.is_flowing = is_flowing;
+        self.flow(&mut state);
+    }
+
+    fn flow(self: &Arc<Self>, state: &mut State) {
+        if state.is_flowing {
+            let end = state.spool.end();
+            self.release_up_to(state, end);
+        }
     }
 
     /// Moves what is in the guest's pipe to the spool, and returns how much that was.
-    fn drain(&self, state: &mut State) -> u64 {
-        let Some(inlet) = &state.inlet else { return 0 };
-        let spool = || {
-            let mut bytes = vec![0; ioctl_fionread(inlet)? as usize];
-            let count = rustix::io::read(inlet, &mut bytes)?;
-            self.spool.write_all_at(&bytes[..count], state.end).map(|()| count as u64)
+    fn drain(self: &Arc<Self>, state: &mut State) -> Result<usize> {
+        let inlet = match &state.inlet {
+            Inlet::None => return Ok(0),
+            Inlet::Open(inlet) => inlet.clone(),
+            Inlet::Shut(pipe) => reopen(pipe, OFlags::RDONLY | OFlags::NONBLOCK)?.into(),
         };
-        let count = spool().unwrap_or_else(|error| {
-            state.failure = Some(format!("cannot hold it: {error}"));
-            0
-        });
-        state.end += count;
-        count
+        let mut bytes = vec![0; ioctl_fionread(&inlet)? as usize];
+        if bytes.is_empty() {
+            return Ok(0);
+        }
+        if self.real.is_none() {
+            bail!(super::lacks(self.number));
+        }
+        let count = rustix::io::read(inlet, &mut bytes)?;
+        state.spool.add(&bytes[..count]);
+        self.flow(state);
+        Ok(count)
     }
 
     pub fn save(&self, end: u64, sink: &mut dyn Sink) -> Result<SavedOutput> {
-        let start = self.state.lock().released;
-        let mut blocks = Vec::new();
-        for at in (start..end).step_by(BLOCK as usize) {
-            blocks.push(sink.append(&self.spooled(at, BLOCK.min(end - at))?)?);
-        }
-        Ok(SavedOutput { start, end, blocks })
+        let mut state = self.state.lock();
+        let start = state.released.min(end);
+        state.saving_from = Some(start);
+        drop(state);
+        let blocks = (start..end).step_by(BLOCK as usize).map(|at| {
+            let bytes = self.state.lock().spool.read(at, BLOCK.min(end - at))?;
+            sink.append(&bytes)
+        });
+        let blocks = blocks.collect::<Result<_, _>>();
+        let mut state = self.state.lock();
+        state.saving_from = None;
+        state.forget_released();
+        Ok(SavedOutput { start, end, blocks: blocks? })
     }
 
-    fn spooled(&self, at: u64, len: u64) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; len as usize];
-        self.spool.read_exact_at(&mut bytes, at)?;
-        Ok(bytes)
-    }
-
-    /// Releases in the background, because the reader may be slow.
     pub fn commit(self: &Arc<Self>, end: u64) {
-        let mut state = self.state.lock();
-        // Not while releasing, when a save may be reading these.
-        discard(&self.spool, state.released);
-        state.committed = end;
-        if !std::mem::replace(&mut state.is_releasing, true) {
-            let this = self.clone();
-            start_thread("origin-release", move || this.release());
-        }
+        self.release_up_to(&mut self.state.lock(), end);
+    }
+}
+
+impl State {
+    pub fn forget_released(&mut self) {
+        self.spool.forget_before(self.saving_from.unwrap_or(self.released));
     }
 
-    pub fn await_release(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        self.release_ended.wait_while(&mut state, |state| state.is_releasing);
-        self.check(&state)?;
-        ensure!(state.released == state.committed, "another launcher has taken over");
+    /// The guest finds out at its next write that the reader has gone, as it would have.
+    fn shut_inlet(&mut self, inlet: &OwnedFd) -> Result<()> {
+        self.inlet = Inlet::Shut(reopen(inlet, OFlags::WRONLY | OFlags::NONBLOCK)?);
         Ok(())
     }
-
-    fn release(&self) {
-        let mut state = self.state.lock();
-        while state.released < state.committed && state.failure.is_none() {
-            let (from, limit, fence) = (state.released, state.committed, state.fence.clone());
-            drop(state);
-            let outcome = self.release_some(from, limit, &fence);
-            state = self.state.lock();
-            match outcome {
-                Ok(Step::Reached(position)) => state.released = position,
-                // Perhaps by our own next epoch, which commits again.
-                Ok(Step::Fenced) if Arc::ptr_eq(&fence, &state.fence) => break,
-                Ok(Step::Fenced) => {}
-                // The guest finds out at its next write, as it would have.
-                Ok(Step::NoReader) => {
-                    (state.released, state.reader_has_gone, state.inlet) = (limit, true, None);
-                }
-                Err(error) => state.failure = Some(format!("{error:#}")),
-            }
-        }
-        state.is_releasing = false;
-        self.release_ended.notify_all();
-    }
-
-    /// The write is small enough not to wait, so that we are seldom between the two notes.
-    fn release_some(&self, from: u64, limit: u64, fence: &Fence) -> Result<Step> {
-        let bytes = self.spooled(from, (limit - from).min(PIPE_BUF as u64))?;
-        if !becomes_ready(&self.real, PollFlags::OUT) {
-            return Ok(Step::Reached(from));
-        }
-        let mut progress = self.progress.lock();
-        progress.note(from, from, limit)?;
-        progress.note(from, from + bytes.len() as u64, limit)?;
-        let write = || {
-            make_way(&self.real, inode_of(&self.real), &bytes, || {
-                rustix::io::write(&self.real, &bytes)
-            })
-        };
-        let step = match fence.check().map(|()| write()) {
-            Err(_) => Step::Fenced,
-            Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Step::NoReader,
-            // As a terminal answers once it has hung up.
-            Ok(Err(Errno::IO)) if is_character_device(&self.real) => Step::NoReader,
-            Ok(Err(Errno::AGAIN | Errno::INTR)) => Step::Reached(from),
-            Ok(count) => Step::Reached(from + count.context("cannot write")? as u64),
-        };
-        let done = if let Step::Reached(position) = step { position } else { from };
-        if done == limit {
-            disk::sync(&self.real).context("cannot write")?;
-        }
-        progress.note(done, done, limit).map(|()| step)
-    }
 }
 
-#[derive(Clone, Copy)]
-enum Step {
-    Reached(u64),
-    Fenced,
-    NoReader,
-}
-
-/// `None` once the pipe has been replaced, or has no writers.
+/// `None` once the pipe has been replaced or shut, or has no writers.
 fn collect(output: &Weak<HeldOutput>, inlet: &Weak<OwnedFd>) -> Option<()> {
     let inlet = inlet.upgrade()?;
-    if !becomes_ready(&inlet, PollFlags::IN) {
-        return Some(());
-    }
+    let is_ready = becomes_ready(&inlet, PollFlags::IN);
     let output = output.upgrade()?;
     let mut state = output.state.lock();
-    state.inlet.as_ref().filter(|current| Arc::ptr_eq(current, &inlet))?;
+    matches!(&state.inlet, Inlet::Open(current) if Arc::ptr_eq(current, &inlet)).then_some(())?;
+    let alarm = state.alarm.clone();
+    if state.release == Release::NoReader {
+        return state.shut_inlet(&inlet).map_err(|error| alarm.halt(&error)).ok();
+    }
+    if !is_ready {
+        return Some(());
+    }
+    let room = state.spool.make_room().map_err(|full| alarm.tell_of(output.number, full));
+    let is_behind = state.committed - state.released > MOST_BEHIND;
+    if room.is_err() || is_behind && state.release == Release::UnderWay {
+        output.has_released.wait_for(&mut state, PAUSE);
+        return Some(());
+    }
+    let count = output.drain(&mut state).map_err(|error| alarm.halt(&error)).ok()?;
     // A cut may have got there first, so look again while nothing else can drain it.
-    let has_ended = output.drain(&mut state) == 0 && has_no_writer(&inlet);
-    (!has_ended).then_some(())
-}
-
-fn has_no_writer(pipe: &OwnedFd) -> bool {
-    let mut watched = [rustix::event::PollFd::new(pipe, PollFlags::IN)];
-    let _ = rustix::event::poll(&mut watched, Some(&Default::default()));
-    watched[0].revents() == PollFlags::HUP
-}
-
-fn is_character_device(file: &OwnedFd) -> bool {
-    fstat(file).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_char_device())
+    (count > 0 || events_now(&inlet, PollFlags::IN) != PollFlags::HUP).then_some(())
 }

@@ -5,28 +5,36 @@
 
 mod held;
 mod progress;
+mod release;
 mod replayed;
+mod spool;
+mod tap;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::fs::File;
 use std::io::IsTerminal;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 pub use held::{HeldOutput, SavedOutput};
 use parking_lot::Mutex;
+pub use release::Undelivered;
 pub use replayed::{ReplayedInput, SavedInput};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FallocateFlags, fallocate, fstat};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::fstat;
 
-use crate::Host;
+use self::progress::Progress;
+use self::spool::Full;
 use crate::files::{Inode, Kind};
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;
+use crate::{Events, Host};
+
+/// No wait is longer, so that a thread notices if it is no longer needed.
+const PAUSE: Duration = Duration::from_millis(50);
 
 /// Our end of the guest's pipe for each stream, by the launcher's number for the stream.
 pub type Pipes = BTreeMap<i32, OwnedFd>;
@@ -38,6 +46,31 @@ pub struct Streams {
     inputs: Mutex<BTreeMap<i32, Arc<ReplayedInput>>>,
     /// Of this epoch's pipes.
     numbers: Mutex<BTreeMap<Inode, i32>>,
+    /// Says whether the launcher has been told to end.
+    pub hurry: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
+}
+
+/// The way to the epoch that a stream is attached to.
+#[derive(Clone, Default)]
+pub struct Alarm(Option<Weak<dyn Events>>);
+
+impl Alarm {
+    fn events(&self) -> Option<Arc<dyn Events>> {
+        self.0.as_ref()?.upgrade()
+    }
+
+    fn halt(&self, error: &Error) {
+        self.events().inspect(|events| events.halt(&format!("{error:#}")));
+    }
+
+    /// A checkpoint lets the spool forget what it holds.
+    fn tell_of(&self, number: i32, Full { error, is_news }: Full) {
+        if let Some(events) = self.events().filter(|_| is_news) {
+            let name = stream_name(number);
+            events.warn(&format!("{name} waits for room in the undo directory: {error}"));
+            events.wants_checkpoint();
+        }
+    }
 }
 
 impl Streams {
@@ -50,18 +83,52 @@ impl Streams {
         self.number_of(pipe).is_some_and(|number| self.outputs.lock().contains_key(&number))
     }
 
-    pub fn await_release(&self) -> Result<()> {
-        self.outputs.lock().values().try_for_each(|output| output.await_release())
+    /// Waits for each, also if another's cannot be delivered.
+    pub fn await_release<'a>(
+        &self,
+        outputs: impl Iterator<Item = &'a Arc<HeldOutput>>,
+    ) -> Result<()> {
+        let is_in_hurry = || self.hurry.lock().as_ref().is_some_and(|it| it());
+        let outcomes = Vec::from_iter(outputs.map(|output| output.await_release(is_in_hurry)));
+        outcomes.into_iter().collect()
+    }
+
+    pub fn outputs(&self) -> Vec<Arc<HeldOutput>> {
+        self.outputs.lock().values().cloned().collect()
+    }
+
+    /// See [`HeldOutput::let_flow`].
+    pub fn let_flow(&self, is_flowing: bool) {
+        self.outputs().iter().for_each(|output| output.let_flow(is_flowing));
     }
 
     pub fn has_input_ended_since(&self, moment: Instant) -> bool {
         self.inputs.lock().values().any(|input| input.has_ended_since(moment))
     }
 
-    /// Nothing is taken from an input until the guest shows an interest in it.
-    pub fn is_wanted(&self, pipe: Inode) {
+    /// The guest has shown an interest in this pipe. Until then, an input is not even looked at.
+    pub fn is_wanted(&self, pipe: Inode) -> Result<()> {
+        self.input(pipe).map_or(Ok(()), |input| input.start())
+    }
+
+    pub fn was_read(&self, pipe: Inode) -> Result<()> {
+        self.input(pipe).map_or(Ok(()), |input| input.settle())
+    }
+
+    pub fn has_refused_write(&self, pipe: Inode) {
         let Some(number) = self.number_of(pipe) else { return };
-        self.inputs.lock().get(&number).into_iter().for_each(ReplayedInput::start);
+        self.outputs.lock().get(&number).inspect(|output| output.has_refused_write());
+    }
+
+    fn input(&self, pipe: Inode) -> Option<Arc<ReplayedInput>> {
+        let number = self.number_of(pipe)?;
+        self.inputs.lock().get(&number).cloned()
+    }
+
+    /// For when the job's command is to be run again, and with it whatever is at their far ends.
+    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
+        ReplayedInput::forget_all(fence)?;
+        Progress::forget_all(fence)
     }
 }
 
@@ -70,6 +137,7 @@ impl Host {
     pub(crate) fn attach_streams(
         &self,
         fence: &Arc<Fence>,
+        events: &Arc<dyn Events>,
         image: Option<&OriginImage>,
         mut source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Pipes> {
@@ -77,7 +145,7 @@ impl Host {
             Some(image) => (image.outputs.clone(), image.inputs.clone()),
             None => (self.streams_at_start(Role::Held), self.streams_at_start(Role::Replayed)),
         };
-        let mut pipes = Pipes::new();
+        let (mut pipes, alarm) = (Pipes::new(), Alarm(Some(Arc::downgrade(events))));
         for (number, saved) in inputs {
             let mut known = self.streams.inputs.lock();
             let input = match known.entry(number) {
@@ -89,12 +157,13 @@ impl Host {
                          `tessellate resume`",
                         stream_name(number)
                     );
-                    let real = self.given.get(number).ok().map(|slot| slot.file);
+                    // A standby has not started again whatever wrote to the pipe.
+                    let real = self.given.input(number).filter(|_| !self.settings.is_standby);
                     let is_open = image.is_none_or(|it| it.process.descriptors.uses_stream(number));
                     entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
                 }
             };
-            pipes.insert(number, input.attach(saved.position)?);
+            pipes.insert(number, input.attach(alarm.clone(), saved.position)?);
         }
         for (number, saved) in outputs {
             let mut known = self.streams.outputs.lock();
@@ -106,7 +175,7 @@ impl Host {
                     entry.insert(output)
                 }
             };
-            pipes.insert(number, output.attach(fence, saved.end)?);
+            pipes.insert(number, output.attach(fence, alarm.clone(), saved.end)?);
         }
         let inodes = pipes.iter().map(|(&number, pipe)| Ok((Inode::of(&fstat(pipe)?), number)));
         *self.streams.numbers.lock() = inodes.collect::<Result<_>>()?;
@@ -121,12 +190,13 @@ impl Host {
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Arc<HeldOutput>> {
         let received = self.settings.output_received.filter(|_| number == 1);
-        let real = self.given.get(number)?.file;
+        let real = self.given.output(number);
+        let is_shown = |real: &Arc<OwnedFd>| {
+            real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
+        };
         let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
-            || real.is_terminal()
-            || Kind::of(&fstat(&real)?) == Kind::Device;
-        let output = HeldOutput::new(real, number, fence)?;
-        output.take_over(saved, received, source)?;
+            || real.as_ref().is_some_and(is_shown);
+        let output = HeldOutput::take_over(number, real, fence, saved, received, source)?;
         ensure!(
             !self.settings.is_rerun || is_log || output.released() == 0,
             "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \
@@ -171,13 +241,25 @@ fn stream_name(number: i32) -> String {
     }
 }
 
-/// Waits only briefly, so that the caller notices if it is no longer needed.
-fn becomes_ready(file: impl AsFd, wanted: PollFlags) -> bool {
-    const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
-    poll(&mut [PollFd::new(&file, wanted)], Some(&PATIENCE)) == Ok(1)
+pub fn lacks(number: i32) -> String {
+    format!(
+        "the job needs descriptor {number}, which is not open as it was: go on with the job, and \
+         give it the redirections that it had at first"
+    )
 }
 
-/// Gives back the disk space of a spool's first bytes, where the file system can.
-fn discard(spool: &File, len: u64) {
-    let _ = fallocate(spool, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, len);
+/// Waits only briefly.
+fn becomes_ready(file: impl AsFd, wanted: PollFlags) -> bool {
+    poll(&mut [PollFd::new(&file, wanted)], PAUSE.try_into().ok().as_ref()) == Ok(1)
+}
+
+fn events_now(file: impl AsFd, wanted: PollFlags) -> PollFlags {
+    let mut watched = [PollFd::new(&file, wanted)];
+    let _ = poll(&mut watched, Some(&Default::default()));
+    watched[0].revents()
+}
+
+fn remove_all(fence: &Fence, prefix: &str) -> std::io::Result<()> {
+    let names = fence.list(prefix)?;
+    names.iter().try_for_each(|it| std::fs::remove_file(fence.own(format!("{prefix}{it}"))))
 }

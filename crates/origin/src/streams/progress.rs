@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::host::boot_id;
 use crate::undo::{Fence, frame, unframe};
 
+const PREFIX: &str = "released-";
+
 #[derive(Serialize, Deserialize)]
 struct Note {
     boot_id: String,
@@ -40,6 +42,10 @@ impl Progress {
         Ok(Progress { file, note, is_durable: fence.is_durable })
     }
 
+    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
+        super::remove_all(fence, PREFIX)
+    }
+
     /// What the last launcher may have released in all, if it left a note.
     pub fn read_last(fence: &Fence, number: i32) -> Result<Option<RangeInclusive<u64>>> {
         for name in fence.list(&prefix(number))?.iter().rev() {
@@ -57,17 +63,18 @@ impl Progress {
     /// A `limit` other than the last one is synced, and so is reaching it.
     pub fn note(&mut self, done: u64, attempt: u64, limit: u64) -> Result<()> {
         let needs_sync = self.is_durable && (limit != self.note.limit || done == limit);
-        (self.note.done, self.note.attempt, self.note.limit) = (done, attempt, limit);
-        self.file.write_all_at(&frame(&self.note), 0)?;
+        let note = Note { boot_id: self.note.boot_id.clone(), done, attempt, limit };
+        self.file.write_all_at(&frame(&note), 0)?;
         if needs_sync {
             self.file.sync_data()?;
         }
+        self.note = note;
         Ok(())
     }
 }
 
 fn prefix(number: i32) -> String {
-    format!("released-{number}-")
+    format!("{PREFIX}{number}-")
 }
 
 #[test]

@@ -1,11 +1,14 @@
 //! Input that can be read only once, and is therefore kept until a checkpoint has passed it.
+//!
+//! The guest's pipe is fed with copies, and a byte is taken from the real one only when it has
+//! left the guest's. Positions count bytes since the job began.
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -13,14 +16,15 @@ use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
 
-use super::{becomes_ready, discard, stream_name};
-use crate::disk::Scratch;
+use super::spool::Spool;
+use super::tap::{PIECE, Tap};
+use super::{Alarm, PAUSE, becomes_ready, stream_name};
 use crate::start_thread;
 use crate::undo::Fence;
 
-/// What a pipe holds.
 const WAS_TAKEN: &str = "taken-";
-const PIECE: u64 = 64 << 10;
+/// Nothing tells us when a child reads. So we look this soon, and less often while it does not.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedInput {
@@ -31,19 +35,19 @@ pub struct SavedInput {
 }
 
 pub struct ReplayedInput {
-    real: Option<Arc<OwnedFd>>,
+    /// `None` if this launcher was not given it.
+    tap: Option<Tap>,
     number: i32,
-    /// Each byte is at its own position.
-    spool: Scratch,
     /// Not empty once any launcher has taken input.
     was_taken: File,
     started: Once,
     state: Mutex<State>,
-    attached: Condvar,
+    changed: Condvar,
 }
 
-#[derive(Default)]
 struct State {
+    /// It ends with the last byte that we have seen.
+    spool: Spool,
     taken: u64,
     has_ended: bool,
     /// When we found that, if it was not known from the start.
@@ -53,14 +57,15 @@ struct State {
     writer: Option<Arc<OwnedFd>>,
     /// Only to ask how much is still in the pipe.
     reader: Option<OwnedFd>,
+    pause: Duration,
+    alarm: Alarm,
     failure: Option<String>,
 }
 
 impl ReplayedInput {
     /// For when the job's command is to be run again, and with it whatever wrote its input.
     pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
-        let marks = fence.list(WAS_TAKEN)?;
-        marks.iter().try_for_each(|it| std::fs::remove_file(fence.own(format!("{WAS_TAKEN}{it}"))))
+        super::remove_all(fence, WAS_TAKEN)
     }
 
     /// What an earlier launcher took is gone with it, which matters if the guest could read on.
@@ -77,56 +82,111 @@ impl ReplayedInput {
         let has_ended = saved.is_exhausted || !is_open;
         let is_untouched = saved.position == 0 && was_taken.metadata()?.len() == 0;
         ensure!(
-            has_ended || (is_untouched && real.is_some()),
+            has_ended || is_untouched,
             "{} was a pipe that the job had not finished reading, and cannot be read again",
             stream_name(number)
         );
-        Ok(Arc::new(ReplayedInput {
-            real,
-            number,
-            spool: Scratch::new(fence.scratch_file()?),
-            was_taken,
-            started: Once::new(),
-            state: Mutex::new(State { taken: saved.position, has_ended, ..State::default() }),
-            attached: Condvar::new(),
-        }))
+        let state = Mutex::new(State {
+            spool: Spool::new(fence.scratch_file()?, saved.position),
+            taken: saved.position,
+            has_ended,
+            ended_at: None,
+            fed: saved.position,
+            writer: None,
+            reader: None,
+            pause: SHORTEST_PAUSE,
+            alarm: Alarm::default(),
+            failure: None,
+        });
+        let (tap, started, changed) =
+            (real.map(Tap::new).transpose()?, Once::new(), Condvar::new());
+        Ok(Arc::new(ReplayedInput { tap, number, was_taken, started, state, changed }))
     }
 
     /// Returns the guest's end of a new pipe, which goes on from `position`.
-    pub fn attach(&self, position: u64) -> Result<OwnedFd> {
+    pub fn attach(&self, alarm: Alarm, position: u64) -> Result<OwnedFd> {
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
         fcntl_setfl(&writer, OFlags::NONBLOCK)?;
         let mut state = self.state.lock();
         (state.fed, state.writer) = (position, Some(Arc::new(writer)));
-        state.reader = Some(reader.try_clone()?);
-        self.attached.notify_all();
+        (state.reader, state.alarm) = (Some(reader.try_clone()?), alarm);
+        self.changed.notify_all();
         Ok(reader)
     }
 
-    pub fn start(self: &Arc<Self>) {
+    /// The guest is about to wait for it.
+    pub fn start(self: &Arc<Self>) -> Result<()> {
+        ensure!(
+            self.tap.is_some() || self.state.lock().has_ended,
+            "{} was a pipe, and the program now wants it: go on with the job, and give it that \
+             pipe again",
+            stream_name(self.number)
+        );
         self.started.call_once(|| {
             let this = Arc::downgrade(self);
             start_thread("origin-feed", move || {
                 while let Some(this) = this.upgrade() {
                     let mut state = this.state.lock();
-                    if let Err(error) = this.advance(&mut state) {
-                        // The guest sees an early end, but nothing that follows is committed.
-                        (state.failure, state.has_ended) = (Some(format!("{error:#}")), true);
-                        state.writer = None;
+                    // The guest's pipe stays open, so that it takes no failure for the end.
+                    if this.or_halt(&mut state, |state| this.advance(state)).is_err() {
+                        break;
                     }
                 }
             });
         });
+        Ok(())
+    }
+
+    /// Takes what the guest has read.
+    pub fn settle(&self) -> Result<()> {
+        self.or_halt(&mut self.state.lock(), |state| self.take_read(state))?;
+        self.changed.notify_all();
+        Ok(())
+    }
+
+    fn or_halt<T>(
+        &self,
+        state: &mut MutexGuard<State>,
+        act: impl FnOnce(&mut MutexGuard<State>) -> Result<T>,
+    ) -> Result<T> {
+        if let Some(why) = &state.failure {
+            bail!("{why}");
+        }
+        let outcome = act(state).with_context(|| format!("reading {}", stream_name(self.number)));
+        outcome.inspect_err(|error| {
+            state.failure = Some(format!("{error:#}"));
+            state.alarm.halt(error);
+        })
+    }
+
+    /// Returns how much the guest has read.
+    fn take_read(&self, state: &mut State) -> Result<u64> {
+        let position = state.fed - ioctl_fionread(state.reader.as_ref().expect("it is attached"))?;
+        if let Some(tap) = self.tap.as_ref().filter(|_| state.taken < position) {
+            self.will_take(state)?;
+            tap.take(&state.spool.read(state.taken, position - state.taken)?)?;
+            (state.taken, state.pause) = (position, SHORTEST_PAUSE);
+        }
+        Ok(position)
+    }
+
+    fn will_take(&self, state: &State) -> Result<()> {
+        if state.taken == 0 {
+            self.was_taken.set_len(1)?;
+            self.was_taken.sync_data()?;
+        }
+        Ok(())
     }
 
     fn advance(&self, state: &mut MutexGuard<State>) -> Result<()> {
+        self.take_read(state)?;
         let Some(writer) = state.writer.clone() else {
-            self.attached.wait_for(state, Duration::from_millis(50));
+            self.pause(state);
             return Ok(());
         };
-        if state.fed < state.taken {
-            let mut bytes = vec![0; PIECE.min(state.taken - state.fed) as usize];
-            self.spool.read_exact_at(&mut bytes, state.fed)?;
+        let (end, seen) = (state.spool.end(), state.spool.end() - state.taken);
+        if state.fed < end {
+            let bytes = state.spool.read(state.fed, PIECE.min(end - state.fed))?;
             match rustix::io::write(&writer, &bytes) {
                 Err(Errno::AGAIN) => {
                     MutexGuard::unlocked(state, || becomes_ready(&writer, PollFlags::OUT));
@@ -135,42 +195,45 @@ impl ReplayedInput {
             }
         } else if state.has_ended {
             state.writer = None;
-        } else {
-            let at = state.taken;
-            if let Some(count) = MutexGuard::unlocked(state, || self.take(at))? {
-                (state.taken, state.has_ended) = (at + count, count == 0);
-                state.ended_at = state.has_ended.then(Instant::now);
-            }
+        } else if let Err(full) = state.spool.make_room() {
+            state.alarm.tell_of(self.number, full);
+            self.pause(state);
+        } else if seen >= PIECE || !self.look(state, seen)? {
+            self.pause(state);
         }
         Ok(())
     }
 
-    /// `None` if nothing has come yet.
-    fn take(&self, at: u64) -> Result<Option<u64>> {
-        let real = self.real.as_ref().expect("without one, the input has ended");
-        if !becomes_ready(real, PollFlags::IN) {
-            return Ok(None);
+    /// False if it found nothing new, and has not waited either.
+    fn look(&self, state: &mut MutexGuard<State>, seen: u64) -> Result<bool> {
+        let tap = self.tap.as_ref().expect("without one, the input has ended");
+        if seen == 0 && !MutexGuard::unlocked(state, || becomes_ready(&tap.real, PollFlags::IN)) {
+            return Ok(true);
         }
-        if at == 0 && ioctl_fionread(real) != Ok(0) {
-            self.was_taken.set_len(1)?;
-            self.was_taken.sync_data()?;
+        if tap.is_blind() && ioctl_fionread(&tap.real) != Ok(0) {
+            self.will_take(state)?;
         }
-        let mut bytes = vec![0; PIECE as usize];
-        let count = match rustix::io::read(real, &mut bytes) {
-            Err(Errno::AGAIN | Errno::INTR) => return Ok(None),
-            count => count?,
-        };
-        self.spool.write_all_at(&bytes[..count], at)?;
-        Ok(Some(count as u64))
+        match tap.look(seen)? {
+            None => (state.has_ended, state.ended_at) = (true, Some(Instant::now())),
+            Some(bytes) if bytes.is_empty() => return Ok(false),
+            Some(bytes) => state.spool.add(&bytes),
+        }
+        if tap.is_blind() {
+            state.taken = state.spool.end();
+        }
+        Ok(true)
+    }
+
+    fn pause(&self, state: &mut MutexGuard<State>) {
+        let pause = state.pause;
+        state.pause = PAUSE.min(2 * pause);
+        self.changed.wait_for(state, pause);
     }
 
     pub fn cut(&self) -> Result<SavedInput> {
-        let state = self.state.lock();
-        if let Some(why) = &state.failure {
-            bail!("cannot keep {}: {why}", stream_name(self.number));
-        }
-        let position = state.fed - ioctl_fionread(state.reader.as_ref().expect("it is attached"))?;
-        Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.taken })
+        let mut state = self.state.lock();
+        let position = self.or_halt(&mut state, |state| self.take_read(state))?;
+        Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.spool.end() })
     }
 
     pub fn has_ended_since(&self, moment: Instant) -> bool {
@@ -178,6 +241,6 @@ impl ReplayedInput {
     }
 
     pub fn commit(&self, position: u64) {
-        discard(&self.spool, position);
+        self.state.lock().spool.forget_before(position);
     }
 }

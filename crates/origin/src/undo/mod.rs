@@ -61,16 +61,16 @@ impl Tracker {
     /// carry on to a different answer.
     pub fn or_halt<T>(&self, record: impl FnOnce() -> Result<T>) -> Result<T, Errno> {
         self.check().and_then(|()| record()).map_err(|error| {
-            self.halt(format!("cannot record how to undo the job's changes to files: {error:#}"));
-            Errno(libc::EIO)
+            self.halt(format!("cannot record how to undo the job's changes to files: {error:#}"))
         })
     }
 
-    /// From now on no checkpoint is cut, and no exit counts.
-    pub fn halt(&self, why: String) {
+    /// From now on no checkpoint is cut, and no exit counts. Returns an error to give the guest.
+    pub fn halt(&self, why: String) -> Errno {
         if self.failure.set(why.clone()).is_ok() {
             self.events.halt(&why);
         }
+        Errno(libc::EIO)
     }
 
     pub fn now(&self) -> JobTime {

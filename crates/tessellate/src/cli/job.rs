@@ -273,6 +273,9 @@ pub struct Launching {
     /// This is inside that container, and this process outside starts the nodes
     #[arg(long, hide = true)]
     pub agent: Option<String>,
+    /// What Slurm said of its logs, outside that container
+    #[arg(long, hide = true)]
+    pub slurm_log: Vec<PathBuf>,
     /// Use this network, such as ib0 or 10.1.0.0/16
     ///
     /// This is for Slurm and ssh. By default the nodes reach each other as those reach them.

@@ -93,6 +93,10 @@ impl SavedDescriptors {
         for (saved, file) in self.descriptions.iter().zip(&all) {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
             saved.complete(file, &all, restored).with_context(name)?;
+            // The guest will wait for these without naming them again.
+            if let Object::Epoll(watched) = &saved.object {
+                watched.iter().try_for_each(|&(it, _)| host.streams.is_wanted(all[it].inode))?;
+            }
         }
         let mut files = Files::resumed(job, self.tables[&job].rebuild(&all), host, tracker);
         for (&child, saved) in self.tables.iter().filter(|(process, _)| **process != job) {

@@ -102,6 +102,23 @@ fn piped_input_stops_a_resume_only_if_it_was_begun_and_not_finished() {
 }
 
 #[test]
+fn piped_input_is_taken_only_as_it_is_read() {
+    let (pipe, socket) = (io::pipe().unwrap(), std::os::unix::net::UnixStream::pair().unwrap());
+    let pairs: [(OwnedFd, OwnedFd); 2] =
+        [(pipe.0.into(), pipe.1.into()), (socket.0.into(), socket.1.into())];
+    for (reader, writer) in pairs {
+        rustix::io::write(&writer, b"onetwothree").unwrap();
+        let mut job = Job::start(vec![(0, reader.try_clone().unwrap())]);
+        assert_eq!(job.bytes(read(STDIN, 3)), b"one");
+        job.recover().unwrap();
+        assert_eq!(job.bytes(read(STDIN, 3)), b"one");
+        assert_eq!(job.bytes(read(STDIN, 3)), b"two");
+        job.origin.commit_exit().unwrap();
+        assert_eq!(rustix::io::ioctl_fionread(reader), Ok(5));
+    }
+}
+
+#[test]
 fn a_file_as_standard_input_is_found_by_name() {
     let mut job = Job::stopped();
     fs::write(job.at("reads"), b"onetwo").unwrap();

@@ -1,0 +1,184 @@
+//! Passing committed output on to its reader, in the background, because that may be slow.
+
+use std::fmt;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use parking_lot::MutexGuard;
+use rustix::event::PollFlags;
+use rustix::fs::{FileType, fstat};
+use rustix::io::Errno;
+use rustix::pipe::PIPE_BUF;
+
+use super::held::{BLOCK, HeldOutput, State};
+use super::{PAUSE, becomes_ready, stream_name};
+use crate::terminal::{inode_of, make_way};
+use crate::undo::Fence;
+use crate::{disk, start_thread};
+
+/// How long a launcher that has been told to end waits for a reader that takes nothing.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(PartialEq)]
+pub enum Release {
+    Idle,
+    UnderWay,
+    /// It is tried again at the next commit.
+    Failed(String),
+    /// A file has refused what it seemed to take, so we cannot say what it has.
+    Lost(String),
+    NoReader,
+    /// It is a terminal that will show nothing more. That kills no program.
+    HungUp,
+    GivenUp,
+}
+
+/// Why some output has not reached its reader. It does not count as released.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Undelivered {
+    NoReader,
+    Stalled,
+}
+
+enum Step {
+    Reached(u64),
+    Fenced,
+    Lost(std::io::Error),
+    NoReader,
+    HungUp,
+}
+
+impl Undelivered {
+    /// On Linux the program would not have got as far as its exit, but died in a write.
+    pub fn status_instead_of(self, status: u8) -> u8 {
+        let signal = if self == Undelivered::NoReader { libc::SIGPIPE } else { libc::SIGTERM };
+        if status > 128 { status } else { 128 + signal as u8 }
+    }
+}
+
+impl HeldOutput {
+    pub(super) fn release_up_to(self: &Arc<Self>, state: &mut State, end: u64) {
+        // A hang-up that stops the job loses nothing, but one that it outlasts must not fill the stores.
+        let before = state.committed;
+        if state.release == Release::HungUp
+            && before - state.released > BLOCK
+            && self.progress.lock().note(before, before, before).is_ok()
+        {
+            state.released = before;
+            state.forget_released();
+        }
+        state.committed = before.max(end);
+        if state.released < state.committed
+            && matches!(state.release, Release::Idle | Release::Failed(_))
+        {
+            state.release = Release::UnderWay;
+            let this = self.clone();
+            start_thread("origin-release", move || this.release());
+        }
+    }
+
+    pub fn await_release(&self, is_in_hurry: impl Fn() -> bool) -> Result<()> {
+        let mut state = self.state.lock();
+        let mut last_progress = (state.released, Instant::now());
+        while state.release == Release::UnderWay {
+            self.has_released.wait_for(&mut state, PAUSE);
+            let is_in_hurry = MutexGuard::unlocked(&mut state, &is_in_hurry);
+            if !is_in_hurry || state.released != last_progress.0 {
+                last_progress = (state.released, Instant::now());
+            } else if last_progress.1.elapsed() > PATIENCE && state.release == Release::UnderWay {
+                state.release = Release::GivenUp;
+                // So that we do not leave between the two notes of a write.
+                self.has_released.wait_for(&mut state, PATIENCE);
+            }
+        }
+        match &state.release {
+            _ if state.released == state.committed => Ok(()),
+            Release::HungUp => Ok(()),
+            Release::Failed(why) | Release::Lost(why) => {
+                bail!("{}: {why}", stream_name(self.number))
+            }
+            Release::NoReader if state.knows_of_loss => Ok(()),
+            Release::NoReader => bail!(Undelivered::NoReader),
+            Release::GivenUp => bail!(Undelivered::Stalled),
+            Release::Idle | Release::UnderWay => bail!("another launcher has taken over"),
+        }
+    }
+
+    fn release(&self) {
+        let mut state = self.state.lock();
+        while state.release == Release::UnderWay {
+            let (from, limit, fence) = (state.released, state.committed, state.fence.clone());
+            if from == limit {
+                state.release = Release::Idle;
+                break;
+            }
+            let bytes = state.spool.read(from, (limit - from).min(PIPE_BUF as u64));
+            let write = || self.release_some(&bytes?, from, limit, &fence);
+            match MutexGuard::unlocked(&mut state, write) {
+                Ok(Step::Reached(position)) => state.released = position,
+                // Perhaps by our own next epoch, which commits again.
+                Ok(Step::Fenced) if Arc::ptr_eq(&fence, &state.fence) => {
+                    state.release = Release::Idle;
+                }
+                Ok(Step::Fenced) => {}
+                Ok(Step::Lost(error)) => {
+                    state.release = Release::Lost(format!("cannot write: {error}"))
+                }
+                Ok(Step::HungUp) => state.release = Release::HungUp,
+                Ok(Step::NoReader) => state.release = Release::NoReader,
+                Err(error) => state.release = Release::Failed(format!("{error:#}")),
+            }
+            if from / BLOCK != state.released / BLOCK {
+                state.forget_released();
+                self.has_released.notify_all();
+            }
+        }
+        state.forget_released();
+        self.has_released.notify_all();
+    }
+
+    /// The write is small enough not to wait, so that we are seldom between the two notes.
+    fn release_some(&self, bytes: &[u8], from: u64, limit: u64, fence: &Fence) -> Result<Step> {
+        let real = self.real.as_ref().expect("without one, nothing is held");
+        if !becomes_ready(real, PollFlags::OUT) {
+            return Ok(Step::Reached(from));
+        }
+        let mut progress = self.progress.lock();
+        progress.note(from, from, limit)?;
+        progress.note(from, from + bytes.len() as u64, limit)?;
+        let write = || make_way(real, inode_of(real), bytes, || rustix::io::write(real, bytes));
+        let step = match fence.check().map(|()| write()) {
+            Err(_) => Ok(Step::Fenced),
+            Ok(Err(Errno::PIPE | Errno::CONNRESET)) => Ok(Step::NoReader),
+            Ok(Err(Errno::IO)) if is_character_device(real) => Ok(Step::HungUp),
+            Ok(Err(Errno::AGAIN | Errno::INTR)) => Ok(Step::Reached(from)),
+            Ok(count) => count.map(|count| Step::Reached(from + count as u64)),
+        };
+        let done = if let Ok(Step::Reached(position)) = step { position } else { from };
+        if done == limit
+            && let Err(error) = disk::sync(real)
+        {
+            return Ok(Step::Lost(error));
+        }
+        // The bytes have gone whatever becomes of this. If it fails, the first note says "perhaps".
+        let _ = progress.note(done, done, limit);
+        step.context("cannot write")
+    }
+}
+
+fn is_character_device(file: &OwnedFd) -> bool {
+    fstat(file).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_char_device())
+}
+
+impl fmt::Display for Undelivered {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Undelivered::NoReader => "the reader of the program's output has gone",
+            Undelivered::Stalled => "the reader of the program's output takes no more of it",
+        })
+    }
+}
+
+impl std::error::Error for Undelivered {}

@@ -1,0 +1,119 @@
+//! Where a stream's bytes wait for a checkpoint.
+//!
+//! Adding to it cannot fail: the newest bytes stay in memory until the disk has taken them. Whoever
+//! fills it must stop while it has no room.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+/// With this many bytes in memory, they must go to the disk before more are added.
+const MOST_IN_MEMORY: usize = 1 << 20;
+
+/// Positions count bytes since the job began.
+pub struct Spool {
+    file: File,
+    /// Nothing before this is needed.
+    start: u64,
+    /// The position of the file's first byte.
+    file_start: u64,
+    /// The position of the first byte that is in memory.
+    memory_start: u64,
+    memory: Vec<u8>,
+    was_full: bool,
+}
+
+/// The disk takes no more for now.
+pub struct Full {
+    pub error: io::Error,
+    /// It had room when last asked.
+    pub is_news: bool,
+}
+
+impl Spool {
+    pub fn new(file: File, start: u64) -> Spool {
+        let (file_start, memory_start) = (start, start);
+        Spool { file, start, file_start, memory_start, memory: Vec::new(), was_full: false }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.memory_start + self.memory.len() as u64
+    }
+
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.memory.extend_from_slice(bytes);
+    }
+
+    pub fn make_room(&mut self) -> Result<(), Full> {
+        let stored = if self.memory.len() < MOST_IN_MEMORY { Ok(()) } else { self.store() };
+        let was_full = std::mem::replace(&mut self.was_full, stored.is_err());
+        stored.map_err(|error| Full { error, is_news: !was_full })
+    }
+
+    fn store(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.memory, self.memory_start - self.file_start)?;
+        // A network file system tells of a failed write only now.
+        tessellate_sys::descriptor::close(self.file.try_clone()?.into())?;
+        self.memory_start = self.end();
+        self.memory.clear();
+        Ok(())
+    }
+
+    pub fn read(&self, at: u64, len: u64) -> io::Result<Vec<u8>> {
+        assert!(self.start <= at && at + len <= self.end(), "only what is kept is read");
+        let mut bytes = vec![0; self.memory_start.saturating_sub(at).min(len) as usize];
+        self.file.read_exact_at(&mut bytes, at.saturating_sub(self.file_start))?;
+        let in_memory = |position: u64| position.saturating_sub(self.memory_start) as usize;
+        bytes.extend(&self.memory[in_memory(at)..in_memory(at + len)]);
+        Ok(bytes)
+    }
+
+    pub fn forget_after(&mut self, end: u64) {
+        assert!((self.start..=self.end()).contains(&end), "a rollback is to bytes that are kept");
+        self.memory_start = self.memory_start.min(end);
+        self.memory.truncate((end - self.memory_start) as usize);
+        // Only to give the space back.
+        let _ = self.file.set_len(self.memory_start - self.file_start);
+    }
+
+    /// Gives back their disk space, where the file system can.
+    pub fn forget_before(&mut self, start: u64) {
+        if start <= self.start {
+            return;
+        }
+        self.start = start;
+        if start >= self.memory_start {
+            self.memory.drain(..(start - self.memory_start) as usize);
+            (self.file_start, self.memory_start) = (start, start);
+            let _ = self.file.set_len(0);
+        } else {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = fallocate(&self.file, punch, 0, start - self.file_start);
+        }
+    }
+}
+
+#[test]
+fn bytes_come_back_whether_or_not_the_disk_takes_them() {
+    let text: Vec<u8> = (0..5 << 20).map(|it: u32| (it % 251) as u8).collect();
+    let full = File::options().read(true).write(true).open("/dev/full").unwrap();
+    for (file, has_room) in [(tempfile::tempfile().unwrap(), true), (full, false)] {
+        let mut spool = Spool::new(file, 0);
+        for piece in text.chunks(700_000) {
+            spool.add(piece);
+            assert!(spool.make_room().is_ok() || !has_room);
+        }
+        assert_eq!(spool.make_room().is_ok(), has_room);
+        for (start, end) in
+            [(0, 5 << 20), (1000, 4_300_000), (2000, 3_000_000), (3_000_000, 3 << 20)]
+        {
+            spool.add(&text[spool.end() as usize..]);
+            spool.forget_after(end);
+            spool.forget_before(start);
+            assert!(spool.read(start, end - start).unwrap() == text[start as usize..end as usize]);
+        }
+        assert!(spool.make_room().is_ok(), "what is forgotten takes no room");
+    }
+}

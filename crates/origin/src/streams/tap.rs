@@ -1,0 +1,89 @@
+//! Looks at what is waiting in a pipe or a socket without taking it. What the program never reads
+//! must stay there for the next command, as in `while read name; do PROGRAM; done`.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use rustix::buffer::spare_capacity;
+use rustix::event::PollFlags;
+use rustix::fs::{FileType, fstat};
+use rustix::io::{Errno, ioctl_fionread, read};
+use rustix::net::sockopt::socket_type;
+use rustix::net::{RecvFlags, SocketType, recv};
+use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, tee};
+
+use super::events_now;
+
+/// What a pipe holds.
+pub const PIECE: u64 = 64 << 10;
+
+pub struct Tap {
+    pub real: Arc<OwnedFd>,
+    way: Way,
+}
+
+enum Way {
+    /// With both ends of a pipe of ours to copy into.
+    Pipe(OwnedFd, OwnedFd),
+    Socket,
+    /// To look is to take.
+    Blind,
+}
+
+impl Tap {
+    pub fn new(real: Arc<OwnedFd>) -> Result<Tap> {
+        let way = if FileType::from_raw_mode(fstat(&real)?.st_mode).is_fifo() {
+            let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+            Way::Pipe(reader, writer)
+        } else if socket_type(&real) == Ok(SocketType::STREAM) {
+            Way::Socket
+        } else {
+            Way::Blind
+        };
+        Ok(Tap { real, way })
+    }
+
+    pub fn is_blind(&self) -> bool {
+        matches!(self.way, Way::Blind)
+    }
+
+    /// What follows the `seen` bytes that have not been taken yet. `None` if nothing ever will.
+    pub fn look(&self, seen: u64) -> Result<Option<Vec<u8>>> {
+        let events = events_now(&self.real, PollFlags::IN | PollFlags::RDHUP);
+        if events.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        if seen > 0 && ioctl_fionread(&self.real)? <= seen {
+            // Whether a socket ended well shows only after its last byte.
+            let has_ended = events.contains(PollFlags::HUP) && matches!(self.way, Way::Pipe(..));
+            return Ok((!has_ended).then(Vec::new));
+        }
+        let mut bytes = Vec::with_capacity(PIECE as usize);
+        let room = spare_capacity(&mut bytes);
+        let count = match &self.way {
+            Way::Pipe(reader, writer) => {
+                tee(&self.real, writer, PIECE as usize, SpliceFlags::NONBLOCK)
+                    .and_then(|count| if count == 0 { Ok(0) } else { read(reader, room) })
+            }
+            Way::Socket => {
+                recv(&self.real, room, RecvFlags::PEEK | RecvFlags::DONTWAIT).map(|it| it.0)
+            }
+            Way::Blind => read(&self.real, room),
+        };
+        match count {
+            Err(Errno::AGAIN | Errno::INTR) => Ok(Some(Vec::new())),
+            count => Ok((count? > 0).then(|| bytes.split_off(bytes.len().min(seen as usize)))),
+        }
+    }
+
+    /// Takes the bytes that were seen first.
+    pub fn take(&self, seen: &[u8]) -> Result<()> {
+        let mut bytes = vec![0; seen.len()];
+        let is_same = ioctl_fionread(&self.real)? >= seen.len() as u64
+            && read(&self.real, &mut bytes)? == seen.len()
+            && bytes == seen;
+        ensure!(is_same, "another process is reading it too: give the job an input of its own");
+        Ok(())
+    }
+}
