@@ -4,7 +4,7 @@
 //! and pokes from it, and knows where each thread is.
 //!
 //! - `run` starts a job and `resume` takes one over. Either way it comes to hold the `record`.
-//!   `remove` discards one.
+//!   `remove` discards one. First they ask whose is whatever `earlier` jobs have left.
 //! - An `adoptee` is a native process that a job starts from, in place of a program.
 //! - The `driver` runs one `epoch` after another, each on members chosen from the `pool`.
 //! - `commit` begins each epoch at the stores, and makes its checkpoints count.
@@ -18,6 +18,7 @@ mod clock;
 mod commit;
 mod control;
 mod driver;
+mod earlier;
 mod epoch;
 mod options;
 mod outlets;
@@ -37,7 +38,8 @@ pub use control::{
     DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
     is_own_job, join, known_jobs, live, migrate, report, status,
 };
-pub use options::{Nodes, Recipe, Site};
+pub use earlier::refuse_other_format;
+pub use options::{Nodes, Recipe, Site, may_be_parameter};
 pub use pace::Pace;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};

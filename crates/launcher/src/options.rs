@@ -1,4 +1,4 @@
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,6 +23,10 @@ pub struct Recipe {
     pub working_directory: OsString,
     /// The files that were given to it open, each after its descriptor's number.
     pub redirected_inputs: Vec<(OsString, OsString)>,
+    /// What tells it from others with that command: its task in an array, or its place in a script.
+    pub instance: Vec<u8>,
+    /// The file on standard output, unless that is only a log.
+    pub output: Option<OsString>,
     /// Set if it was adopted, and so cannot be started: the addresses that it has above the window.
     pub adopted_spans: Option<Vec<Span>>,
     /// The process that was adopted.
@@ -49,8 +53,19 @@ impl Recipe {
     /// differs every time. Whether the files are still the same is checked when they are restored.
     pub fn identity(&self) -> Vec<u8> {
         let command = (&self.program, &self.args, &self.working_directory, &self.redirected_inputs);
-        postcard::to_stdvec(&command).expect("it is plain data")
+        [&postcard::to_stdvec(&command).expect("it is plain data")[..], &self.instance].concat()
     }
+}
+
+/// Whether a variable may be how a user tells a program what to do. The others only say where and
+/// when it was started, and so differ between two submissions of one job.
+pub fn may_be_parameter(name: &OsStr) -> bool {
+    const NAMES: &str = "_ COLUMNS DISPLAY ENVIRONMENT HOST HOSTNAME JOB_ID KRB5CCNAME LINES OLDPWD \
+                         PATH PWD SHLVL STY TEMP TERM TMP TMPDIR WINDOW WINDOWID";
+    const PREFIXES: &str = "DBUS_ HYDRA_ I_MPI_ LSB_ NXF_ OMPI_ PBS_ PMI PRTE_ SBATCH_ SGE_ SLURM SRUN_ \
+                            SSH_ TESSELLATE_ TMUX XDG_";
+    let name = name.to_string_lossy();
+    !NAMES.split(' ').any(|it| name == it) && !PREFIXES.split(' ').any(|it| name.starts_with(it))
 }
 
 #[derive(Clone, Serialize, Deserialize)]

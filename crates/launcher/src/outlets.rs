@@ -101,6 +101,7 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
         is_standby: site.is_standby,
+        arguments: recipe.args.iter().skip(1).cloned().collect(),
     };
     if let (None, Some(original)) = (&site.adoptee, &recipe.original)
         && original.end_leftover()?

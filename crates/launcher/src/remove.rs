@@ -1,46 +1,95 @@
 //! Discards a job that nobody means to go on with. Its own files stay as they are.
 
+use std::fs;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use tessellate_record::Version;
+use anyhow::{Context, Result, bail, ensure};
+use tessellate_record::{Error, Version};
 use tessellate_store::Store;
 
-use crate::control::JobDir;
+use crate::control::{self, JobDir, last_status};
 use crate::pool::{self, Pool};
-use crate::record::{self, JobRecord, Register};
+use crate::record::{self, JobRecord, OtherFormat, Register, seal};
 use crate::state_files::StateFiles;
-use crate::{STOPPED, Site, commit, warn_user};
+use crate::{STOPPED, Site, commit, earlier, warn_user};
 
 const RUNNING: &str = "the job is running: stop it first";
+const LEFT: &str = "any checkpoints on the nodes' own disks are left";
 
 pub fn remove(site: &Site) -> Result<()> {
     let job_dir = site.job_dir.as_deref().expect("it is what is to be removed");
-    ensure!(record::is_in(job_dir), "there is no job in {}", job_dir.display());
     let register = record::locate(site)?.expect("there is a directory");
+    let is_job = last_status(job_dir).is_ok() || record::is_in(job_dir);
+    ensure!(is_job, "there is no job in {}", job_dir.display());
+    let is_shared = record::pointer(job_dir).is_some();
     match record::read(&register) {
-        Ok(None) => {}
+        Ok(Some((_, it))) if is_shared && !earlier::is_its_job(job_dir, it.job) => {
+            refuse_if_running(job_dir)?
+        }
+        Ok(Some((_, it))) if is_copy(job_dir, &it) => {
+            refuse_if_running(job_dir)?;
+            if it.exit_status.is_none() {
+                warn_user(&format!("{} is a copy, so {LEFT}", job_dir.display()));
+            }
+        }
         Ok(Some(found)) => {
             let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
             let record = end(&register, vacant)?;
             forget_elsewhere(&record, site);
             let _ = StateFiles::of_user().and_then(|files| files.retire(record.job));
         }
-        // It may be damaged, or another build's.
-        Err(error) => {
-            ensure!(record::falls_silent(&register), RUNNING);
-            warn_user(&format!("{error:#}; any checkpoints on the nodes' own disks are left"));
-        }
+        Ok(None) => refuse_if_running(job_dir)?,
+        Err(_) if is_shared && earlier::has_finished(job_dir) => {}
+        Err(error) => match error.downcast_ref() {
+            Some(Error::Damaged) | None if !error.is::<OtherFormat>() => {
+                refuse_if_running(job_dir)?;
+                ensure!(record::falls_silent(&register)?, RUNNING);
+                warn_user(&format!("{error:#}; {LEFT}"));
+            }
+            Some(Error::Etcd(_)) => {
+                let pointer = job_dir.join(record::POINTER);
+                bail!("{error:#}; if that is gone for good, delete {} first", pointer.display())
+            }
+            _ => return Err(error),
+        },
     }
     clear(job_dir).with_context(|| format!("cannot empty {}", job_dir.display()))
 }
 
+/// For a directory that no record speaks for.
+fn refuse_if_running(job_dir: &Path) -> Result<()> {
+    if last_status(job_dir).is_ok() {
+        ensure!(!control::status(job_dir)?.state.is_active(), RUNNING);
+    }
+    Ok(())
+}
+
+/// Then the record in etcd and the nodes' stores are the original's, which may be running.
+fn is_copy(job_dir: &Path, record: &JobRecord) -> bool {
+    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
+    let last_used = entries.into_iter().find(|it| it.job == record.job).map(|it| it.job_dir);
+    let is_original = |other: &Path| {
+        earlier::is_its_job(other, record.job)
+            && fs::canonicalize(other).ok() != fs::canonicalize(job_dir).ok()
+    };
+    seal::is_broken(job_dir) || last_used.is_some_and(|other| is_original(&other))
+}
+
 /// Says in the record that the job is over, which deposes a launcher that was only paused.
 fn end(register: &Register, (version, mut record): (Version, JobRecord)) -> Result<JobRecord> {
+    let has_no_launcher = record.is_abandoned() || record.exit_status.is_some();
     record.standing = record.standing.successor();
     record.exit_status.get_or_insert(STOPPED);
     record.holder = None;
-    register.swap(version, &record::encode(&record))?;
+    match register.swap(version, &record::encode(&record)) {
+        // A launcher that lives is silent too, while the disk is full.
+        Err(Error::Io(error)) if matches!(error.kind(), StorageFull | QuotaExceeded) => ensure!(
+            has_no_launcher,
+            "the disk is full, so it cannot be told whether the job runs: free a little of it first"
+        ),
+        swapped => drop(swapped?),
+    }
     Ok(record)
 }
 
@@ -50,6 +99,9 @@ fn forget_elsewhere(record: &JobRecord, site: &Site) {
         return;
     }
     let left = match Pool::start(&record.recipe.nodes, record.recipe.key.as_ref(), site, true) {
+        Ok(pool) if commit::is_outdated(&pool, record) => {
+            return warn_user(&format!("the job has run since from another directory, so {LEFT}"));
+        }
         Ok(pool) => commit::forget(&pool, record, stores),
         Err(_) => stores,
     };
@@ -67,6 +119,6 @@ fn clear(job_dir: &Path) -> Result<()> {
     }
     JobDir::clear(job_dir)?;
     record::clear(job_dir)?;
-    let _ = std::fs::remove_dir(job_dir);
+    let _ = fs::remove_dir(job_dir);
     Ok(())
 }

@@ -15,7 +15,7 @@ use crate::control::JobDir;
 use crate::outlets::Outlets;
 use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
-use crate::{Nodes, Recipe, Site, commit, tell_user};
+use crate::{Nodes, Recipe, Site, commit, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -75,12 +75,13 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     let mut has_waited = false;
     let (version, mut record) = match resumption.source {
         Source::Record => find_vacant(&register)?,
-        Source::Standby => stand_by(&mut register, site, &mut has_waited),
+        Source::Standby => stand_by(&mut register, site, &mut has_waited)?,
         Source::Copies(job) => {
             ensure!(register.read()?.is_none(), "there is a record here: use a new directory");
             (Version::NONE, salvage(resumption, site, job)?)
         }
     };
+    earlier::check_resumption(site, record.job)?;
     if let Some(status) = record.exit_status {
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !has_waited {
@@ -189,7 +190,11 @@ fn locate(site: &Site) -> Result<Register> {
 }
 
 /// The record may not be there yet, nor what says where it is. Its keepers may be out of reach for a time.
-fn stand_by(register: &mut Register, site: &Site, has_waited: &mut bool) -> (Version, JobRecord) {
+fn stand_by(
+    register: &mut Register,
+    site: &Site,
+    has_waited: &mut bool,
+) -> Result<(Version, JobRecord)> {
     let mut last_complaint = String::new();
     loop {
         let found = record::read(register);
@@ -200,8 +205,9 @@ fn stand_by(register: &mut Register, site: &Site, has_waited: &mut bool) -> (Ver
             *register = located;
         }
         match found.and_then(|it| it.map_or(Ok(None), |it| record::await_vacancy(register, it))) {
-            Ok(Some(vacant)) => return vacant,
+            Ok(Some(vacant)) => return Ok(vacant),
             Ok(None) => {}
+            Err(error) if error.is::<record::OtherFormat>() => return Err(error),
             Err(error) if error.to_string() == last_complaint => {}
             Err(error) => {
                 tell_user(format_args!("warning: {error:#}"));

@@ -76,7 +76,8 @@ impl Host {
     /// The same, for a command that is run again, and with it whatever feeds its streams.
     pub fn start_afresh(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
         self.undo_files(epoch, warn)?;
-        let fence = self.raise_fence(epoch)?;
+        let fence = Arc::new(self.raise_fence(epoch)?);
+        undo::Plan::check_traffic_since_start(self, &fence)?;
         undo::discard_undone(&fence, None)?;
         Ok(Streams::forget_all(&fence)?)
     }
@@ -132,6 +133,7 @@ impl Origin {
             None => {
                 let table = host.first_process(program);
                 let files = Files::first(table.job, host, &pipes, &tracker)?;
+                files.note_given_inputs();
                 restored.finish()?;
                 Origin::start(cluster, program, events, table, files)
             }

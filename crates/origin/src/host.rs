@@ -1,5 +1,6 @@
 //! What the launcher was given, and keeps from one epoch to the next.
 
+use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
@@ -40,6 +41,8 @@ pub struct Settings {
     pub is_rerun: bool,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
+    /// Those of the job's command. They may name inputs that only its children open.
+    pub arguments: Vec<OsString>,
 }
 
 /// A launcher has one for all its epochs. A handle; clones share it.

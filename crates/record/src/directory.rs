@@ -16,7 +16,7 @@
 //! maker of a later draft finds the pruner's version, and does not try.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
@@ -25,11 +25,12 @@ use tempfile::NamedTempFile;
 use crate::{Entry, Error, Record, Version, seal};
 
 const PRUNED: &str = "pruned";
+const DRAFT_LETTERS: usize = 6;
 const KEPT_VERSIONS: u64 = 8;
 /// A read starts again only if that many versions came out while it ran.
 const READ_ATTEMPTS: usize = 100;
 
-/// Nothing else may be kept in it. Only its owner can read it.
+/// Other files may be in it, unless their names are numbers. Only its owner can read it.
 pub struct Directory(PathBuf);
 
 /// A file, by the version that it is or hopes to be.
@@ -45,6 +46,17 @@ impl Directory {
         path::absolute(path).map(Directory)
     }
 
+    /// Removes the record's own files, the newest last, and the directory if that empties it.
+    pub fn clear(&self) -> io::Result<()> {
+        let mut files = self.list()?;
+        files.sort_by_key(|file| (file.is_published, file.version));
+        for path in [self.0.join(PRUNED)].iter().chain(files.iter().map(|file| &file.path)) {
+            unless_missing(fs::remove_file(path))?;
+        }
+        let _ = fs::remove_dir(&self.0);
+        Ok(())
+    }
+
     fn path_of(&self, version: Version) -> PathBuf {
         self.0.join(version.0.to_string())
     }
@@ -55,9 +67,12 @@ impl Directory {
         let mut files = Vec::new();
         for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
             let path = entry?.path();
-            if let Some(number) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) {
-                let is_published = path.extension().is_none();
-                files.push(Listed { is_published, version: Version(number), path });
+            let Some(number) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) else {
+                continue;
+            };
+            let (version, is_published) = (Version(number), path.extension().is_none());
+            if path == self.path_of(version) || is_draft(&path) {
+                files.push(Listed { is_published, version, path });
             }
         }
         Ok(files)
@@ -81,7 +96,11 @@ impl Directory {
 
     /// Everything before the link.
     fn prepare(&self, expected: Version, sealed: &[u8]) -> Result<NamedTempFile, Error> {
-        let mut draft = NamedTempFile::with_prefix_in(format!("{}.", expected.next().0), &self.0)?;
+        let prefix = format!("{}.", expected.next().0);
+        let mut draft = tempfile::Builder::new()
+            .prefix(&prefix)
+            .rand_bytes(DRAFT_LETTERS)
+            .tempfile_in(&self.0)?;
         draft.write_all(sealed)?;
         draft.as_file().sync_all()?;
         if self.newest()? == Some(expected) { Ok(draft) } else { Err(Error::Conflict) }
@@ -146,6 +165,14 @@ impl Record for Directory {
         let _ = self.prune(version);
         Ok(version)
     }
+}
+
+/// One that cannot be read is taken for a draft, since missing one could let its writer in.
+fn is_draft(path: &Path) -> bool {
+    let mut start = Vec::new();
+    let mut read = || File::open(path)?.take(seal::MAGIC.len() as u64).read_to_end(&mut start);
+    path.extension().is_some_and(|it| it.len() == DRAFT_LETTERS)
+        && (read().is_err() || seal::MAGIC.starts_with(&start) || start.iter().all(|&it| it == 0))
 }
 
 fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

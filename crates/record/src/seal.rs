@@ -8,7 +8,7 @@
 
 use crate::{Entry, Error, Version};
 
-const MAGIC: &[u8] = b"TESSREC\x01";
+pub const MAGIC: &[u8] = b"TESSREC\x01";
 const TOKEN_BYTES: usize = 16;
 
 pub fn seal(version: Version, contents: &[u8]) -> Vec<u8> {

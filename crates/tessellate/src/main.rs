@@ -6,6 +6,7 @@ mod doctor;
 mod jobs;
 mod key_file;
 mod manual;
+mod places;
 mod run;
 mod top;
 mod trace;

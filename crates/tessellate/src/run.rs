@@ -17,7 +17,7 @@ use crate::{credentials, jobs, key_file, venue, wrapper};
 pub fn run(mut arguments: RunArguments) -> Result<u8> {
     report_panics();
     arguments.launching.enter_container()?;
-    let binary = wrapper::enter(&mut arguments);
+    let (binary, place) = wrapper::enter(&mut arguments).unzip();
     if binary.is_none() {
         usage::warn_of_late_options(&arguments.command);
         arguments.key.as_deref().inspect(|key| key_file::warn_if_exposed(key));
@@ -28,7 +28,10 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     let mut site = site(&arguments)?;
     let is_one_of_many = binary.is_some();
     let program = resolve_program(binary.as_ref().unwrap_or(&arguments.command[0]))?;
-    let recipe = recipe(arguments, program.into())?;
+    let mut recipe = recipe(arguments, program.into())?;
+    let shared_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    recipe.instance = [venue::array_task(), place.unwrap_or_default()].concat();
+    recipe.output = venue::redirected_output().filter(|_| !site.output_is_log);
     let is_hired = matches!(recipe.nodes, Nodes::Hired(_));
     if is_hired || recipe.nodes.count() > 1 {
         wrapper::warn_if_script(recipe.program.as_ref());
@@ -36,14 +39,17 @@ pub fn run(mut arguments: RunArguments) -> Result<u8> {
     if recipe.checkpoint_every.is_some() {
         venue::warn_if_output_is_foreign();
     }
-    let needs_own_dir = match site.job_dir {
-        Some(_) => is_one_of_many,
-        None => is_hired && recipe.checkpoint_every.is_some(),
-    };
-    if !needs_own_dir {
+    let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    if site.job_dir.is_some() && !is_one_of_many {
         return tessellate_launcher::run(recipe, &site);
     }
-    let job_dir = venue::job_dir_for(&recipe, site.job_dir.as_deref());
+    // Format 1 kept every instance of a command there.
+    tessellate_launcher::refuse_other_format(&shared_dir)?;
+    // A job that this command has left goes on, even if it could not be left again.
+    let can_be_left = site.job_dir.is_some() || is_hired && recipe.checkpoint_every.is_some();
+    if !can_be_left && !job_dir.exists() {
+        return tessellate_launcher::run(recipe, &site);
+    }
     if !job_dir.exists() {
         jobs::warn_of_stopped_siblings(&job_dir, &recipe.args);
     }
@@ -186,6 +192,8 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         env: env::vars_os().collect(),
         working_directory: env::current_dir().context("the working directory is gone")?.into(),
         redirected_inputs: venue::redirected_inputs(),
+        instance: Vec::new(),
+        output: None,
         adopted_spans: None,
         original: None,
         nodes,

@@ -122,6 +122,20 @@ pub fn warn_if_output_is_foreign() {
     }
 }
 
+/// Which task of a scheduler's array this is. They all have one command, and read their number.
+pub fn array_task() -> Vec<u8> {
+    const NAMES: [&str; 5] =
+        ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "LSB_JOBINDEX", "SGE_TASK_ID"];
+    let setting = |name| Some(format!("{name}={} ", std::env::var(name).ok()?));
+    String::from_iter(NAMES.into_iter().filter_map(setting)).into()
+}
+
+/// The file that the shell has opened for our output, as by `>`.
+pub fn redirected_output() -> Option<OsString> {
+    let output = Path::new("/proc/self/fd/1");
+    Some(fs::read_link(output).ok().filter(|_| output.is_file())?.into())
+}
+
 /// The files that the shell has opened for us to read, as by `<`.
 pub fn redirected_inputs() -> Vec<(OsString, OsString)> {
     let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();

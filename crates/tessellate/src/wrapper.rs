@@ -12,6 +12,7 @@ use tessellate_origin::resolve_program;
 use tessellate_wrap::Choice;
 
 use crate::cli::RunArguments;
+use crate::places::Places;
 
 /// Each run is given all of our own options again.
 pub fn run(arguments: &RunArguments) -> Result<u8> {
@@ -20,9 +21,11 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
     let mut options = Vec::from_iter(env::args_os().skip(1));
     options.truncate(options.len() - arguments.command.len());
     options.pop_if(|last| last == "--");
-    let stand_in = |binary: &Path, number: u32| {
+    let mut places = Places::default();
+    let stand_in = |binary: &Path, number: u32, pid: i32| {
+        let (place, number) = (places.next(pid).into(), number.to_string().into());
         let (binary, directory) = (binary.into(), directory.clone().into());
-        let inner = ["--inside".into(), binary, directory, number.to_string().into(), "--".into()];
+        let inner = ["--inside".into(), binary, directory, number, place, "--".into()];
         [&options[..], &inner].concat()
     };
     let stop_signals = arguments.stopping.signals();
@@ -37,9 +40,11 @@ pub fn run(arguments: &RunArguments) -> Result<u8> {
     Ok(outcome.status)
 }
 
-/// For one run: returns its binary. The script may have left the directory where paths were given.
-pub fn enter(arguments: &mut RunArguments) -> Option<OsString> {
-    let [binary, directory, number] = std::mem::take(&mut arguments.inside).try_into().ok()?;
+/// For one run: returns its binary, and its place in the script. That may have left the directory
+/// where paths were given.
+pub fn enter(arguments: &mut RunArguments) -> Option<(OsString, Vec<u8>)> {
+    let [binary, directory, number, place] =
+        std::mem::take(&mut arguments.inside).try_into().ok()?;
     let RunArguments { key, job_dir, stats, launching, watching, .. } = arguments;
     stats.iter_mut().for_each(|stats| _ = stats.add_extension(&number));
     let (report, log, trace) = (&mut watching.report, &mut watching.log, &mut watching.trace);
@@ -50,7 +55,7 @@ pub fn enter(arguments: &mut RunArguments) -> Option<OsString> {
     {
         *path = path.take().map(|path| Path::new(&directory).join(path));
     }
-    Some(binary)
+    Some((binary, place.into_encoded_bytes()))
 }
 
 /// Otherwise only the interpreter is spread, and what it starts runs on this machine.

@@ -35,13 +35,13 @@ pub struct Outcome {
     pub others: BTreeSet<String>,
 }
 
-/// `stand_in` gives Tessellate's arguments for a binary and the number of its run. The binary's own,
-/// with its name first, will follow them. Returns when all that the script started has ended.
+/// `stand_in` gives Tessellate's arguments for a binary, the number of its run and its process. The
+/// binary's own, with its name first, will follow them. Returns when all that the script started has ended.
 pub fn run(
     script: &[OsString],
     choice: &Choice,
     stop_signals: &[i32],
-    stand_in: impl Fn(&Path, u32) -> Vec<OsString>,
+    mut stand_in: impl FnMut(&Path, u32, i32) -> Vec<OsString>,
 ) -> Result<Outcome> {
     let (tessellate, script) = (env::current_exe()?, start(script)?);
     let audience = Arc::new(Mutex::new(Audience::new(script)));
@@ -76,7 +76,7 @@ pub fn run(
                 let binary = fs::read_link(format!("/proc/{}/exe", tracee.0)).unwrap_or_default();
                 if binary != tessellate && choice.matches(&binary) {
                     outcome.runs += 1;
-                    divert(tracee, &tessellate, &stand_in(&binary, outcome.runs))?;
+                    divert(tracee, &tessellate, &stand_in(&binary, outcome.runs, tracee.0))?;
                     audience.launchers.insert(tracee);
                 } else {
                     outcome.others.extend(binary.file_name().map(|it| it.display().to_string()));

@@ -133,6 +133,12 @@ pub fn is_closed(pool: &Pool, record: &JobRecord) -> bool {
     inventories.iter().flatten().any(|inventory| inventory.ledger.closed)
 }
 
+/// Whether some store has heard of a later record than this one.
+pub fn is_outdated(pool: &Pool, record: &JobRecord) -> bool {
+    let inventories = ask_briefly::<Inventory>(pool, record, record.stores.iter(), Routine::List);
+    inventories.iter().flatten().any(|inventory| inventory.ledger.witnessed > record.revision)
+}
+
 fn ask_briefly<'a, T: DeserializeOwned + Send>(
     pool: &Pool,
     record: &JobRecord,

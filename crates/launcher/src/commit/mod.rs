@@ -10,7 +10,7 @@ mod scribe;
 mod witness;
 
 pub use bulk::Stored;
-pub use ending::{check_outputs, conclude, conclude_for_another, forget, is_closed};
+pub use ending::{check_outputs, conclude, conclude_for_another, forget, is_closed, is_outdated};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use opening::{Opened, begin, reopen};
 pub use roll_call::identify;

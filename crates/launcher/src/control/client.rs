@@ -36,7 +36,7 @@ pub fn known_jobs() -> Vec<PathBuf> {
     let Ok(files) = StateFiles::of_user() else { return Vec::new() };
     let (known, gone): (Vec<_>, Vec<_>) = files.unfinished().into_iter().partition(|entry| {
         is_own_job(&entry.job_dir)
-            && last_status(&entry.job_dir).is_ok_and(|it| it.job == format!("{:016x}", entry.job.0))
+            && last_status(&entry.job_dir).is_ok_and(|it| it.is_of(entry.job))
     });
     // One that is only out of reach from here comes back when its launcher next writes.
     gone.iter().for_each(|entry| _ = files.retire(entry.job));
@@ -56,7 +56,7 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     Ok(status)
 }
 
-fn last_status(job_dir: &Path) -> Result<Status> {
+pub fn last_status(job_dir: &Path) -> Result<Status> {
     let note = match fs::read(job_dir.join(LAST_STATUS)) {
         Err(error) if error.kind() == ErrorKind::NotFound => bail!(no_job(job_dir)),
         note => note.context("cannot read the job's status")?,

@@ -18,7 +18,8 @@ use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
 pub use client::{
-    checkpoint, drain, is_job, is_own_job, join, known_jobs, live, migrate, report, status,
+    checkpoint, drain, is_job, is_own_job, join, known_jobs, last_status, live, migrate, report,
+    status,
 };
 pub use server::{Control, JobDir};
 pub use status::{NodeStatus, State, Status};

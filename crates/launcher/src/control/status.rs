@@ -3,7 +3,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tessellate_report::{counted, host_list};
-use tessellate_types::{Epoch, Size, Tid};
+use tessellate_types::{Epoch, JobId, Size, Tid};
 
 /// What `tessellate status` shows. Pipelines read its JSON: add fields freely, but rename none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,10 @@ pub struct NodeStatus {
 }
 
 impl Status {
+    pub fn is_of(&self, job: JobId) -> bool {
+        self.job == format!("{:016x}", job.0)
+    }
+
     pub fn age(&self) -> Duration {
         (UNIX_EPOCH + Duration::from_secs(self.time_s)).elapsed().unwrap_or_default()
     }

@@ -22,7 +22,7 @@ use tessellate_types::{Block, CHECKPOINT_FORMAT, JobId};
 
 pub use holder::Holder;
 pub use keeper::{BEAT, Deposed, Keeper};
-pub use takeover::{Predecessor, await_vacancy, falls_silent, read};
+pub use takeover::{Predecessor, await_vacancy, falls_silent, look, read};
 
 use crate::control::check_job_dir;
 use crate::pool::Name;
@@ -30,7 +30,7 @@ use crate::{Recipe, Site, VERSION};
 
 const SUBDIRECTORY: &str = "record";
 /// Says where the record is, if it is not in the job's directory.
-const POINTER: &str = "record-location";
+pub const POINTER: &str = "record-location";
 
 pub type Register = Box<dyn tessellate_record::Record>;
 /// Its rolls are of stores' identities.
@@ -57,29 +57,36 @@ pub struct JobRecord {
 
 /// `None` if the job has nowhere to keep a record.
 pub fn locate(site: &Site) -> Result<Option<Register>> {
-    if let Some(job_dir) = &site.job_dir {
-        check_job_dir(job_dir)?;
-        ours::check_owner(&job_dir.join(POINTER))?;
+    let job_dir = site.job_dir.as_deref();
+    job_dir.map(|job_dir| open(job_dir, location(site).as_deref())).transpose()
+}
+
+/// The record at `location`, or else the one in the job's directory.
+pub fn open(job_dir: &Path, location: Option<&str>) -> Result<Register> {
+    check_job_dir(job_dir)?;
+    ours::check_owner(&job_dir.join(POINTER))?;
+    if let Some(url) = location {
+        return Ok(Box::new(url.trim().parse::<Etcd>()?));
     }
-    Ok(match (location(site), &site.job_dir) {
-        (Some(url), _) => Some(Box::new(url.trim().parse::<Etcd>()?)),
-        (None, Some(job_dir)) => {
-            ours::check(&job_dir.join(SUBDIRECTORY))?;
-            Some(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?))
-        }
-        (None, None) => None,
-    })
+    ours::check(&job_dir.join(SUBDIRECTORY))?;
+    Ok(Box::new(Directory::new(&job_dir.join(SUBDIRECTORY))?))
 }
 
 /// Where the record is, if not in the job's directory.
 fn location(site: &Site) -> Option<String> {
-    site.record.clone().or_else(|| fs::read_to_string(site.job_dir.as_ref()?.join(POINTER)).ok())
+    site.record.clone().or_else(|| pointer(site.job_dir.as_ref()?))
 }
 
-/// Like [`locate`], for a new job, which follows no earlier one's pointer.
-pub fn locate_anew(site: &Site) -> Result<Option<Register>> {
-    let _ = site.job_dir.as_ref().map(|job_dir| fs::remove_file(job_dir.join(POINTER)));
-    locate(site)
+/// Where the directory's last job kept its record, if not in it.
+pub fn pointer(job_dir: &Path) -> Option<String> {
+    Some(fs::read_to_string(job_dir.join(POINTER)).ok()?.trim().into())
+}
+
+pub fn remove_pointer(job_dir: &Path) -> io::Result<()> {
+    match fs::remove_file(job_dir.join(POINTER)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }
 
 /// Lets `resume` find a record that is kept elsewhere.
@@ -100,18 +107,22 @@ fn write_whole(path: &Path, text: &str) -> io::Result<()> {
     fs::File::open(directory)?.sync_all()
 }
 
+/// A folder of that name is not enough, since it may be the user's.
 pub fn is_in(job_dir: &Path) -> bool {
-    [SUBDIRECTORY, POINTER].iter().any(|name| job_dir.join(name).exists())
+    pointer(job_dir).is_some()
+        || open(job_dir, None).is_ok_and(|it| matches!(it.read(), Ok(Some(_))))
 }
 
 pub fn clear(job_dir: &Path) -> io::Result<()> {
-    let _ = fs::remove_file(job_dir.join(POINTER));
     for entry in fs::read_dir(job_dir)?.flatten() {
         if entry.file_name().to_str().is_some_and(seal::is_ours) {
             fs::remove_file(entry.path())?;
         }
     }
-    if is_in(job_dir) { fs::remove_dir_all(job_dir.join(SUBDIRECTORY)) } else { Ok(()) }
+    if job_dir.join(SUBDIRECTORY).is_dir() {
+        Directory::new(&job_dir.join(SUBDIRECTORY))?.clear()?;
+    }
+    remove_pointer(job_dir)
 }
 
 /// Whatever the format, it begins with that and with the build that wrote it.
@@ -122,17 +133,32 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let ((format, build), rest): ((u32, &str), _) = postcard::take_from_bytes(bytes)?;
-    ensure!(
-        format == CHECKPOINT_FORMAT,
-        "it is in format {format}, and this release reads format {CHECKPOINT_FORMAT}: use Tessellate {build}"
-    );
+    ensure!(format == CHECKPOINT_FORMAT, OtherFormat { format, build: build.into() });
     Ok(postcard::from_bytes(rest)?)
 }
 
-/// Such a record cannot be read, but it need not stand in a new job's way.
-pub fn was_finished_in_another_format(bytes: &[u8]) -> bool {
-    let start = postcard::from_bytes::<(u32, &str, Option<u8>)>(bytes);
-    start.is_ok_and(|(format, _, exit_status)| format != CHECKPOINT_FORMAT && exit_status.is_some())
+/// Only the release that wrote it can go on with such a job, or find all that it has left.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is in format {format}, and this release reads format {CHECKPOINT_FORMAT}: use Tessellate {build}"
+)]
+pub struct OtherFormat {
+    format: u32,
+    build: String,
+}
+
+/// Takes a finished job's place while the next one starts, so that no standby mistakes the two.
+pub fn blank() -> Vec<u8> {
+    encode(&())
+}
+
+/// Whether it is [`blank`], or a finished job's in another format. Neither is in a new job's way.
+pub fn holds_no_job(bytes: &[u8]) -> bool {
+    let Ok(((format, _), rest)) = postcard::take_from_bytes::<(u32, &str)>(bytes) else {
+        return false;
+    };
+    let has_finished = || postcard::from_bytes::<Option<u8>>(rest).is_ok_and(|it| it.is_some());
+    rest.is_empty() || format != CHECKPOINT_FORMAT && has_finished()
 }
 
 #[cfg(test)]

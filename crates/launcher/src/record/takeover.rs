@@ -4,10 +4,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tessellate_record::Version;
+use tessellate_record::{Entry, Error, Version};
 
 use super::keeper::{BEAT, TERM};
-use super::{JobRecord, Register, decode};
+use super::{JobRecord, Register, decode, holds_no_job};
 
 /// A launcher whose record stays the same for this long is taken for dead.
 const SILENCE: Duration = BEAT.saturating_mul(3);
@@ -40,16 +40,26 @@ impl JobRecord {
 }
 
 pub fn read(register: &Register) -> Result<Option<(Version, JobRecord)>> {
-    let Some(entry) = register.read()? else { return Ok(None) };
-    Ok(Some((entry.version, decode(&entry.bytes).context("cannot read the job's record")?)))
+    let (version, record) = look(register)?;
+    Ok(record.map(|record| (version, record)))
+}
+
+/// The same, with the version that a new job would replace if there is none.
+pub fn look(register: &Register) -> Result<(Version, Option<JobRecord>)> {
+    let Some(Entry { version, bytes }) = register.read()? else { return Ok((Version::NONE, None)) };
+    let record = (!holds_no_job(&bytes)).then(|| decode(&bytes)).transpose();
+    Ok((version, record.context("cannot read the job's record")?))
 }
 
 /// For a record that cannot be understood: whether it goes unwritten for as long as a dead one's.
-pub fn falls_silent(register: &Register) -> bool {
-    let version = || register.read().ok().flatten().map(|entry| entry.version);
-    let before = version();
+pub fn falls_silent(register: &Register) -> Result<bool> {
+    let version = || match register.read() {
+        Err(Error::Damaged) => Ok(None),
+        found => found.map(|entry| entry.map(|it| it.version)),
+    };
+    let before = version()?;
     thread::sleep(SILENCE);
-    version() == before
+    Ok(version()? == before)
 }
 
 /// Returns the record once no launcher seems to hold it, or `None` as soon as one shows itself.

@@ -175,6 +175,7 @@ impl Request<'_> {
             Change::Times { ref subject, accessed, modified } => {
                 let [last_access, last_modification] = [accessed, modified].map(timespec);
                 let times = fs::Timestamps { last_access, last_modification };
+                let _noted = self.files.will_set_times(&self.changeable(subject)?)?;
                 self.alter(subject, |it| fs::utimensat(it.from, it.path, &times, it.flags))
             }
             Change::Truncate { ref subject, len } => self.truncate(subject, len),

@@ -116,19 +116,14 @@ impl Files {
 
     pub fn has_opened(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        match file.file_type {
-            FileType::RegularFile if host.given.passed(file.inode).is_none() => {
-                tracker.was_opened(file);
-            }
-            FileType::Fifo if host.given.passed(file.inode).is_none() => {
-                if let Some(name) = Location::of(file) {
-                    file.named_pipe.get_or_init(|| self.named_pipes.open());
-                    tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
-                    // No checkpoint will release output, which its other end may be waiting for.
-                    host.streams.let_flow(true);
-                }
-            }
-            _ => {}
+        if file.file_type == FileType::Fifo
+            && host.given.passed(file.inode).is_none()
+            && let Some(name) = Location::of(file)
+        {
+            file.named_pipe.get_or_init(|| self.named_pipes.open());
+            tracker.unrepeatable(format!("has used the named pipe {}", name.display()))?;
+            // No checkpoint will release output, which its other end may be waiting for.
+            host.streams.let_flow(true);
         }
         Ok(())
     }
@@ -142,6 +137,15 @@ impl Files {
             self.ready_to_write(file)?;
         }
         tracker.will_start_child(String::from_utf8_lossy(program).into())
+    }
+
+    /// See [`Tracker::will_set_times`].
+    pub fn will_set_times(&self, name: &Name) -> Result<Option<Held>, Errno> {
+        let Some(tracker) = self.tracker() else { return Ok(None) };
+        let is_regular =
+            |it: &_| fs::fstat(it).is_ok_and(|it| matches!(Kind::of(&it), Kind::Regular(_)));
+        let found = locate(name, OFlags::empty()).ok().filter(is_regular);
+        found.map(|found| tracker.or_halt(|| tracker.will_set_times(found))).transpose()
     }
 
     /// `None` if what is written through this descriptor is not rolled back.
@@ -243,6 +247,9 @@ impl Files {
             _ => name,
         }))?;
         ledger.has_renamed(renaming);
+        if let [(Some(location), Intent::Alter), ..] = &places[..] {
+            ledger.inputs.was_altered(location);
+        }
         tracker.or_halt(|| match &places[..] {
             [(Some(location), Intent::Create)] => ledger.was_born(location),
             [_, (Some(location), Intent::Link)] => ledger.look(location).map(drop),

@@ -112,6 +112,7 @@ impl Request<'_> {
         let place = locate(&name, OFlags::DIRECTORY)?;
         let entered = fs::openat(place, ".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let cwd = Description::new(entered)?;
+        self.files.has_reached(&name, &cwd);
         self.with_table(|table| Ok(std::mem::replace(&mut table.cwd, cwd)))?;
         Ok(DONE)
     }

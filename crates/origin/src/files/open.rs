@@ -51,7 +51,11 @@ impl Request<'_> {
             !how.contains(OFlags::NOFOLLOW) && !how.contains(OFlags::CREATE | OFlags::EXCL);
         let file = match self.resolve(path, follow)? {
             Target::Real(name) => {
-                let file = self.open_real(name, how, mode)?;
+                self.files.refuse_name_cache(&name)?;
+                let file = self.open_real(name.clone(), how, mode)?;
+                if !how.contains(OFlags::WRONLY) {
+                    self.files.has_reached(&name, &file);
+                }
                 self.files.has_opened(&file)?;
                 file
             }

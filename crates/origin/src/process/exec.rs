@@ -94,6 +94,8 @@ pub fn spawn(
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
+    let words = recipe.settings.args.iter().chain([&recipe.settings.path]);
+    job.files.guess_inputs(&recipe.cwd, words.map(|word| word.as_bytes()));
     let (outcome, started) = mpsc::channel();
     let start = Start { job: job.clone(), caller, recipe, embargo, outcome };
     let reserved = job.reserved.lock().get(&caller.process).cloned();

@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
 use super::file::{EVERYTHING, Spool, Tracked};
-use super::inputs::Identity;
+use super::inputs::{Doings, Inputs};
 use super::ledger::Ledger;
 use super::log::{self, Log};
 use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
@@ -176,24 +177,14 @@ impl Ledger {
         Ok(())
     }
 
-    fn refresh_inputs(&mut self, open: Vec<(Location, Stat)>) -> BTreeMap<Location, Identity> {
+    fn refresh_inputs(&mut self, open: Vec<(Location, Stat)>) -> Inputs {
         let Ledger { inputs, touched, child_ran, names, named, .. } = self;
-        inputs.retain(|location, identity| {
-            let is_output = matches!(names.get(location), Some(Entry::File(key))
-                if named[key].state.lock().is_written);
-            let is_doubtful =
-                *child_ran || touched.contains(location) || names.contains_key(location);
-            if is_output || !is_doubtful {
-                return !is_output;
-            }
-            identity.look_again(location)
-        });
-        inputs.values_mut().for_each(|identity| identity.is_open = false);
-        for (location, status) in open {
-            let identity = inputs.entry(location).or_insert(Identity::of(&status));
-            identity.refresh(&status);
-            identity.is_open = true;
-        }
+        let is_output = |location: &Location| {
+            matches!(names.get(location), Some(Entry::File(key))
+                if named[key].state.lock().is_written)
+        };
+        let is_the_jobs = |it: &Location| touched.contains(it) || names.contains_key(it);
+        inputs.refresh(open, is_output, is_the_jobs, Doings { touched, child_ran: *child_ran });
         inputs.clone()
     }
 
@@ -239,30 +230,23 @@ impl FilesCut {
         self.tracker.fence.sync_directories(&self.unsynced)?;
         self.accept_changes_to_closed_inputs();
         self.image.mounts = self.image.translation.mounts()?;
-        for (location, identity) in self.image.inputs.iter_mut().filter(|_| self.may_hash) {
-            identity.add_hash(location);
-            if let Some(known) = self.tracker.ledger.lock().inputs.get_mut(location) {
-                known.learn(identity, false);
-            }
+        if self.may_hash {
+            let live = || MutexGuard::map(self.tracker.ledger.lock(), |it| &mut it.inputs);
+            self.image.inputs.add_hashes(live);
         }
         Ok(std::mem::take(&mut self.image))
     }
 
     /// What others have done to them by now is past, and must not stop a recovery.
     fn accept_changes_to_closed_inputs(&mut self) {
-        self.image.inputs.retain(|location, identity| {
+        for location in self.image.inputs.closed() {
             let Ledger { names, touched, inputs, .. } = &mut *self.tracker.ledger.lock();
-            if identity.is_open || names.contains_key(location) || touched.contains(location) {
-                return true;
+            if !names.contains_key(&location) && !touched.contains(&location) {
+                let doings = Doings { touched, child_ran: false };
+                self.image.inputs.look_again(&location, doings);
+                inputs.look_again(&location, doings);
             }
-            let is_there = identity.look_again(location);
-            if is_there {
-                inputs.insert(location.clone(), *identity)
-            } else {
-                inputs.remove(location)
-            };
-            is_there
-        });
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use tessellate_types::Segment;
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
-use super::inputs::Identity;
+use super::inputs::{Doings, Inputs};
 use super::kept::{Form, Kept};
 use super::log::{Log, Record};
 use super::saved::{Attributes, Entry, Key, Location, Mark, is_silly_name};
@@ -33,7 +33,7 @@ pub struct Ledger {
     pub named: BTreeMap<Key, Arc<Tracked>>,
     /// Earlier epochs' records know these by their keys, which must last as long as the records.
     pub restored: Vec<Arc<Tracked>>,
-    pub inputs: BTreeMap<Location, Identity>,
+    pub inputs: Inputs,
     pub translation: Arc<Translation>,
     pub child_ran: bool,
     /// Another process has written for the job, and a power failure could lose that.
@@ -82,7 +82,7 @@ impl Ledger {
             files: BTreeMap::new(),
             named: BTreeMap::new(),
             restored: Vec::new(),
-            inputs: BTreeMap::new(),
+            inputs: Inputs::default(),
             translation: Arc::default(),
             child_ran: false,
             has_unknown_writes: false,
@@ -158,6 +158,11 @@ impl Ledger {
     pub fn touch(&mut self, location: &Location) -> Result<Option<Found>> {
         let (entry, found) = self.look(location)?;
         found.as_ref().inspect(|(file, _)| self.touch_file(file));
+        // What others have done to it so far must not pass for the job's doing.
+        if !found.as_ref().is_some_and(|(file, _)| file.state.lock().is_written) {
+            let doings = Doings { touched: &self.touched, child_ran: self.child_ran };
+            self.inputs.look_again(location, doings);
+        }
         if self.touched.insert(location.clone()) {
             self.log.add(Record::Name(location.clone(), entry));
         }

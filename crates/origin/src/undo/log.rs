@@ -24,6 +24,8 @@ pub enum Record {
     Name(Location, Entry),
     /// Without its content, which is in an image, or kept, or still in place.
     File(Key, SavedFile),
+    /// The job set this file's times.
+    Times(Key),
     /// A child process was started with this program.
     Child(String),
     /// The job did this, which cannot be undone.

@@ -28,6 +28,7 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
+pub use inputs::{Usage, is_name_cache, links_along, possible_names};
 pub use ledger::{Ledger, Renaming};
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -37,11 +38,11 @@ pub use saved::{Attributes, Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
 
-use self::inputs::Identity;
+use self::inputs::Doings;
 use self::log::Record;
 use crate::Events;
 use crate::cancel::Cancel;
-use crate::files::Inode;
+use crate::files::{Inode, Kind};
 
 pub struct Tracker {
     pub fence: Arc<Fence>,
@@ -101,12 +102,35 @@ impl Tracker {
         self.ledger.lock().translation.clone()
     }
 
-    pub fn was_opened(&self, file: impl AsFd) {
-        let name = Location::of(&file).filter(|name| !name.is_kernels());
-        if let (Some(name), Ok(status)) = (name, fstat(file)) {
-            let inputs = &mut self.ledger.lock().inputs;
-            inputs.entry(name).or_insert(Identity::of(&status)).refresh(&status);
+    /// Does nothing unless it is a regular file that the job has not written.
+    pub fn add_input(
+        &self,
+        file: impl AsFd,
+        name: Option<Location>,
+        usage: Usage,
+        is_for_child: bool,
+    ) {
+        let Some(name) = name.filter(|name| !name.is_kernels()) else { return };
+        let ledger = &mut *self.ledger.lock();
+        let Ok(status) = fstat(file) else { return };
+        let Kind::Regular(inode) = Kind::of(&status) else { return };
+        if !ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
+            let doings = Doings { touched: &ledger.touched, child_ran: ledger.child_ran };
+            ledger.inputs.add((name, &status), usage, is_for_child, doings);
         }
+    }
+
+    pub fn add_links(&self, links: Vec<Location>) {
+        let ledger = &mut *self.ledger.lock();
+        let doings = Doings { touched: &ledger.touched, child_ran: ledger.child_ran };
+        links.into_iter().for_each(|link| ledger.inputs.add_link(link, doings));
+    }
+
+    /// The record is written with those of the change, until which the result must be kept.
+    pub fn will_set_times(&self, file: impl AsFd) -> Result<Held> {
+        let file = self.hold(file)?;
+        self.ledger.lock().log.add(Record::Times(file.key));
+        Ok(file)
     }
 
     /// Whether one of the file's links is ours, and not for the guest to count.
@@ -155,6 +179,7 @@ impl Tracker {
             let mut ledger = self.ledger.lock();
             ledger.kept.doubt_copies();
             ledger.has_unknown_writes = true;
+            ledger.inputs.will_start_child();
             if !std::mem::replace(&mut ledger.child_ran, true) {
                 ledger.log.add(Record::Child(program));
             }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
 use super::identity::{FileIdentity, Mounts, Time, Translation, time};
-use super::inputs::Identity;
+use super::inputs::Inputs;
 use crate::files::{Inode, examine, magic_link};
 
 /// Names a cut, and the generation of changes that follows it. An epoch starts with cut 0.
@@ -197,7 +197,7 @@ pub struct SavedFiles {
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,
-    pub inputs: BTreeMap<Location, Identity>,
+    pub inputs: Inputs,
     pub translation: Arc<Translation>,
     pub mounts: Mounts,
 }

@@ -75,7 +75,7 @@ impl Tracker {
         if !ledger.has_unknown_writes || !self.fence.is_durable {
             return Ok(());
         }
-        let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.keys());
+        let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.names());
         let directories = BTreeSet::from_iter(parents(names));
         drop(ledger);
         disk::sync_unknown_writes(directories.iter().map(|it| &**it))

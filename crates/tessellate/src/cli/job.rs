@@ -68,7 +68,7 @@ pub struct RunArguments {
     #[arg(long, action = ArgAction::HelpLong)]
     help_all: Option<bool>,
     /// This is one run of a `--binary`, started from inside its script
-    #[arg(long, hide = true, num_args = 3, value_names = ["BINARY", "DIR", "NUMBER"])]
+    #[arg(long, hide = true, num_args = 4, value_names = ["BINARY", "DIR", "NUMBER", "PLACE"])]
     pub inside: Vec<OsString>,
     /// Try it on N nodes of this one machine
     ///

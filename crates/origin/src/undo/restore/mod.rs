@@ -8,7 +8,7 @@ mod content;
 mod names;
 mod unlogged;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
@@ -17,11 +17,12 @@ use anyhow::{Context, Result, bail, ensure};
 use self::content::{Staged, Way};
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
+use super::inputs::Occasion;
 use super::kept::{self, Form};
 use super::ledger::Ledger;
 use super::log::{self, Record};
 use super::saved::{Attributes, Entry, Key, Location, Mark, SavedFile, SavedFiles};
-use super::{Fence, Tracker, inputs};
+use super::{Fence, Tracker};
 use crate::files::Description;
 use crate::image::Source;
 use crate::{Events, Host};
@@ -32,6 +33,8 @@ pub struct Plan<'a> {
     image: Option<&'a SavedFiles>,
     names: BTreeMap<Location, Entry>,
     files: BTreeMap<Key, Wanted>,
+    /// Those whose times the job has set since the cut.
+    retimed: BTreeSet<Key>,
     child_ran: bool,
     has_log: bool,
 }
@@ -94,7 +97,7 @@ impl<'a> Plan<'a> {
         let wanted = |saved| Wanted { saved, names: Vec::new(), is_logged: false, kept: None };
         let saved = image.into_iter().flat_map(|image| image.files.clone());
         let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
-        let mut child_ran = false;
+        let (mut child_ran, mut retimed) = (false, BTreeSet::new());
         for record in records {
             match record {
                 Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
@@ -102,6 +105,7 @@ impl<'a> Plan<'a> {
                     let file = files.entry(key).or_insert(wanted(saved));
                     (file.is_logged, file.kept) = (true, kept::find(fence, key));
                 }
+                Record::Times(key) => drop(retimed.insert(key)),
                 Record::Child(_) if host.settings.rerun_children => child_ran = true,
                 Record::Child(program) => bail!(
                     "since its last checkpoint the job has run {program}, whose effects cannot be \
@@ -129,7 +133,14 @@ impl<'a> Plan<'a> {
             }
         }
         let has_log = floor.is_some() || image.is_none();
-        Ok(Plan { host, fence, image, names, files, child_ran, has_log })
+        Ok(Plan { host, fence, image, names, files, retimed, child_ran, has_log })
+    }
+
+    /// A command that is given again feeds its streams afresh, but a peer has not forgotten.
+    pub fn check_traffic_since_start(host: &Host, fence: &Arc<Fence>) -> Result<()> {
+        let mut records = log::seal_since(fence, Mark::default())?;
+        records.retain(|it| matches!(it, Record::Traffic(_)));
+        Plan::of_records(host, fence, None, records).map(drop)
     }
 
     /// Without the log, a job that had used the network may have done so again since the cut.
@@ -159,7 +170,7 @@ impl<'a> Plan<'a> {
         let last = self.host.take_last_tracker();
         if last.is_none() {
             // The launcher that changed them may have been on another machine.
-            let inputs = self.image.into_iter().flat_map(|image| image.inputs.keys());
+            let inputs = self.image.into_iter().flat_map(|image| image.inputs.names());
             tessellate_sys::revalidate_paths(self.names.keys().chain(inputs).map(|it| &**it));
         }
         let mut staged = BTreeMap::new();
@@ -170,22 +181,25 @@ impl<'a> Plan<'a> {
             staged.extend(file.with_context(|| format!("restoring {name}"))?.map(|it| (key, it)));
         }
         self.place_all(&mut staged, &*events)?;
-        let trusts_times = last.is_some();
+        let occasion = match last {
+            Some(_) => Occasion::Recovery,
+            None if self.host.settings.is_rerun => Occasion::Rerun,
+            None => Occasion::Resumption,
+        };
         drop(last);
         let mut restored = self.track(staged, events)?;
         if let Some(image) = self.image {
-            // The times of the inputs that the job changed must be back first.
-            for (file, way) in restored.files.values() {
+            // The times that the job changed must be back first, and no others: those tell of edits.
+            for (key, (file, way)) in &restored.files {
                 let state = file.state.lock();
-                if !state.is_written {
+                let is_copied = self.files[key].kept == Some(Form::Copy);
+                if !state.is_written && (is_copied || self.retimed.contains(key)) {
                     state.status.1.apply(way.open()?)?;
                 }
             }
-            inputs::check(&image.inputs, self.child_ran, trusts_times)?;
+            image.inputs.check(occasion, self.child_ran, |it| self.names.contains_key(it))?;
             let mut translation = image.translation.carried_over(&image.mounts)?;
-            for (location, input) in &mut restored.tracker.ledger.lock().inputs {
-                input.translate(location, &image.translation, &mut translation);
-            }
+            restored.tracker.ledger.lock().inputs.translate(&image.translation, &mut translation);
             restored.translation = Some(translation);
         }
         log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;

@@ -37,7 +37,7 @@ impl Plan<'_> {
 
     fn is_new(&self, image: &SavedFiles, path: &Path) -> bool {
         let (location, Ok(status)) = (Location::from(path), lstat(path)) else { return false };
-        let is_known = image.names.contains_key(&location) || image.inputs.contains_key(&location);
+        let is_known = image.names.contains_key(&location) || image.inputs.has(&location);
         let is_ours = self.host.is_on_way_to_undo(path)
             || self.host.given.slots().values().any(|slot| slot.inode == Inode::of(&status));
         // A rename, too, sets this time.

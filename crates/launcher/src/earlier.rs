@@ -1,0 +1,175 @@
+//! What earlier jobs have left in a directory and in a record, and whose it is.
+//!
+//! The two can come apart: a key in etcd is used again by a job with another directory, or a
+//! directory by a command with another key. So nothing is changed until both have been looked at.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use tessellate_record::Version;
+use tessellate_store::Store;
+use tessellate_types::JobId;
+
+use crate::control::{JobDir, State, last_status};
+use crate::record::{self, JobRecord, OtherFormat, Register};
+use crate::{Recipe, Site, may_be_parameter, pool, warn_user};
+
+const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
+                        or choose another --job-dir";
+
+pub enum Way {
+    /// A new record may replace this version.
+    Clear(Version),
+    Unfinished(Version, Box<JobRecord>),
+}
+
+/// Clears up after earlier jobs, unless one has a checkpoint to go on from or files to undo.
+pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Register, Way)> {
+    let register = record::open(job_dir, site.record.as_deref())?;
+    let former = former_job(job_dir, site)?;
+    if let Some(former) = former.as_ref().filter(|it| it.is_unfinished()) {
+        let place = record::pointer(job_dir).unwrap_or("that directory".into());
+        ensure!(
+            former.standing.saved.is_none() && former.recipe.identity() != recipe.identity(),
+            "{} holds an unfinished job, whose record is in {place}: {REMEDIES}",
+            job_dir.display()
+        );
+    }
+    let (mut version, earlier) = vacant(&register)?;
+    let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
+    refuse_other_job(job_dir, &known)?;
+    match earlier {
+        Some(earlier)
+            if earlier.is_unfinished() && earlier.recipe.identity() == recipe.identity() =>
+        {
+            ensure!(
+                site.adoptee.is_none(),
+                "an earlier run of its command is unfinished: choose another --job-dir"
+            );
+            refuse_other_parameters(&earlier, recipe, job_dir)?;
+            return Ok((register, Way::Unfinished(version, earlier.into())));
+        }
+        Some(earlier) => {
+            ensure!(
+                !earlier.is_unfinished() || earlier.standing.saved.is_none(),
+                "the record holds another command's unfinished job: {REMEDIES}"
+            );
+            version = register.swap(version, &record::blank())?;
+            clear_up(job_dir, &earlier);
+        }
+        None => {}
+    }
+    former.inspect(|former| clear_up(job_dir, former));
+    if site.record != record::pointer(job_dir) {
+        record::remove_pointer(job_dir).context("cannot write in the job's directory")?;
+    }
+    Ok((register, Way::Clear(version)))
+}
+
+/// The directory's own, if its record is not the one that the command names.
+fn former_job(job_dir: &Path, site: &Site) -> Result<Option<JobRecord>> {
+    let location = record::pointer(job_dir);
+    if location == site.record || has_finished(job_dir) {
+        return Ok(None);
+    }
+    let register = record::open(job_dir, location.as_deref())?;
+    let failure = || format!("cannot tell how the last job in {} ended", job_dir.display());
+    let found = record::read(&register).with_context(failure)?;
+    match found.filter(|(_, it)| location.is_none() || is_its_job(job_dir, it.job)) {
+        Some(_) => Ok(vacant(&register)?.1),
+        None => Ok(None),
+    }
+}
+
+fn vacant(register: &Register) -> Result<(Version, Option<JobRecord>)> {
+    let (version, found) = record::look(register)?;
+    let Some(found) = found else { return Ok((version, None)) };
+    let vacant = record::await_vacancy(register, (version, found))?;
+    let (version, record) = vacant.context("another job is running with that record")?;
+    Ok((version, Some(record)))
+}
+
+fn clear_up(job_dir: &Path, earlier: &JobRecord) {
+    if earlier.is_unfinished() && earlier.holder.is_some() {
+        warn_user("another command was cut short here, and its files are not undone");
+    }
+    let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
+    let stores = earlier.stores.iter().filter(|name| pool::is_local(name));
+    stores.for_each(|name| Store::demolish(&job_dir.join(name)));
+}
+
+impl JobRecord {
+    fn is_unfinished(&self) -> bool {
+        // An adoption that was cut short has done nothing.
+        let has_begun = self.recipe.adopted_spans.is_none() || self.standing.saved.is_some();
+        has_begun && self.recipe.checkpoint_every.is_some() && self.exit_status.is_none()
+    }
+}
+
+/// A job goes on with its old environment, and may be given a new file for its output. But when both
+/// differ, the command means another computation, whose file would get this one's answer.
+fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
+    let [before, after] = [&earlier.recipe, now].map(|it| BTreeSet::from_iter(&it.env));
+    let changed = before.symmetric_difference(&after).find(|(name, _)| may_be_parameter(name));
+    if let (Some((name, _)), Some(old), Some(new)) = (changed, &earlier.recipe.output, &now.output)
+        && old != new
+        && earlier.standing.saved.is_some()
+    {
+        bail!(
+            "the unfinished job in {} has another ${} and writes to {}: {REMEDIES}",
+            job_dir.display(),
+            name.display(),
+            old.display()
+        );
+    }
+    Ok(())
+}
+
+/// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.
+fn refuse_other_job(job_dir: &Path, known: &[JobId]) -> Result<()> {
+    let Ok(last) = last_status(job_dir) else { return Ok(()) };
+    ensure!(
+        last.state == State::Finished
+            || last.checkpoints_committed == 0
+            || known.iter().any(|&job| last.is_of(job)),
+        "{} holds an unfinished job that is not in that record: give `tessellate resume` its \
+         --record or --from-copies, discard it with `tessellate remove`, or choose another directory",
+        job_dir.display()
+    );
+    Ok(())
+}
+
+/// For `resume`, which has found this job in the record.
+pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
+    let job_dir = site.job_dir.as_deref().expect("a record needs one");
+    if let Some(location) = record::pointer(job_dir).filter(|_| site.record.is_none()) {
+        ensure!(
+            is_its_job(job_dir, job) || last_status(job_dir).is_err(),
+            "{location} now holds another job than the one in {}: name that job's directory",
+            job_dir.display()
+        );
+    }
+    refuse_other_job(job_dir, &[job])
+}
+
+/// Whether a launcher of that job has used the directory.
+pub fn is_its_job(job_dir: &Path, job: JobId) -> bool {
+    last_status(job_dir).is_ok_and(|it| it.is_of(job))
+        || JobDir::undo_directory(job_dir, job).exists()
+}
+
+pub fn has_finished(job_dir: &Path) -> bool {
+    last_status(job_dir).is_ok_and(|it| it.state == State::Finished)
+}
+
+/// Fails if the directory holds an unfinished job that only another release can read.
+pub fn refuse_other_format(job_dir: &Path) -> Result<()> {
+    match record::open(job_dir, None).and_then(|register| record::read(&register)) {
+        Err(error) if error.is::<OtherFormat>() => {
+            Err(error.context(job_dir.display().to_string()))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,85 @@
+//! Tells the undo tracker what the job reads, and by which names.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{self, Mode, OFlags};
+use tessellate_linux::Errno;
+
+use super::resolve::Name;
+use super::{Description, Files};
+use crate::epoch::Rollback;
+use crate::given::Role;
+use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names};
+
+/// The machine's own programs differ between machines, and the rest would mean the launcher's files.
+const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];
+
+impl Name {
+    /// With its links.
+    fn whole(&self) -> Option<PathBuf> {
+        let path = Path::new(OsStr::from_bytes(&self.path));
+        Some(if path.is_absolute() { path.into() } else { Location::of(&self.from)?.join(path) })
+    }
+}
+
+impl Files {
+    /// No checkpoint could outlive a cache of users. Without one, the library asks the service.
+    pub fn refuse_name_cache(&self, name: &Name) -> Result<(), Errno> {
+        let is_cache = is_name_cache(OsStr::from_bytes(&name.path).as_ref());
+        if is_cache && self.rollback.is_some() { Err(Errno::ENOENT) } else { Ok(()) }
+    }
+
+    /// The job has opened a file or directory by this name, to read it or to work in it.
+    pub fn has_reached(&self, name: &Name, file: &Description) {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return };
+        let is_file = file.file_type.is_file() && host.given.passed(file.inode).is_none();
+        if !is_file && !file.file_type.is_dir() {
+            return;
+        }
+        let location = Location::of(file);
+        if let Some(path) = name.whole().filter(|path| location.as_deref() != Some(path)) {
+            tracker.add_links(links_along(&path));
+        }
+        if is_file {
+            tracker.add_input(file, location, Usage::Read, false);
+        }
+    }
+
+    /// The program may read these, and close them, before any cut sees them.
+    pub fn note_given_inputs(&self) {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return };
+        for slot in host.given.slots().values().filter(|slot| slot.role == Role::Read) {
+            tracker.add_input(&slot.file, Location::of(&slot.file), Usage::Named, false);
+        }
+    }
+
+    /// We do not see what a child opens, so we take its command and the job's at their word.
+    pub fn guess_inputs<'a>(&self, cwd: &Description, command: impl Iterator<Item = &'a [u8]>) {
+        let Some(rollback) = &self.rollback else { return };
+        if let Ok(start) = std::env::current_dir() {
+            let arguments = rollback.host.settings.arguments.iter();
+            let names = arguments.flat_map(|argument| possible_names(argument.as_bytes()));
+            names.for_each(|name| guess(rollback, &start.join(name), false));
+        }
+        if let Some(cwd) = Location::of(cwd) {
+            command
+                .flat_map(possible_names)
+                .for_each(|name| guess(rollback, &cwd.join(name), true));
+        }
+    }
+}
+
+fn guess(Rollback { host, tracker }: &Rollback, path: &Path, is_for_child: bool) {
+    if NEVER_GUESSED.iter().any(|it| path.starts_with(it)) {
+        return;
+    }
+    // Closing a descriptor of this kind releases none of the guest's locks.
+    let marked = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    let Some(file) = marked.and_then(|it| Description::new(it).ok()) else { return };
+    if !host.given.slots().values().any(|slot| slot.inode == file.inode) {
+        tracker.add_links(links_along(path));
+        tracker.add_input(&file, Location::of(&file), Usage::Named, is_for_child);
+    }
+}

@@ -1,0 +1,143 @@
+//! One input, and how to recognise it.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+
+use rustix::fs::{Stat, fstat, stat};
+use serde::{Deserialize, Serialize};
+
+use crate::files::Inode;
+use crate::undo::saved::Location;
+
+/// Enough for programs and libraries, whose times differ between machines. Hashing all of a large
+/// input would hold up the first checkpoint, and every resume.
+const LARGEST_HASHED: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Input {
+    pub version: Version,
+    /// The real one. A copy may take its place.
+    pub inode: Inode,
+    pub usage: Usage,
+    /// Whether it was open or mapped at the cut.
+    pub is_open: bool,
+    /// Whether a change may be the work of the job's children.
+    pub may_be_childs: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Usage {
+    /// It was found open, and may be for writing only.
+    Held,
+    /// A command names it, so it may have been read where we cannot see.
+    Named,
+    Read,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Version {
+    stamp: Stamp,
+    hash: Option<[u8; 32]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Stamp {
+    len: u64,
+    modified: (i64, u64),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Complaint {
+    Missing,
+    Unreadable,
+    Changed,
+    Retargeted,
+}
+
+impl fmt::Display for Complaint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Complaint::Missing => "is missing",
+            Complaint::Unreadable => "cannot be read",
+            Complaint::Changed => "has changed",
+            Complaint::Retargeted => "has been pointed elsewhere",
+        })
+    }
+}
+
+impl Stamp {
+    fn of(status: &Stat) -> Stamp {
+        Stamp { len: status.st_size as u64, modified: (status.st_mtime, status.st_mtime_nsec) }
+    }
+}
+
+impl Input {
+    pub fn new(status: &Stat, usage: Usage, may_be_childs: bool) -> Input {
+        let (version, inode) = (Version::of(status), Inode::of(status));
+        Input { version, inode, usage, is_open: false, may_be_childs }
+    }
+
+    /// Another small file may have the same size and time. A large one is known by those alone.
+    pub fn is(&self, status: &Stat) -> bool {
+        let is_large = self.version.stamp.len > LARGEST_HASHED;
+        self.version.stamp == Stamp::of(status) && (is_large || self.inode == Inode::of(status))
+    }
+
+    /// `None` if nothing would tell it from the file that has taken its place.
+    pub fn version_before(&self, successor: Option<&Stat>) -> Option<Version> {
+        let looks_alike = successor.is_some_and(|it| Stamp::of(it) == self.version.stamp);
+        Some(self.version).filter(|it| it.hash.is_some() || !looks_alike)
+    }
+
+    /// Takes the other's hash, if it is of the same version.
+    pub fn learn(&mut self, other: &Input) {
+        if (self.version.stamp, self.inode) == (other.version.stamp, other.inode) {
+            self.version.hash = self.version.hash.or(other.version.hash);
+        }
+    }
+
+    /// Does nothing if the file has changed since.
+    pub fn add_hash(&mut self, location: &Location) {
+        let Version { stamp, hash: known } = self.version;
+        let is_same = |status: rustix::io::Result<Stat>| status.is_ok_and(|it| self.is(&it));
+        if known.is_none() && stamp.len <= LARGEST_HASHED && is_same(stat(&**location)) {
+            let Ok(file) = File::open(&**location) else { return };
+            self.version.hash = hash(&file).ok().filter(|_| is_same(fstat(&file)));
+        }
+    }
+}
+
+impl Version {
+    pub fn of(status: &Stat) -> Version {
+        Version { stamp: Stamp::of(status), hash: None }
+    }
+
+    /// `may_be_sealed` if the job itself may have taken away the right to read it.
+    pub fn complaint(
+        &self,
+        location: &Location,
+        trusts_times: bool,
+        may_be_sealed: bool,
+    ) -> Option<Complaint> {
+        let Ok(status) = stat(&**location) else { return Some(Complaint::Missing) };
+        let has_same_stamp = Stamp::of(&status) == self.stamp;
+        let is_same = match self.hash {
+            _ if status.st_size as u64 != self.stamp.len => false,
+            _ if trusts_times && has_same_stamp => true,
+            Some(known) => match File::open(&**location).and_then(|file| hash(&file)) {
+                Ok(found) => found == known,
+                Err(it) if it.kind() == ErrorKind::PermissionDenied && may_be_sealed => {
+                    has_same_stamp
+                }
+                Err(_) => return Some(Complaint::Unreadable),
+            },
+            None => has_same_stamp,
+        };
+        (!is_same).then_some(Complaint::Changed)
+    }
+}
+
+fn hash(file: &File) -> io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
+}

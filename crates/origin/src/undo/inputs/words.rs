@@ -1,0 +1,26 @@
+//! Guesses which files a child reads, from the words of a command.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+/// What stands around a name in a shell's line, a list, or an option's value.
+const SEPARATORS: &[u8] = b" \t\n<|;&()'\"`=,:@";
+
+/// The argument itself, and each word in it but those that a shell would write to.
+pub fn possible_names(argument: &[u8]) -> impl Iterator<Item = &Path> {
+    let pieces = argument.split(|&byte| byte == b'>').enumerate();
+    let words = pieces.flat_map(|(place, piece)| {
+        let words = piece.split(|byte| SEPARATORS.contains(byte)).filter(|it| !it.is_empty());
+        words.skip(place.min(1))
+    });
+    let parts = words.filter(move |word| *word != argument);
+    parts.chain([argument]).map(|word| Path::new(OsStr::from_bytes(word)))
+}
+
+#[test]
+fn a_shells_line_names_what_it_reads_and_not_what_it_writes() {
+    let line = "gzip -dc <'a.gz' | sort --with=b,c >> log; cat d";
+    let names = Vec::from_iter(possible_names(line.as_bytes()).flat_map(Path::to_str));
+    assert_eq!(names, ["gzip", "-dc", "a.gz", "sort", "--with", "b", "c", "cat", "d", line]);
+}

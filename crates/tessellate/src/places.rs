@@ -1,0 +1,64 @@
+//! Tells the runs of a binary in a script apart, so that each finds its own job after a stop.
+//!
+//! Their numbers will not do, since a script that is given again may skip its finished steps. So a
+//! run is known by what the script has set up for it, and is counted only among runs that are alike.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use tessellate_launcher::may_be_parameter;
+
+#[derive(Default)]
+pub struct Places {
+    counts: HashMap<blake3::Hash, u32>,
+}
+
+impl Places {
+    /// For a process that is stopped at the start of the binary.
+    pub fn next(&mut self, pid: i32) -> String {
+        let (run, own) = (Path::new("/proc").join(pid.to_string()), Path::new("/proc/self"));
+        // What the script was itself given may differ from one submission to the next.
+        let variables = &variables(&run) - &variables(own);
+        let own_files = BTreeSet::from_iter(files(own).map(|(_, name)| name));
+        let files = files(&run).filter(|(_, name)| !own_files.contains(name));
+        let files = BTreeSet::from_iter(files.map(|(number, name)| [number, name].join(&b'>')));
+        let link = |name| fs::read_link(run.join(name)).unwrap_or_default().into_os_string();
+        let command = [link("exe").into_vec(), link("cwd").into_vec(), read(&run, "cmdline")];
+
+        let mut hasher = blake3::Hasher::new();
+        for part in command.iter().chain(&variables).chain(&files) {
+            hasher.update(&part.len().to_le_bytes()).update(part);
+        }
+        let count = self.counts.entry(hasher.finalize()).or_default();
+        *count += 1;
+        format!("{}-{count}", &hasher.finalize().to_hex()[..32])
+    }
+}
+
+fn read(process: &Path, name: &str) -> Vec<u8> {
+    fs::read(process.join(name)).unwrap_or_default()
+}
+
+/// Each as `NAME=VALUE`.
+fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
+    let is_parameter = |setting: &&[u8]| {
+        let name = setting.split(|&byte| byte == b'=').next().unwrap_or_default();
+        may_be_parameter(OsStr::from_bytes(name))
+    };
+    read(process, "environ").split(|&byte| byte == 0).filter(is_parameter).map(Vec::from).collect()
+}
+
+/// The regular files that it has open by a name, each after its number. Standard error is only a log.
+fn files(process: &Path) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> + use<> {
+    let is_own = process.ends_with("self");
+    let entries = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+    entries.filter(move |entry| is_own || entry.file_name() != "2").filter_map(|entry| {
+        fs::metadata(entry.path()).ok().filter(|it| it.is_file() && it.nlink() > 0)?;
+        let name = fs::read_link(entry.path()).ok()?.into_os_string();
+        Some((entry.file_name().into_vec(), name.into_vec()))
+    })
+}
