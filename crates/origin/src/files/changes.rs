@@ -63,7 +63,7 @@ impl Files {
 
 fn extent(file: &Description, offset: Option<u64>, len: usize) -> Outcome<Extent> {
     Ok(match offset {
-        _ if appends(file)? => Extent::Appended,
+        _ if appends(file)? => Extent::Appended(len as u64),
         Some(offset) => Extent::Bytes(offset..offset.saturating_add(len as u64)),
         None => Extent::AtOffset(len as u64),
     })
@@ -154,8 +154,10 @@ impl Request<'_> {
                 })
             }
             Change::Rename { ref from, ref to, flags } => {
-                let names = [self.entry(from)?, self.entry(to)?].map(|name| (name, Intent::Move));
                 let flags = RenameFlags::from_bits_retain(flags);
+                let is_exchange = flags.contains(RenameFlags::EXCHANGE);
+                let intent = if is_exchange { Intent::Exchange } else { Intent::Move };
+                let names = [self.entry(from)?, self.entry(to)?].map(|name| (name, intent));
                 self.files.on_names(names, |[old, new]| {
                     done(fs::renameat_with(old.from, old.path, new.from, new.path, flags))
                 })

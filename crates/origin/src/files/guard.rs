@@ -17,7 +17,7 @@ use super::request::Outcome;
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::epoch::Rollback;
-use crate::undo::{EVERYTHING, Held, Ledger, Location, Renaming, Tracker, Translation};
+use crate::undo::{EVERYTHING, Held, Ledger, Location, Renaming, Tail, Tracker, Translation};
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +29,8 @@ pub enum Intent {
     Remove,
     /// Either side of a rename.
     Move,
+    /// Either side of one that swaps two names.
+    Exchange,
     /// Changes the attributes or link count of what it leads to.
     Alter,
 }
@@ -38,7 +40,8 @@ pub enum Extent {
     Bytes(Range<u64>),
     /// Up to this many, at the descriptor's offset.
     AtOffset(u64),
-    Appended,
+    /// Up to this many, at the end.
+    Appended(u64),
 }
 
 impl Description {
@@ -130,13 +133,14 @@ impl Files {
 
     /// The child may write whatever it is given open.
     pub fn will_start_child(&self, program: &[u8], open: &[&Description]) -> Result<(), Errno> {
-        let Some(tracker) = self.tracker() else { return Ok(()) };
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         for file in open {
             self.will_read(file)?;
             file.will_share_socket();
             self.ready_to_write(file)?;
         }
-        tracker.will_start_child(String::from_utf8_lossy(program).into())
+        tracker
+            .will_start_child(String::from_utf8_lossy(program).into(), host.settings.rerun_children)
     }
 
     /// See [`Tracker::will_set_times`].
@@ -191,8 +195,25 @@ impl Files {
             return Ok(outcome?);
         };
         let mut state = tracked.state.lock();
-        let (bytes, start) = match extent()? {
-            Extent::Appended => (0..0, None),
+        let note = |tail| self.tracker().inspect(|it| it.appends.note(tracked.key, tail));
+        let extent = extent()?;
+        match (state.tail, &extent) {
+            (Some(tail), &Extent::Appended(most)) => {
+                let len = file.len()?;
+                note(tail.after(len, most));
+                let count = change();
+                state.tail = Some(tail.after(len, count.unwrap_or(0)));
+                state.tail.filter(|_| count != Ok(most)).map(note);
+                return Ok(count?);
+            }
+            (Some(_), _) => {
+                state.tail = None;
+                note(Tail::ALL_OURS);
+            }
+            (None, _) => {}
+        }
+        let (bytes, start) = match extent {
+            Extent::Appended(_) => (0..0, None),
             Extent::Bytes(bytes) => (bytes, None),
             Extent::AtOffset(len) => {
                 let start = fs::tell(file)?;
@@ -234,23 +255,31 @@ impl Files {
         let Some(tracker) = self.tracker() else { return change(names.map(|(name, _)| name)) };
         let mut ledger = tracker.ledger.lock();
         let places = names.each_ref().map(|(name, intent)| (place(name, *intent), *intent));
-        let renaming = tracker.or_halt(|| {
+        let (renaming, usual) = tracker.or_halt(|| {
+            let mut usual = Vec::new();
+            for (place, intent) in places.clone() {
+                usual.push((place.map(|it| ledger.by_usual_path(it)).transpose()?, intent));
+            }
             for (name, _) in names.iter().filter(|(_, intent)| *intent == Intent::Alter) {
                 touch_nameless(&mut ledger, name)?;
             }
-            let renaming = record(&mut ledger, &places)?;
-            ledger.log.flush().map(|()| renaming)
+            let renaming = record(&mut ledger, &usual)?;
+            ledger.log.flush().map(|()| (renaming, usual))
         })?;
         let mut each_place = places.iter();
         let result = change(names.map(|(name, intent)| match each_place.next() {
             Some((Some(location), _)) => fenced(tracker, name, location, intent),
             _ => name,
-        }))?;
-        ledger.has_renamed(renaming);
+        }));
+        tracker.or_halt(|| match result {
+            Ok(_) => ledger.has_renamed(renaming),
+            Err(_) => ledger.has_failed(renaming),
+        })?;
+        let result = result?;
         if let [(Some(location), Intent::Alter), ..] = &places[..] {
             ledger.inputs.was_altered(location);
         }
-        tracker.or_halt(|| match &places[..] {
+        tracker.or_halt(|| match &usual[..] {
             [(Some(location), Intent::Create)] => ledger.was_born(location),
             [_, (Some(location), Intent::Link)] => ledger.look(location).map(drop),
             all if all.iter().all(|(place, it)| place.is_some() || *it == Intent::Alter) => Ok(()),
@@ -265,23 +294,22 @@ impl Files {
 
 fn record(ledger: &mut Ledger, places: &[(Option<Location>, Intent)]) -> anyhow::Result<Renaming> {
     let mut renaming = Renaming::default();
-    if let [(Some(from), Intent::Move), (Some(to), Intent::Move)] = places {
+    if let [(Some(from), intent @ (Intent::Move | Intent::Exchange)), (Some(to), _)] = places {
         // Each of the others fails or does nothing, whatever its flags.
         if !from.starts_with(&**to) && !to.starts_with(&**from) && from.find()?.is_some() {
-            ledger.will_move(from, to, &mut renaming)?;
-            let replaced = ledger.will_move(to, from, &mut renaming)?;
-            renaming.will_unlink(replaced);
+            ledger.will_rename([from, to], *intent == Intent::Exchange, &mut renaming)?;
         }
         return Ok(renaming);
     }
     for (location, intent) in places {
         let Some(location) = location else { continue };
-        match (intent, location.find()?.is_some()) {
-            (Intent::Remove, true) => renaming.will_unlink(ledger.will_remove(location)?),
-            (Intent::Create | Intent::Link, false) | (Intent::Alter, true) => {
-                ledger.touch(location)?;
-            }
-            _ => {} // The call will fail.
+        match intent {
+            Intent::Create | Intent::Link => ledger.will_make(location, &mut renaming)?,
+            // The call will fail.
+            _ if location.find()?.is_none() => {}
+            Intent::Remove => ledger.will_unlink(location, &mut renaming)?,
+            Intent::Alter => ledger.will_alter(location, &mut renaming)?,
+            Intent::Move | Intent::Exchange => {}
         }
     }
     Ok(renaming)

@@ -13,7 +13,7 @@ use tessellate_linux::calls::{Entry, Fd, FileReply};
 
 use super::request::{Outcome, Request};
 use super::{Description, Inode, Kind, reopen_as_owner};
-use crate::undo::Translation;
+use crate::undo::{Location, Tracker, is_left_by_restore};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -26,17 +26,16 @@ impl Request<'_> {
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }
-        let translation = self.files.translation();
         Ok(FileReply::Entries(match &mut *directory.restored_listing.lock() {
             Some(rest) => take(&directory, rest, room)?,
-            None => directory.translate(list_once(&directory, room)?, &translation),
+            None => directory.list_shown(&directory, room, self.files.tracker())?,
         }))
     }
 }
 
 impl Description {
     /// `None` if no listing is under way.
-    pub fn rest_of_listing(&self, translation: &Translation) -> anyhow::Result<Option<Rest>> {
+    pub fn rest_of_listing(&self, tracker: &Tracker) -> anyhow::Result<Option<Rest>> {
         let is_listable = self.kind == Kind::Directory && self.made_up.is_none();
         let offset = is_listable.then(|| tell(self).ok()).flatten().filter(|&it| it != 0);
         let restored = self.restored_listing.lock().clone();
@@ -44,18 +43,37 @@ impl Description {
         let (own, mut rest) = (reopen_as_owner(self, OFlags::RDONLY)?, Rest::new());
         seek(&own, SeekFrom::Start(offset))?;
         loop {
-            match list_once(&own, BUFFER_BYTES)? {
+            match self.list_shown(&own, BUFFER_BYTES, Some(tracker))? {
                 entries if entries.is_empty() => return Ok(Some(rest)),
-                entries => rest.extend(self.translate(entries, translation)),
+                entries => rest.extend(entries),
             }
         }
     }
 
-    fn translate(&self, mut entries: Vec<Entry>, translation: &Translation) -> Vec<Entry> {
-        for entry in &mut entries {
-            entry.inode = translation.inode(Inode { number: entry.inode, ..self.inode }).number;
+    /// The next entries that the guest is to see, through a descriptor of this directory.
+    fn list_shown(
+        &self,
+        real: impl AsFd,
+        room: usize,
+        tracker: Option<&Tracker>,
+    ) -> rustix::io::Result<Vec<Entry>> {
+        let Some(tracker) = tracker else { return list_once(real, room) };
+        let (undo, translation) = (tracker.fence.directory(), tracker.translation());
+        let is_undo = |name: &[u8]| {
+            undo.file_name().is_some_and(|it| it.as_encoded_bytes() == name)
+                && undo.parent().is_some_and(|it| Location::from(it).leads_to(self.inode))
+        };
+        loop {
+            let mut entries = list_once(&real, room)?;
+            let is_at_end = entries.is_empty();
+            entries.retain(|it| !is_left_by_restore(&it.name) && !is_undo(&it.name));
+            for entry in &mut entries {
+                entry.inode = translation.inode(Inode { number: entry.inode, ..self.inode }).number;
+            }
+            if is_at_end || !entries.is_empty() {
+                return Ok(entries);
+            }
         }
-        entries
     }
 }
 

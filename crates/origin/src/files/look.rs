@@ -22,16 +22,16 @@ impl Request<'_> {
             if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
         let Name { from, path, flags } = self.lookalike(target)?;
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-        let real = examine_at(from, path, flags | AtFlags::NO_AUTOMOUNT)?;
+        let look = || examine_at(&from, &path, flags | AtFlags::NO_AUTOMOUNT);
+        let real = self.files.tracker().map_or_else(look, |it| it.without_our_link(look))?;
         let stamp = |(seconds, nanoseconds)| Timestamp { seconds, nanoseconds };
         let time = |time: StatxTimestamp| stamp((time.tv_sec, time.tv_nsec.into()));
         let identity = FileIdentity::of(&real);
-        let is_kept = self.files.tracker().is_some_and(|it| it.has_link_to(identity.inode));
         let FileIdentity { inode, born, changed } = self.files.translation().identity(identity);
         Ok(FileReply::Status(Box::new(Status {
             known: real.stx_mask & wanted.bits(),
             block_size: real.stx_blksize,
-            links: real.stx_nlink.saturating_sub(is_kept.into()),
+            links: real.stx_nlink,
             user: real.stx_uid,
             group: real.stx_gid,
             mode: real.stx_mode.into(),

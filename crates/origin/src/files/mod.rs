@@ -49,7 +49,7 @@ pub(crate) use sockets::KeptSockets;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
-pub(crate) use unreadable::{examine, reopen_as_owner};
+pub(crate) use unreadable::{examine, examine_at, reopen_as_owner};
 
 use self::loans::Loans;
 use self::mapped::MappedFiles;

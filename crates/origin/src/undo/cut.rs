@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -58,6 +59,12 @@ impl Tracker {
                 let last_name = Some(OsString::from_vec(description.shown_path()?).into());
                 let seals = seals.map(|seals| seals.bits());
                 described.insert(file.key, SavedFile { last_name, seals, ..state.describe() });
+                let has_other_names = state.is_written && state.links > 0;
+                drop(state);
+                if has_other_names {
+                    let next = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
+                    ledger.kept.link(&file, description.as_fd(), next)?;
+                }
                 nameless.insert(file.key, (file.clone(), description));
             }
         }
@@ -75,7 +82,7 @@ impl Tracker {
                 }
                 saved.content = Some(state.base.1.clone());
                 changed.extend(state.start_saving(&spool).map(|blocks| (file.clone(), blocks)));
-                if let Some(description) = description.filter(|_| state.needs_a_name()) {
+                if let Some(description) = description {
                     state.do_without_names(description);
                 }
             }
@@ -91,6 +98,7 @@ impl Tracker {
                 cut_at,
                 names: ledger.names.clone(),
                 files: described,
+                parents: BTreeMap::new(),
                 inputs,
                 translation: ledger.translation.clone(),
                 mounts: Default::default(),
@@ -134,6 +142,8 @@ impl Tracker {
             ledger.restored.clear();
             ledger.unsynced.clear();
         }
+        let in_use = BTreeSet::from_iter(parents(&ledger.touched));
+        ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;
         Ok(ledger.kept.discard_before(image.mark)?)
     }
@@ -193,6 +203,7 @@ impl Ledger {
         for file in self.files.values().filter_map(Weak::upgrade) {
             let mut state = file.state.lock();
             (state.generation, state.is_logged, state.is_writable) = (log.mark, false, false);
+            state.deeds = Vec::new();
         }
         self.log = log;
         let touched = std::mem::take(&mut self.touched);
@@ -229,12 +240,21 @@ impl FilesCut {
         self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;
         self.accept_changes_to_closed_inputs();
+        self.image.parents = self.owners_above();
         self.image.mounts = self.image.translation.mounts()?;
         if self.may_hash {
             let live = || MutexGuard::map(self.tracker.ledger.lock(), |it| &mut it.inputs);
             self.image.inputs.add_hashes(live);
         }
         Ok(std::mem::take(&mut self.image))
+    }
+
+    fn owners_above(&self) -> BTreeMap<Location, u32> {
+        let nearest = BTreeSet::from_iter(self.image.names.keys().filter_map(|it| it.parent()));
+        let all = BTreeSet::from_iter(nearest.into_iter().flat_map(std::path::Path::ancestors));
+        let others =
+            all.into_iter().map(Location::from).filter(|it| !self.image.names.contains_key(it));
+        others.filter_map(|it| Some((it.clone(), it.status().ok()??.st_uid))).collect()
     }
 
     /// What others have done to them by now is past, and must not stop a recovery.

@@ -1,13 +1,13 @@
 //! Keeps a launcher that has been replaced from changing any name, whenever it wakes.
 //!
-//! Each epoch has a symbolic link to `/` in the undo directory, and changes names only by paths
-//! that lead through it. A successor removes the link first of all. No clock is involved: the
-//! kernel checks the epoch, in the same call that makes the change.
+//! Each epoch has an empty directory in the undo directory, and changes names only by paths that
+//! lead into it and up again to the root. A successor removes it first of all. No clock is involved:
+//! the kernel checks the epoch, in the same call that makes the change.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -24,19 +24,22 @@ pub struct Fence {
     /// Whether a launcher might need the directory after this machine has lost power.
     pub is_durable: bool,
     directory: PathBuf,
-    link: PathBuf,
+    gate: PathBuf,
+    /// The way to the root through the gate.
+    root: PathBuf,
 }
 
 impl Fence {
     pub fn raise(directory: &Path, epoch: Epoch, is_durable: bool) -> Result<Fence> {
-        let link = directory.join(format!("{PREFIX}{}", epoch.0));
-        let fence = Fence { epoch, is_durable, directory: directory.to_owned(), link };
-        match symlink("/", &fence.link) {
+        let gate = directory.join(format!("{PREFIX}{}", epoch.0));
+        let root = gate.join(PathBuf::from_iter(gate.iter().skip(1).map(|_| "..")));
+        let fence = Fence { epoch, is_durable, directory: directory.to_owned(), gate, root };
+        match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            made => made.with_context(|| format!("making {}", fence.link.display()))?,
+            made => made.with_context(|| format!("making {}", fence.gate.display()))?,
         }
         if let Err(error) = fence.remove_others() {
-            let _ = fs::remove_file(&fence.link);
+            let _ = fs::remove_dir(&fence.gate);
             return Err(error);
         }
         Ok(fence)
@@ -60,19 +63,23 @@ impl Fence {
     /// If this passes, any successor will see all that we wrote to the directory before it.
     pub fn check(&self) -> Result<()> {
         tessellate_sys::revalidate(&self.directory);
-        fs::symlink_metadata(&self.link).map(drop).context("another launcher has taken over")
+        fs::symlink_metadata(&self.gate).map(drop).context("another launcher has taken over")
     }
 
     /// The way to an absolute path.
     pub fn through(&self, path: &Path) -> PathBuf {
-        let mut fenced = self.link.clone().into_os_string();
+        let mut fenced = self.root.clone().into_os_string();
         fenced.push(path);
         fenced.into()
     }
 
     /// The way to a file in the undo directory.
     pub fn own(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.through(&self.directory.join(name))
+        self.gate.join("..").join(name)
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
     }
 
     /// What follows `prefix` in the directory's names, sorted.
@@ -134,7 +141,8 @@ impl Fence {
 }
 
 pub fn remove_if_there(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
+    let is_gate = path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
+    match if is_gate { fs::remove_dir(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }

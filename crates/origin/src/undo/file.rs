@@ -18,7 +18,10 @@ use rangemap::{RangeMap, RangeSet};
 use rustix::fs::{OFlags, SeekFrom, fstat, seek};
 use tessellate_types::Segment;
 
-use super::saved::{Attributes, Blocks, Key, Location, Mark, SavedFile};
+use super::appends::Tail;
+use super::attributes::Attributes;
+use super::log::Deed;
+use super::saved::{Blocks, Key, Location, Mark, SavedFile};
 use crate::disk::Scratch;
 use crate::files::{Inode, reopen, reopen_as_owner};
 use crate::image::Sink;
@@ -55,8 +58,12 @@ pub struct State {
     pub is_logged: bool,
     /// Whether all is ready for a write in this generation.
     pub is_writable: bool,
-    /// It has hard links that we do not know.
-    pub has_other_names: bool,
+    /// What this generation's log says that the job did to it.
+    pub deeds: Vec<Deed>,
+    /// How many names it has, whether or not we know them.
+    pub links: u32,
+    /// While the job has only appended to it.
+    pub tail: Option<Tail>,
     pub given: Option<i32>,
     /// Its length and content in the last committed image.
     pub base: (u64, Arc<Blocks>),
@@ -162,7 +169,24 @@ fn skip_holes(file: &File, index: u64) -> u64 {
     index.max(data / BLOCK)
 }
 
-fn read_block(file: &File, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
+/// Passes on each block of the first `len` bytes that is not all zeroes.
+pub fn each_block_with_data(
+    file: &File,
+    len: u64,
+    mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut index = skip_holes(file, 0);
+    while index < len.div_ceil(BLOCK) {
+        let bytes = read_block(file, index, len)?;
+        if bytes.iter().any(|&byte| byte != 0) {
+            take(index, &bytes)?;
+        }
+        index = skip_holes(file, index + 1);
+    }
+    Ok(())
+}
+
+pub fn read_block(file: &File, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; block_len(index, file_len)];
     file.read_exact_at(&mut bytes, index * BLOCK)?;
     Ok(bytes)
@@ -171,6 +195,11 @@ fn read_block(file: &File, index: u64, file_len: u64) -> io::Result<Vec<u8>> {
 impl State {
     pub fn is_held(&self) -> bool {
         self.holders > 0 || self.given.is_some()
+    }
+
+    /// Then no other file can have got its inode's number.
+    pub fn is_open_for_saving(&self) -> bool {
+        self.saving.as_ref().is_some_and(|it| it.handle.is_some())
     }
 
     /// Whether it is for certain as the last committed image has it.
@@ -194,13 +223,15 @@ impl State {
 
     /// As when we last looked, without its content.
     pub fn describe(&self) -> SavedFile {
-        let (len, attributes) = self.status;
+        let (len, attributes) = self.status.clone();
         let (is_written, given) = (self.is_written, self.given);
         SavedFile {
             len,
             attributes,
             is_written,
             content: None,
+            is_appended: self.tail.is_some(),
+            links: self.links,
             given,
             last_name: None,
             seals: None,
@@ -239,7 +270,8 @@ impl State {
 
     /// From now on it does not.
     pub fn do_without_names(&mut self, file: impl AsFd) {
-        let Some(saving) = &mut self.saving else { return };
+        let needs_a_name = self.needs_a_name();
+        let Some(saving) = self.saving.as_mut().filter(|_| needs_a_name) else { return };
         if Arc::strong_count(&saving.spool.handles) > MOST_KEPT_OPEN
             || saving.keep_open(&file).is_err()
         {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::{fs, io};
 
 use rustix::fs::{Statx, StatxTimestamp, makedev};
@@ -95,6 +96,16 @@ impl Translation {
     fn on_known_device(&self, real: Inode) -> Inode {
         Inode { device: self.devices.apply(real.device), ..real }
     }
+}
+
+/// Whether the path was on a file system that is not mounted now.
+pub fn is_unmounted(path: &Path, before: &Mounts) -> io::Result<bool> {
+    let now = mounts()?;
+    let mut above = path.ancestors().map(|it| {
+        // As the kernel spells it there.
+        ByteBuf::from(it.to_string_lossy().replace(' ', "\\040"))
+    });
+    Ok(above.any(|it| before.contains_key(&it) && !now.contains_key(&it)))
 }
 
 fn mounts() -> io::Result<Mounts> {

@@ -1,21 +1,21 @@
 //! Data that was there before the job, kept in the undo directory while a rollback could need it.
 //!
-//! What the job has written is never kept here: at any cut, either the image has it, or the file
+//! What the job has written is never copied here: at any cut, either the image has it, or the file
 //! did not exist yet, or it was kept before the first write.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::io;
 use std::os::fd::BorrowedFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, linkat};
 
 use super::fence::{Fence, remove_if_there};
-use super::file::Tracked;
+use super::file::{BLOCK, Tracked, each_block_with_data};
 use super::saved::{Key, Location, Mark};
 use crate::disk;
 use crate::files::magic_link;
@@ -24,8 +24,9 @@ const PREFIX: &str = "kept-";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
-    /// Enough while the content stays as it is. The file is held, so that it keeps its key.
+    /// A way to the inode. That is enough while the content stays as it is.
     Link,
+    /// The content, and then a checksum.
     Copy,
 }
 
@@ -34,20 +35,41 @@ pub struct Kept {
     files: BTreeMap<Key, Item>,
 }
 
+#[derive(Default)]
 struct Item {
-    /// `None` if a child may have changed the original since it was copied.
-    form: Option<Form>,
+    /// The file is held while it has a link, so that it keeps its key.
+    linked: Option<Arc<Tracked>>,
+    has_copy: bool,
+    /// A child may have changed the original since it was copied.
+    is_doubted: bool,
     last_needed: Mark,
-    _original: Option<Arc<Tracked>>,
 }
+
+/// The hash of each block that is not all zeroes.
+pub type Hashes = BTreeMap<u64, [u8; 32]>;
 
 pub fn path(fence: &Fence, key: Key, form: Form) -> PathBuf {
     fence.own(format!("{PREFIX}{key}.{}", if form == Form::Link { "link" } else { "copy" }))
 }
 
-/// A copy wins: the link may have been written since.
-pub fn find(fence: &Fence, key: Key) -> Option<Form> {
-    [Form::Copy, Form::Link].into_iter().find(|&form| path(fence, key, form).exists())
+/// Checks a copy, and returns it with the length and hashes of its content.
+pub fn open_copy(fence: &Fence, key: Key) -> Result<(File, u64, Hashes)> {
+    let path = path(fence, key, Form::Copy);
+    let status = fs::metadata(&path).context("looking for its copy in the undo directory")?;
+    let copy = File::open(path)?;
+    let (mut hashes, mut sum) = (Hashes::new(), [0; 32]);
+    let len = status.len().saturating_sub(sum.len() as u64);
+    each_block_with_data(&copy, len, |index, bytes| {
+        hashes.insert(index, blake3::hash(bytes).into());
+        Ok(())
+    })?;
+    copy.read_exact_at(&mut sum, len).context("reading its kept copy")?;
+    ensure!(sum == checksum(len, &hashes), "its copy in the undo directory is damaged");
+    Ok((copy, len, hashes))
+}
+
+fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {
+    blake3::hash(&postcard::to_stdvec(&(len, hashes)).expect("it is plain data")).into()
 }
 
 impl Kept {
@@ -56,62 +78,71 @@ impl Kept {
     }
 
     /// An earlier epoch kept it.
-    pub fn adopt(&mut self, key: Key, form: Form, original: Option<Arc<Tracked>>, now: Mark) {
-        self.files.insert(key, Item { form: Some(form), last_needed: now, _original: original });
+    pub fn adopt(&mut self, key: Key, linked: Option<Arc<Tracked>>, has_copy: bool, now: Mark) {
+        self.files.insert(key, Item { linked, has_copy, is_doubted: false, last_needed: now });
     }
 
     pub fn has_link(&self, key: Key) -> bool {
-        self.files.get(&key).is_some_and(|item| item.form == Some(Form::Link))
+        self.files.get(&key).is_some_and(|item| item.linked.is_some())
     }
 
-    /// Copies where a link is enough but impossible, as between file systems.
-    pub fn keep(
-        &mut self,
-        file: &Arc<Tracked>,
-        open: BorrowedFd,
-        enough: Form,
-        now: Mark,
-    ) -> Result<()> {
-        let known = self.files.get(&file.key).and_then(|item| item.form);
-        let form = match known {
-            Some(form) if form == Form::Copy || form == enough => form,
-            _ => {
-                let is_linked = enough == Form::Link && self.link(file, open).is_ok();
-                if !is_linked {
-                    let keeping = || format!("keeping {}", Location::shown(open).display());
-                    self.copy(file, open).with_context(keeping)?;
-                }
-                self.fence.sync_directory()?;
-                if is_linked { Form::Link } else { Form::Copy }
+    pub fn has_copy(&self, key: Key) -> bool {
+        self.files.get(&key).is_some_and(|item| item.has_copy)
+    }
+
+    pub fn linked(&self) -> Vec<Arc<Tracked>> {
+        self.files.values().filter_map(|item| item.linked.clone()).collect()
+    }
+
+    /// Returns whether it could be linked. Between file systems, for one, it cannot.
+    pub fn link(&mut self, file: &Arc<Tracked>, open: BorrowedFd, now: Mark) -> Result<bool> {
+        if !self.has_link(file.key) {
+            let link = path(&self.fence, file.key, Form::Link);
+            remove_if_there(&link)?;
+            if linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW).is_err() {
+                return Ok(false);
             }
-        };
-        self.adopt(file.key, form, (form == Form::Link).then(|| file.clone()), now);
+            self.fence.sync_directory()?;
+        }
+        let item = self.files.entry(file.key).or_default();
+        (item.linked, item.last_needed) = (Some(file.clone()), now);
+        Ok(true)
+    }
+
+    pub fn unlink(&mut self, key: Key) -> io::Result<()> {
+        self.files.entry(key).and_modify(|item| item.linked = None);
+        remove_if_there(&path(&self.fence, key, Form::Link))
+    }
+
+    pub fn copy(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) -> Result<()> {
+        if self.files.get(&file.key).is_none_or(|item| !item.has_copy || item.is_doubted) {
+            let keeping = || format!("keeping {}", Location::shown(open).display());
+            self.write_copy(file, open).with_context(keeping)?;
+        }
+        let item = self.files.entry(file.key).or_default();
+        (item.has_copy, item.is_doubted, item.last_needed) = (true, false, now);
         Ok(())
     }
 
-    fn link(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
-        let link = path(&self.fence, file.key, Form::Link);
-        linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW)?;
-        remove_if_there(&path(&self.fence, file.key, Form::Copy))
-    }
-
-    fn copy(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
+    fn write_copy(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
         let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
         remove_if_there(&draft)?;
-        let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        file.state.lock().read(open, |mut original| {
-            original.rewind()?;
-            io::copy(&mut original, &mut copy)
+        let copy = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.state.lock().read(open, |original| {
+            let (len, mut hashes) = (original.metadata()?.len(), Hashes::new());
+            each_block_with_data(original, len, |index, bytes| {
+                hashes.insert(index, blake3::hash(bytes).into());
+                copy.write_all_at(bytes, index * BLOCK)
+            })?;
+            copy.write_all_at(&checksum(len, &hashes), len)
         })?;
         disk::sync(&copy)?;
         fs::rename(draft, path(&self.fence, file.key, Form::Copy))?;
-        remove_if_there(&path(&self.fence, file.key, Form::Link))
+        self.fence.sync_directory()
     }
 
     pub fn doubt_copies(&mut self) {
-        self.files
-            .values_mut()
-            .for_each(|item| item.form = item.form.filter(|&it| it == Form::Link));
+        self.files.values_mut().for_each(|item| item.is_doubted = true);
     }
 
     /// Also sweeps up what an earlier launcher left.

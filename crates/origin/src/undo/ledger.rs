@@ -1,21 +1,22 @@
 //! What the job has touched, and what must be recorded before it touches more.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use rustix::fs::{FileType, Statx, fstat, makedev, readlinkat};
+use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat};
 use tessellate_types::Segment;
 
+use super::appends::Tail;
+use super::attributes::Attributes;
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
 use super::inputs::{Doings, Inputs};
-use super::kept::{Form, Kept};
-use super::log::{Log, Record};
-use super::saved::{Attributes, Entry, Key, Location, Mark, is_silly_name};
+use super::kept::Kept;
+use super::log::{Deed, Log, Record};
+use super::saved::{Entry, Key, Location, Mark, is_silly_name};
 use crate::files::{Inode, examine};
 
 pub struct Ledger {
@@ -27,6 +28,8 @@ pub struct Ledger {
     pub touched: BTreeSet<Location>,
     /// Directories with changes that a power failure could lose, and that no image would redo.
     pub unsynced: BTreeSet<Location>,
+    /// The path by which the job first changed each directory. A bind mount gives it a second.
+    pub directories: BTreeMap<Inode, Location>,
     /// An entry may be stale: see [`Ledger::known`].
     pub files: BTreeMap<Inode, Weak<Tracked>>,
     /// Those that a name may lead to. The others last only while they are open or being saved.
@@ -51,26 +54,6 @@ pub struct Ledger {
 /// A regular file that a name leads to, and a descriptor that marks it.
 pub type Found = (Arc<Tracked>, OwnedFd);
 
-/// What a call will have done to regular files' names, if it succeeds.
-#[derive(Default)]
-pub struct Renaming {
-    gained: Vec<(Arc<Tracked>, Location)>,
-    /// Those that may be left without a name.
-    losers: Vec<Arc<Tracked>>,
-}
-
-impl Renaming {
-    pub fn will_unlink(&mut self, file: Option<Found>) {
-        let Some((file, found)) = file else { return };
-        let mut state = file.state.lock();
-        if state.needs_a_name() {
-            state.do_without_names(found);
-        }
-        drop(state);
-        self.losers.push(file);
-    }
-}
-
 impl Ledger {
     pub fn new(fence: &Arc<Fence>) -> Ledger {
         Ledger {
@@ -79,6 +62,7 @@ impl Ledger {
             names: BTreeMap::new(),
             touched: BTreeSet::new(),
             unsynced: BTreeSet::new(),
+            directories: BTreeMap::new(),
             files: BTreeMap::new(),
             named: BTreeMap::new(),
             restored: Vec::new(),
@@ -100,17 +84,25 @@ impl Ledger {
     pub fn known(&self, inode: Inode, name: Option<&Location>) -> Option<Arc<Tracked>> {
         let file = self.files.get(&inode)?.upgrade()?;
         let state = file.state.lock();
-        let is_sure = state.is_held() || name.is_some_and(|name| state.names.contains(name));
+        let is_sure = state.is_held()
+            || state.is_open_for_saving()
+            || name.is_some_and(|name| state.names.contains(name));
         drop(state);
         (is_sure || self.kept.has_link(file.key) || file.find().is_some()).then_some(file)
     }
 
     /// Notes how the file is now, and that the name leads to it.
     pub fn track(&mut self, file: impl AsFd, name: Option<&Location>) -> Result<Arc<Tracked>> {
-        Ok(self.track_examined(&examine(file)?, name))
+        self.track_examined(file.as_fd(), &examine(&file)?, name)
     }
 
-    fn track_examined(&mut self, status: &Statx, name: Option<&Location>) -> Arc<Tracked> {
+    fn track_examined(
+        &mut self,
+        open: BorrowedFd,
+        status: &Statx,
+        name: Option<&Location>,
+    ) -> Result<Arc<Tracked>> {
+        let attributes = Attributes::of(status, &self.translation).with_acls(open)?;
         let inode = Inode::of_statx(status);
         let file = self.known(inode, name).unwrap_or_else(|| {
             self.serial += 1;
@@ -118,11 +110,18 @@ impl Ledger {
             // If one without a name was open at a cut, then that image has it under another key.
             let mut state = State::default();
             state.is_written = status.stx_nlink == 0;
+            if name.is_none() && !is_deleted(open) {
+                state.links = status.stx_nlink;
+            }
             self.insert(key, inode, state)
         });
-        file.state.lock().status = (status.stx_size, Attributes::of(status, &self.translation));
-        name.inspect(|name| file.add_name(name));
-        file
+        file.state.lock().status = (status.stx_size, attributes);
+        if let Some(name) = name {
+            file.state.lock().links =
+                status.stx_nlink.saturating_sub(self.kept.has_link(file.key).into());
+            file.add_name(name);
+        }
+        Ok(file)
     }
 
     pub fn insert(&mut self, key: Key, inode: Inode, mut state: State) -> Arc<Tracked> {
@@ -139,11 +138,11 @@ impl Ledger {
         let attributes = Attributes::of(&status, &self.translation);
         let entry = match attributes.file_type() {
             FileType::RegularFile => {
-                let file = self.track_examined(&status, Some(location));
+                let file = self.track_examined(found.as_fd(), &status, Some(location))?;
                 self.named.insert(file.key, file.clone());
                 return Ok((Entry::File(file.key), Some((file, found))));
             }
-            FileType::Directory => Entry::Directory(attributes),
+            FileType::Directory => Entry::Directory(attributes.with_acls(found)?),
             FileType::Symlink => {
                 let target = readlinkat(found, "", Vec::new())?.into_bytes();
                 let target: std::ffi::OsString = std::os::unix::ffi::OsStringExt::from_vec(target);
@@ -177,51 +176,26 @@ impl Ledger {
         }
     }
 
-    /// The name is about to stop leading to what it does.
-    pub fn will_remove(&mut self, location: &Location) -> Result<Option<Found>> {
-        let Some((file, found)) = self.touch(location)? else { return Ok(None) };
-        let (is_written, given) = {
-            let state = file.state.lock();
-            (state.is_written, state.given)
-        };
-        if given.is_some() {
-            let name = location.display();
-            self.irreversible(format!("moved or removed {name}, which it was given open"));
+    pub fn will_do(&mut self, file: &Tracked, deed: Deed) {
+        let mut state = file.state.lock();
+        if state.deeds.contains(&deed) {
+            return;
         }
-        if !is_written {
-            self.kept.keep(&file, found.as_fd(), Form::Link, self.log.mark)?;
+        if matches!(deed, Deed::Appended | Deed::Wrote) {
+            state.deeds.retain(|it| !matches!(it, Deed::Appended | Deed::Wrote));
         }
-        Ok(Some((file, found)))
+        if deed == Deed::Appended && state.is_written {
+            // Even one that the job has just made must be found, in case others append to it too.
+            self.log.add(Record::File(file.key, state.describe()));
+        }
+        state.deeds.push(deed);
+        self.log.add(Record::Did(file.key, deed));
     }
 
-    /// Records hold whole paths, so moving a directory moves every name under it.
-    pub fn will_move(
-        &mut self,
-        from: &Location,
-        to: &Location,
-        renaming: &mut Renaming,
-    ) -> Result<Option<Found>> {
-        if from.status()?.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_dir()) {
-            for entry in fs::read_dir(&**from)? {
-                let name = entry?.file_name();
-                self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
-            }
-        }
-        self.touch(to)?;
-        let moved = self.will_remove(from)?;
-        renaming.gained.extend(moved.as_ref().map(|(file, _)| (file.clone(), to.clone())));
-        Ok(moved)
-    }
-
-    pub fn has_renamed(&mut self, Renaming { gained, losers }: Renaming) {
-        for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
-            // Only to forget the name that it had.
-            file.find();
-            file.add_name(&name);
-        }
-        for file in losers.into_iter().filter(|file| file.find().is_none()) {
-            self.named.remove(&file.key);
-        }
+    pub fn keep_copy(&mut self, file: &Tracked, open: BorrowedFd) -> Result<()> {
+        self.kept.copy(file, open, self.log.mark)?;
+        self.will_do(file, Deed::Copied);
+        Ok(())
     }
 
     /// The job has just made the file at this name, so no earlier cut needs anything of it.
@@ -229,27 +203,34 @@ impl Ledger {
         location.status()?.map(|status| self.files.remove(&Inode::of(&status)));
         if let (_, Some((file, _))) = self.look(location)? {
             let mut state = file.state.lock();
-            (state.is_written, state.is_logged) = (true, true);
+            (state.is_written, state.is_logged, state.deeds) = (true, true, vec![Deed::Wrote]);
         }
         Ok(())
     }
 
     /// The file, which was opened by that name, is about to be written.
     pub fn will_write(&mut self, open: BorrowedFd, name: Option<Location>) -> Result<Held> {
+        let name = name.map(|name| self.by_usual_path(name)).transpose()?;
         let file = Held::new(self.track(open, name.as_ref())?);
+        if name.is_none() && file.state.lock().links > 0 {
+            // It has names that we do not know, so a restore has no other way to it.
+            self.kept.link(&file, open, self.log.mark)?;
+        }
         let is_first = !file.state.lock().is_written;
         if let Some(name) = name.filter(|name| is_first || !self.names.contains_key(name)) {
             self.touch(&name)?;
         }
         self.touch_file(&file);
         if is_first {
-            self.kept.keep(&file, open, Form::Copy, self.log.mark)?;
-            file.state.lock().has_other_names = self.has_other_names(open)?;
+            self.keep_copy(&file, open)?;
         }
-        if file.state.lock().has_other_names {
-            let name = Location::shown(open);
-            self.irreversible(format!("wrote {}, which has other hard links", name.display()));
-        }
+        let appends = fcntl_getfl(open)?.contains(OFlags::APPEND);
+        let mut state = file.state.lock();
+        let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
+        state.tail = state.tail.or(start).filter(|_| appends);
+        let deed = if state.tail.is_some() { Deed::Appended } else { Deed::Wrote };
+        drop(state);
+        self.will_do(&file, deed);
         self.log.flush()?;
         let mut state = file.state.lock();
         (state.is_written, state.is_writable) = (true, true);
@@ -257,20 +238,14 @@ impl Ledger {
         Ok(file)
     }
 
-    /// Those would go on leading to the old inode after a restore.
-    fn has_other_names(&self, file: BorrowedFd) -> Result<bool> {
-        let status = fstat(file)?;
-        let is_deleted = Location::shown(file).file_name().is_some_and(is_silly_name);
-        let (own, links) = (Inode::of(&status), status.st_nlink as usize);
-        let links = links.saturating_sub(is_deleted.into());
-        let names = self.names.keys().filter(|it| !self.touched.contains(it)).chain(&self.touched);
-        let inodes = names.filter_map(|name| Some(Inode::of(&name.status().ok()??)));
-        Ok(links > 1 && inodes.filter(|&inode| inode == own).take(links).count() < links)
-    }
-
     pub fn irreversible(&mut self, what: String) {
         if !std::mem::replace(&mut self.is_irreversible, true) {
             self.log.add(Record::Irreversible(what));
         }
     }
+}
+
+fn is_deleted(file: BorrowedFd) -> bool {
+    let shown = Location::shown(file);
+    shown.file_name().is_some_and(is_silly_name) || shown.to_string_lossy().ends_with(" (deleted)")
 }

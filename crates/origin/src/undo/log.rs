@@ -15,7 +15,7 @@ use super::fence::{Fence, remove_if_there};
 use super::saved::{Entry, Key, Location, Mark, SavedFile};
 
 const PREFIX: &str = "log-";
-/// Holds the mark before which the log has been discarded.
+/// Holds the mark before which the log has been discarded, and the names of those that are left.
 const FLOOR: &str = "floor";
 const CHECKSUM_LEN: usize = 16;
 
@@ -26,6 +26,10 @@ pub enum Record {
     File(Key, SavedFile),
     /// The job set this file's times.
     Times(Key),
+    /// What the job did to that file.
+    Did(Key, Deed),
+    /// The last record said that this name was absent, but the call that was to make it failed.
+    NotMade(Location),
     /// A child process was started with this program.
     Child(String),
     /// The job did this, which cannot be undone.
@@ -34,6 +38,17 @@ pub enum Record {
     Unrepeatable(String),
     /// The job did this on a socket that leads outside.
     Traffic(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Deed {
+    /// It has lost a name, and may have got another.
+    Moved,
+    /// Its old content has been kept.
+    Copied,
+    /// The job has only ever appended to it.
+    Appended,
+    Wrote,
 }
 
 pub struct Log {
@@ -62,11 +77,17 @@ impl Log {
                     let opened = File::options().create(true).append(true).open(path);
                     self.fence.check()?;
                     self.fence.sync_directory()?;
-                    none.insert(opened?)
+                    let opened = opened?;
+                    if let Some(floor) = floor(&self.fence)? {
+                        set_floor(&self.fence, floor, |_| true)?;
+                    }
+                    none.insert(opened)
                 }
             };
             file.write_all(&frame(&std::mem::take(&mut self.unwritten)))?;
             self.fence.sync(file)?;
+            // Only the last batch can be torn. This shows that ours is not, should it be damaged.
+            file.write_all(&frame(&Vec::<Record>::new()))?;
         }
         self.fence.check()
     }
@@ -76,7 +97,12 @@ impl Log {
 /// append one more before it sees the fence, and that would describe its successor's files.
 pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
     let mut records = Vec::new();
-    for name in fence.list(PREFIX)?.into_iter().filter(|name| *name >= mark.to_string()) {
+    let names = fence.list(PREFIX)?;
+    for name in read_floor(fence)?.into_iter().flat_map(|(_, names)| names) {
+        let is_needed = name >= mark.to_string();
+        ensure!(!is_needed || names.contains(&name), "the undo log {PREFIX}{name} is missing");
+    }
+    for name in names.into_iter().filter(|name| *name >= mark.to_string()) {
         let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
         let mut rest = &bytes[..];
         while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
@@ -103,6 +129,16 @@ fn replace(fence: &Fence, name: &str, bytes: &[u8]) -> Result<()> {
 
 /// `None` if there is no log at all.
 pub fn floor(fence: &Fence) -> Result<Option<Mark>> {
+    Ok(read_floor(fence)?.map(|(mark, _)| mark))
+}
+
+fn set_floor(fence: &Fence, mark: Mark, is_to_stay: impl Fn(&String) -> bool) -> Result<()> {
+    let stays = |name: &String| *name >= mark.to_string() && is_to_stay(name);
+    let names = Vec::from_iter(fence.list(PREFIX)?.into_iter().filter(stays));
+    replace(fence, FLOOR, &frame(&(mark, names)))
+}
+
+fn read_floor(fence: &Fence) -> Result<Option<(Mark, Vec<String>)>> {
     let path = fence.own(FLOOR);
     if !path.try_exists()? {
         return Ok(None);
@@ -111,7 +147,7 @@ pub fn floor(fence: &Fence) -> Result<Option<Mark>> {
 }
 
 pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
-    replace(fence, FLOOR, &frame(&mark))?;
+    set_floor(fence, mark, |_| true)?;
     for name in fence.list(PREFIX)?.into_iter().filter(|name| *name < mark.to_string()) {
         fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
     }
@@ -121,6 +157,9 @@ pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
 /// For a log that has been undone. The newest go first, so that what a crash leaves is true.
 pub fn discard_undone(fence: &Fence, except: Option<Mark>) -> Result<()> {
     let spared = except.map(|mark| mark.to_string());
+    if let Some(floor) = floor(fence)? {
+        set_floor(fence, floor, |name| Some(name) == spared.as_ref())?;
+    }
     for name in fence.list(PREFIX)?.into_iter().rev().filter(|it| Some(it) != spared.as_ref()) {
         fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
         fence.sync_directory()?;

@@ -6,6 +6,8 @@
 //!
 //! Lock order: the ledger, then one file's state.
 
+mod appends;
+mod attributes;
 mod cut;
 mod fence;
 mod file;
@@ -14,6 +16,7 @@ mod inputs;
 mod kept;
 mod ledger;
 mod log;
+mod renaming;
 mod restore;
 mod saved;
 mod syncing;
@@ -24,17 +27,21 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+pub use appends::Tail;
+pub use attributes::Attributes;
 pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use inputs::{Usage, is_name_cache, links_along, possible_names};
-pub use ledger::{Ledger, Renaming};
+pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
-pub use restore::{Plan, Restored};
-use rustix::fs::fstat;
-pub use saved::{Attributes, Key, Location, SavedFiles};
+pub use renaming::Renaming;
+pub use restore::{Plan, Restored, is_left_by_restore};
+use rustix::fs::{FileType, Statx, fstat};
+use rustix::io;
+pub use saved::{Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
 
@@ -48,6 +55,7 @@ pub struct Tracker {
     pub fence: Arc<Fence>,
     /// Held across each change to a name, so that paths stay true.
     pub ledger: Mutex<Ledger>,
+    pub appends: appends::Appends,
     save_ended: Condvar,
     /// Held for reading by whoever syncs a file, until they have noted what came of it.
     syncs: RwLock<()>,
@@ -133,14 +141,24 @@ impl Tracker {
         Ok(file)
     }
 
-    /// Whether one of the file's links is ours, and not for the guest to count.
-    pub fn has_link_to(&self, inode: Inode) -> bool {
+    /// The file's status, without a link that is ours and not for the guest to count.
+    pub fn without_our_link(&self, look: impl Fn() -> io::Result<Statx>) -> io::Result<Statx> {
+        let status = look()?;
+        if !FileType::from_raw_mode(status.stx_mode.into()).is_file() {
+            return Ok(status);
+        }
         let ledger = self.ledger.lock();
-        ledger
-            .files
-            .get(&inode)
-            .and_then(Weak::upgrade)
-            .is_some_and(|file| ledger.kept.has_link(file.key))
+        // A commit may have removed ours meanwhile.
+        let mut status =
+            if status.stx_nlink > 1 || ledger.files.contains_key(&Inode::of_statx(&status)) {
+                look()?
+            } else {
+                status
+            };
+        let file = ledger.files.get(&Inode::of_statx(&status)).and_then(Weak::upgrade);
+        let is_kept = file.is_some_and(|file| ledger.kept.has_link(file.key));
+        status.stx_nlink = status.stx_nlink.saturating_sub(is_kept.into());
+        Ok(status)
     }
 
     pub fn unrepeatable(&self, what: String) -> Result<(), Errno> {
@@ -174,16 +192,22 @@ impl Tracker {
         Ok(())
     }
 
-    pub fn will_start_child(&self, program: String) -> Result<(), Errno> {
+    pub fn will_start_child(&self, program: String, may_run_again: bool) -> Result<(), Errno> {
         self.or_halt(|| {
             let mut ledger = self.ledger.lock();
+            let needless_links = ledger.prepare_for_child(may_run_again)?;
             ledger.kept.doubt_copies();
             ledger.has_unknown_writes = true;
             ledger.inputs.will_start_child();
             if !std::mem::replace(&mut ledger.child_ran, true) {
                 ledger.log.add(Record::Child(program));
             }
-            ledger.log.flush()
+            ledger.log.flush()?;
+            if !needless_links.is_empty() {
+                // The names that a restore gave them must last without ours.
+                self.fence.sync_directories(&ledger.unsynced)?;
+            }
+            Ok(needless_links.iter().try_for_each(|file| ledger.kept.unlink(file.key))?)
         })
     }
 }

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fmt;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{
-    self, AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Stat, Statx, Timespec, Uid,
-};
+use rustix::fs::{self, Mode, OFlags, ResolveFlags, Stat, Statx};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
-use super::identity::{FileIdentity, Mounts, Time, Translation, time};
+use super::attributes::Attributes;
+use super::identity::{Mounts, Time, Translation};
 use super::inputs::Inputs;
 use crate::files::{Inode, examine, magic_link};
 
@@ -77,6 +77,22 @@ impl Location {
         self.find()?.map(fs::fstat).transpose()
     }
 
+    pub fn examine(&self) -> Result<Option<Statx>> {
+        self.find()?.map(examine).transpose()
+    }
+
+    /// All names under it, in a sorted map.
+    pub fn below(&self) -> Range<Location> {
+        let followed_by = |next: &str| Location(OsString::from_iter([&self.0, OsStr::new(next)]));
+        followed_by("/")..followed_by("0")
+    }
+
+    /// What it is called once `from`, which it starts with, has become `to`.
+    pub fn moved(&self, from: &Location, to: &Location) -> Location {
+        let rest = self.strip_prefix(&**from).expect("it starts with that");
+        PathBuf::from_iter(to.iter().chain(rest)).into()
+    }
+
     pub fn leads_to(&self, inode: Inode) -> bool {
         self.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
     }
@@ -125,52 +141,6 @@ pub enum Entry {
     Special(u64, Attributes),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Attributes {
-    /// With the file's type.
-    pub mode: u32,
-    owner: (u32, u32),
-    accessed: Time,
-    modified: Time,
-    /// As the guest sees it.
-    pub identity: FileIdentity,
-}
-
-impl Attributes {
-    pub fn of(status: &Statx, translation: &Translation) -> Attributes {
-        Attributes {
-            mode: status.stx_mode.into(),
-            owner: (status.stx_uid, status.stx_gid),
-            accessed: time(status.stx_atime),
-            modified: time(status.stx_mtime),
-            identity: translation.identity(FileIdentity::of(status)),
-        }
-    }
-
-    pub fn file_type(&self) -> FileType {
-        FileType::from_raw_mode(self.mode)
-    }
-
-    /// Only the mode must succeed: a copy of somebody else's file cannot be given back to them.
-    pub fn apply(&self, file: impl AsFd) -> Result<()> {
-        let now = Attributes::of(&examine(&file)?, &Translation::default());
-        if now.owner != self.owner {
-            let (user, group) = (Uid::from_raw(self.owner.0), Gid::from_raw(self.owner.1));
-            let _ = fs::chownat(&file, "", Some(user), Some(group), AtFlags::EMPTY_PATH);
-        }
-        if (now.accessed, now.modified) != (self.accessed, self.modified) {
-            let [last_access, last_modification] = [self.accessed, self.modified]
-                .map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
-            let times = fs::Timestamps { last_access, last_modification };
-            let _ = fs::utimensat(&file, "", &times, AtFlags::EMPTY_PATH);
-        }
-        if fs::fstat(&file)?.st_mode != self.mode && self.file_type() != FileType::Symlink {
-            fs::chmod(magic_link(&file), Mode::from_raw_mode(self.mode))?;
-        }
-        Ok(())
-    }
-}
-
 /// By their index in the file. The rest is zeroes.
 pub type Blocks = BTreeMap<u64, Block>;
 
@@ -181,6 +151,10 @@ pub struct SavedFile {
     /// Whether the job had written it by then. If not, it may be the only copy of someone's data.
     pub is_written: bool,
     pub content: Option<Arc<Blocks>>,
+    /// Whether the job had only appended to it, as others may do too.
+    pub is_appended: bool,
+    /// How many names it had, whether or not we know them.
+    pub links: u32,
     /// The launcher's descriptor that it was given as.
     pub given: Option<i32>,
     /// What `/proc` called it, if it had no name.
@@ -197,6 +171,8 @@ pub struct SavedFiles {
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,
+    /// The directories above those names, each with its owner.
+    pub parents: BTreeMap<Location, u32>,
     pub inputs: Inputs,
     pub translation: Arc<Translation>,
     pub mounts: Mounts,

@@ -120,7 +120,7 @@ impl Capture<'_> {
             attributes: Attributes::of(&examine(file)?, &self.translation),
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
-            listing: file.rest_of_listing(&self.translation)?,
+            listing: file.rest_of_listing(&self.rollback.tracker)?,
             locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }

@@ -1,9 +1,12 @@
-//! Getting each file's content ready, before any name changes.
+//! Getting each file's content ready, before anything is destroyed.
+//!
+//! A file goes back in its own inode, and so keeps its owner, its other links and whoever has it
+//! open. It gets a new one only if that has gone, or if an earlier launcher might still write to it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Seek};
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -13,15 +16,14 @@ use rustix::fs::{
 };
 use rustix::stdio::{dup2_stderr, stderr};
 
+use super::patch::Patch;
+use super::survey::{Survivor, regular};
 use super::{Plan, Wanted};
-use crate::files::{Description, Inode, Kind, reopen};
+use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
 use crate::given::Role;
 use crate::image::Source;
-use crate::undo::Tracker;
-use crate::undo::fence::remove_if_there;
-use crate::undo::file::{BLOCK, block_len};
 use crate::undo::kept::{self, Form};
-use crate::undo::saved::{Entry, Key, Location};
+use crate::undo::saved::{Key, Location};
 use crate::{Events, disk};
 
 /// The way to a file. There may be more files than we can have open.
@@ -39,15 +41,21 @@ pub struct Staged {
     pub given: Option<i32>,
     /// The file that is to have its names, if that is another.
     pub twin: Option<Box<Staged>>,
+    /// Where it is, if that is none of the names that it is to have.
+    pub stray: Option<Location>,
+    /// What has yet to be written to it.
+    patch: Option<Patch>,
 }
 
 impl Staged {
     pub fn new(way: Way) -> Result<Staged> {
-        Ok(Staged { inode: Inode::of(&fstat(way.open()?)?), way, given: None, twin: None })
+        let inode = Inode::of(&fstat(way.open()?)?);
+        Ok(Staged { inode, way, given: None, twin: None, stray: None, patch: None })
     }
 
-    fn held_open(file: impl AsFd) -> Result<Staged> {
-        Staged::new(Way::Open(Description::new(reopen(file, OFlags::PATH)?)?))
+    /// A file server may free a deleted file that is only marked.
+    fn held_open(file: File) -> Result<Staged> {
+        Staged::new(Way::Open(Description::new(file.into())?))
     }
 }
 
@@ -66,47 +74,137 @@ impl Way {
 }
 
 impl Plan<'_> {
+    /// Leaves no draft behind if it fails.
+    pub(super) fn stage_all(
+        &self,
+        mut source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<BTreeMap<Key, Staged>> {
+        let is_built = |key, wanted: &Wanted| {
+            !wanted.is_only_copy() && (!self.is_alone || !self.survivors.contains_key(key))
+        };
+        let built = self.files.iter().filter(|(key, wanted)| is_built(key, wanted));
+        self.scratch.will_make(built.filter_map(|(&key, wanted)| self.draft(key, wanted)))?;
+        let mut staged = BTreeMap::new();
+        let mut outcome = self.files.iter().try_for_each(|(&key, wanted)| {
+            let file = self.stage(key, wanted, source.as_deref_mut(), events);
+            staged.extend(file.with_context(|| wanted.restoring())?.map(|it| (key, it)));
+            anyhow::Ok(())
+        });
+        // All that is needed can be read, so now old content may go.
+        outcome = outcome.and_then(|()| {
+            self.files.iter().try_for_each(|(key, wanted)| {
+                let done = self.complete(*key, staged.get(key), source.as_deref_mut(), events);
+                done.with_context(|| wanted.restoring())
+            })
+        });
+        for (&key, wanted) in self.files.iter().filter(|_| outcome.is_err()) {
+            let _ = self.draft(key, wanted).map(|it| fs::remove_file(self.fence.through(&it)));
+        }
+        outcome.map(|()| staged)
+    }
+
+    pub(super) fn draft(&self, key: Key, wanted: &Wanted) -> Option<Location> {
+        wanted.names.first().map(|name| self.scratch.draft(name, key))
+    }
+
     /// `None` if nothing needs the file.
-    pub(super) fn stage(
+    fn stage(
         &self,
         key: Key,
         wanted: &Wanted,
-        last: Option<&Tracker>,
         mut source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<Option<Staged>> {
+        if wanted.is_new() {
+            return Ok(None);
+        }
         if let Some(staged) = self.stage_given(key, wanted, source.as_deref_mut(), events)? {
             return Ok(Some(staged));
         }
-        let name = wanted.names.first();
-        Ok(Some(match (&wanted.saved.content, wanted.kept, name) {
-            (Some(_), _, _) => match last.and_then(|last| self.unchanged(key, wanted, last)) {
-                Some(staged) => staged,
-                None => self.build(key, wanted, source)?,
-            },
-            (None, _, None) => return Ok(None),
-            (None, Some(Form::Copy), _) => self.build(key, wanted, source)?,
-            (None, Some(Form::Link), _) => {
-                Staged::new(Way::Name(kept::path(self.fence, key, Form::Link)))?
+        let has_no_use = wanted.names.is_empty() && wanted.saved.content.is_none();
+        if has_no_use && !wanted.needs_own_inode() {
+            return Ok(None);
+        }
+        let survivor = self.survivors.get(&key);
+        if wanted.is_only_copy() {
+            let survivor = survivor.context("it is missing")?;
+            ensure!(survivor.len == wanted.saved.len || self.child_ran, "it has changed");
+            return self.stage_survivor(key, wanted, survivor).map(Some);
+        }
+        if let Some(survivor) = survivor {
+            let staged = self.stage_survivor(key, wanted, survivor)?;
+            if let Some(staged) = self.in_place(key, staged, survivor, source.as_deref_mut())? {
+                return Ok(Some(staged));
             }
-            (None, None, Some(name)) => {
-                let status = name.status()?.context("it is missing")?;
-                let is_same = matches!(Kind::of(&status), Kind::Regular(_))
-                    && (status.st_size as u64 == wanted.saved.len || self.child_ran);
-                ensure!(is_same, "it has changed");
-                Staged::new(Way::Name(name.to_path_buf()))?
-            }
-        }))
+        }
+        self.build(key, wanted, source, events).map(Some)
     }
 
-    /// Our own last epoch has stopped for certain, so a file that it left alone is still right.
-    fn unchanged(&self, key: Key, wanted: &Wanted, last: &Tracker) -> Option<Staged> {
-        let file = last.ledger.lock().named.get(&key).cloned()?;
-        let name = wanted.names.first().filter(|_| !wanted.is_logged && !self.child_ran)?;
-        let status = name.status().ok()??;
-        let (inode, way) = (Inode::of(&status), Way::Name(name.to_path_buf()));
-        let is_same = inode == file.inode && status.st_size as u64 == wanted.saved.len;
-        is_same.then_some(Staged { inode, way, given: None, twin: None })
+    fn stage_survivor(&self, key: Key, wanted: &Wanted, survivor: &Survivor) -> Result<Staged> {
+        let link = || kept::path(self.fence, key, Form::Link);
+        let way = Way::Name(survivor.name.as_ref().map_or_else(link, |it| it.to_path_buf()));
+        let stray = survivor.name.clone().filter(|name| !wanted.names.contains(name));
+        if stray.is_some() && wanted.names.is_empty() {
+            // Its name is about to go.
+            return Staged::held_open(reopen_as_owner(way.open()?, OFlags::RDONLY)?.into());
+        }
+        Ok(Staged { stray, ..Staged::new(way)? })
+    }
+
+    /// `None` if it needs a new inode after all.
+    fn in_place(
+        &self,
+        key: Key,
+        staged: Staged,
+        survivor: &Survivor,
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Option<Staged>> {
+        let wanted = &self.files[&key];
+        // Our own last epoch has stopped for certain, so a file that it left alone is still right.
+        let is_untouched = self.is_recovery && !wanted.is_logged && !self.child_ran;
+        if is_untouched && survivor.len == wanted.saved.len {
+            return Ok(Some(staged));
+        }
+        let is_safe = self.is_alone || !wanted.was_ever_written();
+        let open = |access| staged.way.open().and_then(|it| reopen_as_owner(it, access));
+        let (true, Ok(file)) = (is_safe, open(OFlags::RDONLY)) else { return Ok(None) };
+        let file = File::from(file);
+        let patch = self.compare(&file, key, wanted)?;
+        if patch.is_empty() {
+            // An attempt that was cut short may have written it.
+            disk::sync(&file)?;
+            return Ok(Some(staged));
+        } else if open(OFlags::RDWR).is_err() {
+            return Ok(None);
+        }
+        self.fetch(&patch, (key, wanted), source, |_, _| Ok(()))?;
+        Ok(Some(Staged { patch: Some(patch), ..staged }))
+    }
+
+    fn complete(
+        &self,
+        key: Key,
+        staged: Option<&Staged>,
+        source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<()> {
+        let wanted = &self.files[&key];
+        if let Some(Staged { way, patch: Some(patch), .. }) = staged {
+            let file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
+            return self.apply(patch, &file, (key, wanted), source, events);
+        }
+        let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
+        let Some(name) = survivor.or(wanted.names.first()).filter(|_| wanted.is_appended) else {
+            return Ok(());
+        };
+        let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
+        let is_anothers = survivor.is_none() && wanted.is_logged;
+        if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
+            let old = name.find()?.context("it has just gone")?;
+            self.spare_others_bytes(&old.into(), key, wanted, events)?;
+        }
+        Ok(())
     }
 
     /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
@@ -145,11 +243,11 @@ impl Plan<'_> {
                 "an earlier launcher may still have {} open, so a new file takes its name",
                 wanted.names[0].display()
             ));
-            self.build(key, wanted, source.as_deref_mut())?
+            self.build(key, wanted, source.as_deref_mut(), events)?
         } else {
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
             let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
-            self.fill(&file, key, wanted, source.as_deref_mut())?;
+            self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
             Staged::held_open(file)?
         };
         if let Way::Draft(_) = staged.way {
@@ -163,8 +261,8 @@ impl Plan<'_> {
             }
             self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
-        } else if !has_name && !wanted.names.is_empty() && self.home(&wanted.names[0]).is_ok() {
-            staged.twin = Some(Box::new(self.build(key, wanted, source)?));
+        } else if !has_name && !wanted.names.is_empty() && has_directory(&wanted.names[0]) {
+            staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
         }
         if is_new_to_us {
             self.host.given.update(slot.leader, |it| it.first_offset = Some(wanted.saved.len));
@@ -172,7 +270,7 @@ impl Plan<'_> {
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
     }
 
-    fn is_only_launcher(&self) -> Result<bool> {
+    pub(super) fn is_only_launcher(&self) -> Result<bool> {
         Ok(self.has_log && self.host.is_only_launcher()?)
     }
 
@@ -182,28 +280,21 @@ impl Plan<'_> {
         key: Key,
         wanted: &Wanted,
         source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
     ) -> Result<Staged> {
-        let (file, draft) = match wanted.names.first() {
-            None => (self.nameless(wanted.saved.last_name.as_ref())?, None),
-            Some(name) => {
-                let draft_name = format!(".tessellate-restoring-{key}");
-                // An attempt that was cut short may have had fewer of the directories.
-                for directory in name.ancestors().skip(1) {
-                    let _ = remove_if_there(&self.fence.through(&directory.join(&draft_name)));
-                }
-                let draft = self.fence.through(&self.home(name)?.join(draft_name));
-                let mut options = File::options();
-                (
-                    options.read(true).write(true).create_new(true).mode(0o600).open(&draft)?,
-                    Some(draft),
-                )
-            }
-        };
-        let filled = self.fill(&file, key, wanted, source);
-        if let (Err(_), Some(draft)) = (&filled, &draft) {
-            let _ = fs::remove_file(draft);
+        self.ensure_no_other_names(key, wanted)?;
+        let draft = self.draft(key, wanted);
+        self.scratch.will_make(draft.clone())?;
+        if let Some(name) = draft.as_ref().filter(|it| !has_directory(it)) {
+            bail!("{} is missing", name.parent().unwrap_or(name).display());
         }
-        filled?;
+        let draft = draft.map(|it| self.fence.through(&it));
+        let mut options = File::options();
+        let file = match &draft {
+            None => self.nameless(wanted.saved.last_name.as_ref())?,
+            Some(it) => options.read(true).write(true).create_new(true).mode(0o600).open(it)?,
+        };
+        self.fill(&file, key, wanted, source, events)?;
         if let Some(seals) = wanted.saved.seals.filter(|_| draft.is_none()) {
             // A seal may fix the mode. Files on tmpfs have one already, and take no more.
             wanted.saved.attributes.apply(&file)?;
@@ -212,21 +303,19 @@ impl Plan<'_> {
         draft.map_or_else(|| Staged::held_open(file), |draft| Staged::new(Way::Draft(draft)))
     }
 
-    /// The nearest directory above the name that exists, and will stay.
-    fn home(&self, name: &Location) -> Result<Location> {
-        for directory in name.ancestors().skip(1).map(Location::from) {
-            let exists = directory.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory);
-            match self.names.get(&directory) {
-                None if exists => return Ok(directory),
-                None => bail!("{} is missing", directory.display()),
-                Some(Entry::Directory(_)) if exists => {
-                    self.unlock_directory(&directory)?;
-                    return Ok(directory);
-                }
-                Some(_) => {}
+    /// They would go on leading to the old inode.
+    fn ensure_no_other_names(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let has_others = wanted.needs_own_inode()
+            && (wanted.names.is_empty() || self.survivors.get(&key).is_none_or(|it| it.links > 1));
+        let why = match self.is_alone {
+            true => "it cannot be put back where they lead; restore them, and start afresh",
+            false => {
+                "an earlier launcher may still write to it; once that has gone for certain, remove \
+                 launcher-* from the job's undo directory"
             }
-        }
-        bail!("it is not in a directory")
+        };
+        ensure!(!has_others, "it has other hard links, or a name that is too long, and {why}");
+        Ok(())
     }
 
     fn nameless(&self, last_name: Option<&Location>) -> Result<File> {
@@ -237,48 +326,19 @@ impl Plan<'_> {
         }
         // On the file system that it was on, if possible.
         let mut directories = last_name.into_iter().flat_map(|name| name.ancestors().skip(1));
-        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        let mut flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        // Only one that never had a name may be given one. The kernel calls those by their number.
+        let number = text.rsplit_once("/#").map(|it| it.1.trim_end_matches(" (deleted)"));
+        flags.set(OFlags::EXCL, number.is_none_or(|it| it.parse::<u64>().is_err()));
         let made =
             directories.find(|it| it.is_dir()).map(|it| rustix::fs::open(it, flags, Mode::RWXU));
         Ok(made
             .and_then(Result::ok)
             .map_or_else(|| self.fence.scratch_file(), |it| Ok(it.into()))?)
     }
+}
 
-    /// Fetches only the blocks that the file does not have already. It is synced, since it takes the
-    /// place of one that may have been, and since NFS reports a lack of room no sooner.
-    fn fill(
-        &self,
-        mut file: &File,
-        key: Key,
-        wanted: &Wanted,
-        source: Option<&mut (dyn Source + '_)>,
-    ) -> Result<()> {
-        let (Some(blocks), Some(source)) = (&wanted.saved.content, source) else {
-            let mut copy = File::open(kept::path(self.fence, key, Form::Copy))?;
-            file.rewind()?;
-            file.set_len(io::copy(&mut copy, &mut file)?)?;
-            return Ok(disk::sync(file)?);
-        };
-        let (old_len, len) = (file.metadata()?.len(), wanted.saved.len);
-        file.set_len(len)?;
-        let old_blocks = old_len.min(len).div_ceil(BLOCK);
-        for index in (0..old_blocks).chain(blocks.range(old_blocks..).map(|(&index, _)| index)) {
-            let mut bytes = vec![0; block_len(index, len)];
-            if index < old_blocks {
-                file.read_exact_at(&mut bytes, index * BLOCK)?;
-            }
-            match blocks.get(&index) {
-                Some(block) if index < old_blocks && blake3::hash(&bytes) == block.blake3 => {
-                    continue;
-                }
-                Some(block) => bytes = source.read(block)?,
-                None if bytes.iter().all(|&byte| byte == 0) => continue,
-                None => bytes.fill(0),
-            }
-            ensure!(bytes.len() == block_len(index, len), "a block has the wrong length");
-            file.write_all_at(&bytes, index * BLOCK)?;
-        }
-        Ok(disk::sync(file)?)
-    }
+fn has_directory(name: &Location) -> bool {
+    let parent = name.parent().map(Location::from).and_then(|it| it.status().ok()?);
+    parent.is_some_and(|it| Kind::of(&it) == Kind::Directory)
 }

@@ -1,11 +1,16 @@
 //! Returning files and names to a cut.
 //!
 //! Every step makes something what the plan says, whatever it was, and none changes what the plan
-//! is made from. So a restore can be cut short anywhere and started again. All content is rebuilt
-//! before any name changes, so a damaged checkpoint destroys nothing.
+//! is made from. So a restore can be cut short anywhere and started again. Directories are moved
+//! back, then all content is checked, and only then is anything overwritten or removed. So a
+//! damaged checkpoint destroys nothing, and a file that the job has only moved always has a name.
 
 mod content;
+mod directories;
 mod names;
+mod patch;
+mod scratch;
+mod survey;
 mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +20,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 
 use self::content::{Staged, Way};
+use self::scratch::Scratch;
+pub use self::scratch::is_left_by_restore;
+use self::survey::Survivor;
+use super::appends::{self, Appends, Tail};
+use super::attributes::Attributes;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
 use super::inputs::Occasion;
-use super::kept::{self, Form};
+use super::kept;
 use super::ledger::Ledger;
-use super::log::{self, Record};
-use super::saved::{Attributes, Entry, Key, Location, Mark, SavedFile, SavedFiles};
+use super::log::{self, Deed, Record};
+use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
 use super::{Fence, Tracker};
 use crate::files::Description;
 use crate::image::Source;
@@ -37,6 +47,13 @@ pub struct Plan<'a> {
     retimed: BTreeSet<Key>,
     child_ran: bool,
     has_log: bool,
+    tails: BTreeMap<Key, Tail>,
+    scratch: Scratch,
+    /// Whether the last epoch was this launcher's.
+    is_recovery: bool,
+    /// Whether nothing of an earlier epoch can still write to a file.
+    is_alone: bool,
+    survivors: BTreeMap<Key, Survivor>,
 }
 
 struct Wanted {
@@ -44,13 +61,72 @@ struct Wanted {
     names: Vec<Location>,
     /// Whether the job has done anything to it since the cut.
     is_logged: bool,
-    kept: Option<Form>,
+    deeds: Vec<Deed>,
+    /// Whether all that it has ever done is to append.
+    is_appended: bool,
+    /// It may have had other inodes since the cut.
+    later: Vec<Attributes>,
+}
+
+impl Wanted {
+    fn new(saved: SavedFile) -> Wanted {
+        let (names, deeds, later) = Default::default();
+        Wanted { is_appended: saved.is_appended, saved, names, is_logged: false, deeds, later }
+    }
+
+    fn note(&mut self, deed: Deed) {
+        if matches!(deed, Deed::Appended | Deed::Wrote) {
+            self.is_appended = deed == Deed::Appended;
+        }
+        if !self.deeds.contains(&deed) {
+            self.deeds.push(deed);
+        }
+    }
+
+    fn sightings(&self) -> impl Iterator<Item = &Attributes> {
+        self.later.iter().rev().chain([&self.saved.attributes])
+    }
+
+    fn has_copy(&self) -> bool {
+        self.deeds.contains(&Deed::Copied)
+    }
+
+    fn may_have_link(&self) -> bool {
+        self.is_logged || self.names.is_empty()
+    }
+
+    /// Whether the job made it after the cut.
+    fn is_new(&self) -> bool {
+        self.saved.is_written && self.saved.content.is_none() && !self.has_copy()
+    }
+
+    /// Whether its content is nowhere but in the file itself.
+    fn is_only_copy(&self) -> bool {
+        !self.saved.is_written && self.saved.content.is_none() && !self.has_copy()
+    }
+
+    fn was_ever_written(&self) -> bool {
+        let is_write = |deed: &Deed| matches!(deed, Deed::Appended | Deed::Wrote);
+        self.saved.content.is_some() || self.deeds.iter().any(is_write)
+    }
+
+    /// Whether the job's writes show under names that we do not know.
+    fn needs_own_inode(&self) -> bool {
+        let is_write = |deed: &Deed| matches!(deed, Deed::Appended | Deed::Wrote);
+        let is_written = self.saved.is_written || self.deeds.iter().any(is_write);
+        is_written && self.saved.links as usize > self.names.len()
+    }
+
+    fn restoring(&self) -> String {
+        let name = self.names.first().or(self.saved.last_name.as_ref());
+        format!("restoring {}", name.map_or("a file".into(), |name| name.to_string_lossy()))
+    }
 }
 
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
 pub struct Restored {
     pub tracker: Arc<Tracker>,
-    files: BTreeMap<Key, (Arc<Tracked>, Way)>,
+    files: BTreeMap<Key, (Arc<Tracked>, Way, Attributes)>,
     others: Vec<(Location, Attributes)>,
     /// `None` at the job's start, when the guest knows no file yet.
     translation: Option<Translation>,
@@ -94,17 +170,32 @@ impl<'a> Plan<'a> {
         let floor = log::floor(fence)?;
         ensure!(floor <= Some(mark), "the job's files have been committed at a later checkpoint");
         let mut names = image.map(|image| image.names.clone()).unwrap_or_default();
-        let wanted = |saved| Wanted { saved, names: Vec::new(), is_logged: false, kept: None };
         let saved = image.into_iter().flat_map(|image| image.files.clone());
-        let mut files: BTreeMap<_, _> = saved.map(|(key, saved)| (key, wanted(saved))).collect();
+        let mut files: BTreeMap<_, _> =
+            saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
+        let mut last_new = BTreeSet::new();
         for record in records {
             match record {
-                Record::Name(location, entry) => drop(names.entry(location).or_insert(entry)),
-                Record::File(key, saved) => {
-                    let file = files.entry(key).or_insert(wanted(saved));
-                    (file.is_logged, file.kept) = (true, kept::find(fence, key));
+                Record::Name(location, _) if names.contains_key(&location) => {
+                    last_new.remove(&location);
                 }
+                Record::Name(location, entry) => {
+                    last_new.extend((entry == Entry::Absent).then(|| location.clone()));
+                    names.insert(location, entry);
+                }
+                Record::NotMade(location) => {
+                    last_new.take(&location).and_then(|location| names.remove(&location));
+                }
+                Record::File(key, saved) => {
+                    let attributes = saved.attributes.clone();
+                    let file = files.entry(key).or_insert(Wanted::new(saved));
+                    if file.sightings().all(|it| it.real != attributes.real) {
+                        file.later.push(attributes);
+                    }
+                    file.is_logged = true;
+                }
+                Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
                 Record::Times(key) => drop(retimed.insert(key)),
                 Record::Child(_) if host.settings.rerun_children => child_ran = true,
                 Record::Child(program) => bail!(
@@ -121,19 +212,41 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        // The job made these after the cut.
-        files.retain(|_, it| {
-            !it.saved.is_written || it.saved.content.is_some() || it.kept.is_some()
-        });
-        for (location, entry) in &mut names {
-            let Entry::File(key) = entry else { continue };
-            match files.get_mut(key) {
-                Some(file) => file.names.push(location.clone()),
-                None => *entry = Entry::Absent,
+        files.retain(|_, it| !it.is_new() || it.is_appended);
+        for entry in names.values_mut() {
+            if matches!(entry, Entry::File(key) if files.get(key).is_none_or(Wanted::is_new)) {
+                *entry = Entry::Absent;
             }
         }
-        let has_log = floor.is_some() || image.is_none();
-        Ok(Plan { host, fence, image, names, files, retimed, child_ran, has_log })
+        // Others have put these in a directory that was not there at the cut.
+        let is_no_directory = |it| !matches!(names.get(&it), None | Some(Entry::Directory(_)));
+        let is_adrift =
+            |name: &Location| name.ancestors().skip(1).map(Location::from).any(is_no_directory);
+        let adrift =
+            names.iter().filter(|(name, entry)| **entry != Entry::Absent && is_adrift(name));
+        for name in Vec::from_iter(adrift.map(|(name, _)| name.clone())) {
+            names.remove(&name);
+        }
+        for (location, entry) in &names {
+            if let Entry::File(key) = entry {
+                files.entry(*key).and_modify(|file| file.names.push(location.clone()));
+            }
+        }
+        Ok(Plan {
+            host,
+            fence,
+            image,
+            names,
+            files,
+            retimed,
+            child_ran,
+            has_log: floor.is_some() || image.is_none(),
+            tails: appends::read(fence)?,
+            scratch: Scratch::new(fence),
+            is_recovery: false,
+            is_alone: false,
+            survivors: BTreeMap::new(),
+        })
     }
 
     /// A command that is given again feeds its streams afresh, but a peer has not forgotten.
@@ -154,8 +267,8 @@ impl<'a> Plan<'a> {
     }
 
     pub fn carry_out(
-        self,
-        mut source: Option<&mut (dyn Source + '_)>,
+        mut self,
+        source: Option<&mut (dyn Source + '_)>,
         events: Arc<dyn Events>,
     ) -> Result<Restored> {
         if let Some(image) = self.image.filter(|_| !self.has_log) {
@@ -173,14 +286,14 @@ impl<'a> Plan<'a> {
             let inputs = self.image.into_iter().flat_map(|image| image.inputs.names());
             tessellate_sys::revalidate_paths(self.names.keys().chain(inputs).map(|it| &**it));
         }
-        let mut staged = BTreeMap::new();
-        for (&key, wanted) in &self.files {
-            let file = self.stage(key, wanted, last.as_deref(), source.as_deref_mut(), &*events);
-            let name = wanted.names.first().or(wanted.saved.last_name.as_ref());
-            let name = name.map_or("a file".into(), |name| name.to_string_lossy());
-            staged.extend(file.with_context(|| format!("restoring {name}"))?.map(|it| (key, it)));
-        }
+        self.is_recovery = last.is_some();
+        self.is_alone = self.is_recovery || !self.child_ran && self.is_only_launcher()?;
+        self.check_parents(&*events)?;
+        self.place_directories()?;
+        self.survivors = self.survey(last.as_deref())?;
+        let mut staged = self.stage_all(source, &*events)?;
         self.place_all(&mut staged, &*events)?;
+        appends::discard(self.fence)?;
         let occasion = match last {
             Some(_) => Occasion::Recovery,
             None if self.host.settings.is_rerun => Occasion::Rerun,
@@ -190,9 +303,9 @@ impl<'a> Plan<'a> {
         let mut restored = self.track(staged, events)?;
         if let Some(image) = self.image {
             // The times that the job changed must be back first, and no others: those tell of edits.
-            for (key, (file, way)) in &restored.files {
+            for (key, (file, way, _)) in &restored.files {
                 let state = file.state.lock();
-                let is_copied = self.files[key].kept == Some(Form::Copy);
+                let is_copied = self.files[key].has_copy();
                 if !state.is_written && (is_copied || self.retimed.contains(key)) {
                     state.status.1.apply(way.open()?)?;
                 }
@@ -213,21 +326,30 @@ impl<'a> Plan<'a> {
             let Wanted { saved, names, .. } = &self.files[&key];
             let mut state = State::default();
             (state.is_written, state.given) = (saved.content.is_some(), given);
-            (state.names, state.status) = (names.clone(), (saved.len, saved.attributes));
+            (state.names, state.status) = (names.clone(), (saved.len, saved.attributes.clone()));
+            (state.links, state.tail) =
+                (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             let file = ledger.insert(key, inode, state);
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
-            files.insert(key, (file, way));
+            files.insert(key, (file, way, saved.attributes.clone()));
         }
         for (&key, wanted) in &self.files {
-            if let Some(form) = wanted.kept {
-                ledger.kept.adopt(key, form, ledger.named.get(&key).cloned(), ledger.log.mark);
+            let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();
+            let linked = link.as_ref().and_then(|link| {
+                ledger.named.get(&key).filter(|file| file.inode == link.inode).cloned()
+            });
+            if link.is_some() && linked.is_none() {
+                ledger.kept.unlink(key)?;
+            }
+            if linked.is_some() || wanted.has_copy() {
+                ledger.kept.adopt(key, linked, wanted.has_copy(), ledger.log.mark);
             }
         }
         if let Some(image) = self.image {
             (ledger.names, ledger.inputs) = (image.names.clone(), image.inputs.clone());
             // A file that went to one of the launcher's descriptors may have a new name.
-            for (file, way) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
+            for (file, way, _) in files.values().filter(|it| it.0.state.lock().given.is_some()) {
                 ledger.names.retain(|_, entry| *entry != Entry::File(file.key));
                 if let Some(name) = Location::of(way.open()?) {
                     file.add_name(&name);
@@ -240,12 +362,13 @@ impl<'a> Plan<'a> {
         let others = self.names.iter().filter_map(|(location, entry)| match entry {
             Entry::Absent | Entry::File(_) => None,
             Entry::Directory(it) | Entry::Symlink(_, it) | Entry::Special(_, it) => {
-                Some((location.clone(), *it))
+                Some((location.clone(), it.clone()))
             }
         });
         let tracker = Arc::new(Tracker {
             fence: self.fence.clone(),
             ledger: ledger.into(),
+            appends: Appends::new(self.fence.clone()),
             save_ended: Default::default(),
             syncs: Default::default(),
             has_lost_write: Default::default(),
@@ -259,7 +382,7 @@ impl<'a> Plan<'a> {
 impl Restored {
     /// Marks the file, by `name` if that leads to it.
     pub fn find(&self, key: Key, name: Option<&Location>) -> Result<(Held, OwnedFd)> {
-        let (file, way) = &self.files[&key];
+        let (file, way, _) = &self.files[&key];
         let by_name = name.filter(|name| name.leads_to(file.inode)).map(Location::find);
         let found = by_name.transpose()?.flatten().map_or_else(|| way.open(), Ok)?;
         Ok((Held::new(file.clone()), found))
@@ -267,7 +390,7 @@ impl Restored {
 
     /// We then need no descriptor of our own for it.
     pub fn was_opened(&mut self, key: Key, description: &Arc<Description>) {
-        if let Some((_, Way::Open(own))) = self.files.get_mut(&key) {
+        if let Some((_, Way::Open(own), _)) = self.files.get_mut(&key) {
             *own = description.clone();
         }
     }
@@ -281,15 +404,22 @@ impl Restored {
 
     /// The same, for something that was made again.
     pub fn remade(&mut self, file: impl AsFd, known: &Attributes) -> Result<()> {
-        known.apply(&file)?;
+        if !known.apply(&file)?
+            && let Some(name) = Location::of(&file)
+        {
+            self.tracker.events.warn(&format!(
+                "{} could not be given its owner, group or ACL again, so some may have lost access",
+                name.display()
+            ));
+        }
         self.translation.as_mut().map(|it| it.assign(file, known.identity)).transpose()?;
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<()> {
         self.tracker.fence.check()?;
-        for (file, way) in std::mem::take(&mut self.files).into_values() {
-            let (found, attributes) = (way.open()?, file.state.lock().status.1);
+        for (_, way, attributes) in std::mem::take(&mut self.files).into_values() {
+            let found = way.open()?;
             let name = || format!("{}", Location::shown(&found).display());
             self.remade(&found, &attributes).with_context(name)?;
         }

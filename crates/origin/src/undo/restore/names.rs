@@ -1,11 +1,11 @@
-//! Making each name lead to what it did, directories before what is in them.
+//! Making each name lead to what it did, once the directories are back and all content is ready.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::fs;
+use std::os::unix::fs::symlink;
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, chmod, linkat, mknodat, renameat_with};
+use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, linkat, mknodat, renameat_with};
 use rustix::io::Errno;
 
 use super::Plan;
@@ -20,6 +20,7 @@ impl Plan<'_> {
         files: &mut BTreeMap<Key, Staged>,
         events: &dyn Events,
     ) -> Result<()> {
+        self.gather_strays(files)?;
         // Symbolic links and FIFOs can have several names too.
         let mut first_names = BTreeMap::new();
         for (location, entry) in &self.names {
@@ -34,6 +35,22 @@ impl Plan<'_> {
                 _ => self.place(location, entry, files, events),
             };
             placed.with_context(|| format!("restoring {}", location.display()))?;
+        }
+        Ok(())
+    }
+
+    /// A file that the job has moved may be the only copy, and its name is about to be cleared.
+    fn gather_strays(&self, files: &mut BTreeMap<Key, Staged>) -> Result<()> {
+        let stray = |(&key, file): (&Key, &Staged)| {
+            Some((key, file.stray.clone()?, self.draft(key, &self.files[&key])?))
+        };
+        let strays = Vec::from_iter(files.iter().filter_map(stray));
+        self.scratch.will_make(strays.iter().map(|(.., draft)| draft.clone()))?;
+        for (key, name, draft) in strays {
+            let draft = self.fence.through(&draft);
+            let moved = fs::rename(self.fence.through(&name), &draft);
+            moved.with_context(|| format!("moving {} back", name.display()))?;
+            files.get_mut(&key).expect("it was listed").way = Way::Draft(draft);
         }
         Ok(())
     }
@@ -54,11 +71,7 @@ impl Plan<'_> {
                 let staged = files.get_mut(key).expect("a file with a name is staged");
                 self.place_file(location, staged, events)?;
             }
-            Entry::Directory(it) if is_of_type(it.mode) => self.unlock_directory(location)?,
-            Entry::Directory(_) => {
-                self.clear(location, events)?;
-                DirBuilder::new().mode(0o700).create(fenced)?;
-            }
+            Entry::Directory(_) => {}
             Entry::Symlink(target, it)
                 if is_of_type(it.mode) && Location::from(fs::read_link(&fenced)?) == *target => {}
             Entry::Symlink(target, _) => {
@@ -116,10 +129,8 @@ impl Plan<'_> {
     }
 
     fn set_aside(&self, directory: &Location, events: &dyn Events) -> Result<()> {
-        let name = format!("tessellate-set-aside-{}-{}", self.fence.epoch.0, {
-            directory.status()?.map_or(0, |status| status.st_ino)
-        });
-        let aside = directory.with_file_name(name);
+        let number = directory.status()?.map_or(0, |status| status.st_ino);
+        let aside = self.scratch.aside(directory, number);
         let (from, to) = (self.fence.through(directory), self.fence.through(&aside));
         renameat_with(CWD, from, CWD, to, RenameFlags::empty())?;
         events.warn(&format!(
@@ -127,16 +138,6 @@ impl Plan<'_> {
             directory.display(),
             aside.display()
         ));
-        Ok(())
-    }
-
-    /// Its proper mode is set last of all.
-    pub(super) fn unlock_directory(&self, directory: &Location) -> Result<()> {
-        let mode = Mode::from_raw_mode(directory.status()?.map_or(0, |status| status.st_mode));
-        if !mode.contains(Mode::RWXU) {
-            // It may be somebody else's, and then the job did not lock it.
-            let _ = chmod(self.fence.through(directory), mode | Mode::RWXU);
-        }
         Ok(())
     }
 }

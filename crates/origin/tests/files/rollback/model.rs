@@ -97,9 +97,9 @@ impl Run {
         self.job.store.reads_left = by_store.then(|| self.rng.random_range(0..6));
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                eventually(|| fence.is_symlink());
+                eventually(|| fence.is_dir());
                 std::thread::sleep(delay);
-                (!by_store).then(|| fs::remove_file(&fence))
+                (!by_store).then(|| fs::remove_dir(&fence))
             });
             println!("first attempt: {:?}", self.job.recover().map_err(|it| it.to_string()));
         });
@@ -215,13 +215,15 @@ fn an_open_file_that_somebody_renamed_returns_under_its_new_name() {
 #[test]
 fn a_damaged_checkpoint_destroys_nothing() {
     let mut job = Job::start(Vec::new());
-    job.put(job.create("old", b"the only copy"), b"T");
+    let fd = job.create("old", b"the only copy");
+    job.put(fd, b"T");
     job.checkpoint();
+    job.put(fd, b"HE only copy, and more");
     let rename = Change::Rename { from: path("old"), to: path("new"), flags: 0 };
     job.number(FileCall::Change(rename)).unwrap();
     job.store.reads_left = Some(0);
     assert_fails(job.recover(), "the store has gone");
-    assert_eq!(fs::read(job.at("new")).unwrap(), b"The only copy");
+    assert_eq!(fs::read(job.at("new")).unwrap(), b"THE only copy, and more");
 }
 
 #[test]
@@ -255,12 +257,19 @@ fn without_the_log_a_name_made_after_the_checkpoint_stops_a_resume() {
 }
 
 #[test]
-fn a_write_to_a_file_with_unknown_links_cannot_be_undone() {
+fn a_write_to_a_file_with_unknown_links_is_undone_under_all_of_them() {
     let mut job = Job::start(Vec::new());
     let fd = job.create("one", b"old");
     fs::hard_link(job.at("one"), job.at("other")).unwrap();
     job.put(fd, b"new");
-    assert_fails(job.recover(), "has other hard links");
+    job.recover().unwrap();
+    assert_eq!(job.content("other"), b"old");
+    job.put(job.open("one", libc::O_WRONLY).unwrap(), b"NEW");
+    assert_eq!(job.content("other"), b"NEW");
+    // A launcher that may wake could write there too.
+    let _paused = job.guest.take();
+    job.heard = Heard::default();
+    assert_fails(job.resume(Vec::new()), "has other hard links");
 }
 
 #[test]

@@ -48,3 +48,27 @@ fn a_file_that_could_not_be_put_back_fails_the_checkpoint() {
     fs::set_permissions(job.at(""), Permissions::from_mode(0o700)).unwrap();
     job.checkpoint();
 }
+
+#[test]
+fn a_new_inode_is_open_to_nobody_new() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    // The owner may read and write, and user 61003 may read.
+    let entries = [(1u16, 6u16, !0u32), (2, 4, 61003), (4, 0, !0), (16, 4, !0), (32, 0, !0)];
+    let entry = |(tag, rights, id): (u16, u16, u32)| {
+        [&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat()
+    };
+    let acl = [2u32.to_le_bytes().to_vec(), entries.map(entry).concat()].concat();
+    let acl_of = |path: PathBuf| {
+        let mut value = [0; 256];
+        getxattr(path, "system.posix_acl_access", &mut value).ok().map(|len| value[..len].to_vec())
+    };
+    let mut job = Job::start(Vec::new());
+    let files = ["granted", "denied"].map(|name| job.create(name, b"old"));
+    if setxattr(job.at("granted"), "system.posix_acl_access", &acl, XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: this file system has no ACLs");
+    }
+    setxattr(job.at(""), "system.posix_acl_default", &acl, XattrFlags::empty()).unwrap();
+    files.into_iter().for_each(|fd| job.put(fd, b"new"));
+    let _paused = job.take_over(Vec::new());
+    assert_eq!([acl_of(job.at("granted")), acl_of(job.at("denied"))], [Some(acl), None]);
+}

@@ -1,0 +1,87 @@
+//! Tells what the job has appended to a file from what others have, as with `>>results`.
+//!
+//! Each append is noted first, without a sync. If a note is lost, the job's own bytes are taken
+//! for somebody else's and set aside, which does no harm.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::fence::{Fence, remove_if_there};
+use super::log::{frame, unframe};
+use super::saved::Key;
+
+const PREFIX: &str = "appended-";
+const NOTE_LEN: usize = 64;
+
+/// Of a file that the job has only appended to.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Tail {
+    /// Where the job's last append ends.
+    own_end: u64,
+    /// Where the last bytes end that the job found added by others.
+    others_end: u64,
+}
+
+impl Tail {
+    /// For a file that the job has gone on to change in other ways.
+    pub const ALL_OURS: Tail = Tail { own_end: u64::MAX, others_end: 0 };
+
+    pub fn at(len: u64) -> Tail {
+        Tail { own_end: len, others_end: 0 }
+    }
+
+    /// Once the job has added `count` bytes to a file of `len`.
+    pub fn after(self, len: u64, count: u64) -> Tail {
+        let others_end = if len > self.own_end { len } else { self.others_end };
+        Tail { own_end: len.saturating_add(count), others_end }
+    }
+
+    /// Whether cutting the file from `len` to `shorter` would take bytes of others.
+    pub fn would_lose(self, len: u64, shorter: u64) -> bool {
+        len > shorter && (len > self.own_end || self.others_end > shorter)
+    }
+}
+
+/// An epoch's notes, with one place for each file.
+pub struct Appends {
+    fence: Arc<Fence>,
+    notes: Mutex<(Option<File>, BTreeMap<Key, usize>)>,
+}
+
+impl Appends {
+    pub fn new(fence: Arc<Fence>) -> Appends {
+        Appends { fence, notes: Mutex::default() }
+    }
+
+    pub fn note(&self, key: Key, tail: Tail) {
+        let (file, places) = &mut *self.notes.lock();
+        if file.is_none() {
+            let name = format!("{PREFIX}{:010}", self.fence.epoch.0);
+            *file = File::create(self.fence.own(name)).ok();
+        }
+        let next = places.len();
+        let at = *places.entry(key).or_insert(next) * NOTE_LEN;
+        let _ = file.as_ref().map(|file| file.write_all_at(&frame(&(key, tail)), at as u64));
+    }
+}
+
+/// The last note of each file since the files last went back.
+pub fn read(fence: &Fence) -> io::Result<BTreeMap<Key, Tail>> {
+    let mut tails = BTreeMap::new();
+    for name in fence.list(PREFIX)? {
+        let notes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
+        tails.extend(notes.chunks(NOTE_LEN).filter_map(unframe::<(Key, Tail)>).map(|it| it.0));
+    }
+    Ok(tails)
+}
+
+pub fn discard(fence: &Fence) -> io::Result<()> {
+    let remove = |name: &String| remove_if_there(&fence.own(format!("{PREFIX}{name}")));
+    fence.list(PREFIX)?.iter().try_for_each(remove)
+}

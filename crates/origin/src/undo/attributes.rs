@@ -1,0 +1,137 @@
+//! What a file has besides its content and names, and giving that back without widening access.
+
+use std::collections::BTreeMap;
+use std::os::fd::AsFd;
+
+use rustix::fs::{self, AtFlags, FileType, Gid, Mode, Statx, Timespec, Uid, XattrFlags};
+use rustix::io::{Errno, Result};
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::identity::{FileIdentity, Time, Translation, time};
+use crate::files::{examine, magic_link};
+
+const ACLS: [&str; 3] = ["system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl"];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// With the file's type.
+    pub mode: u32,
+    pub user: u32,
+    group: u32,
+    acls: BTreeMap<String, ByteBuf>,
+    accessed: Time,
+    pub modified: Time,
+    /// As the guest sees it.
+    pub identity: FileIdentity,
+    pub real: FileIdentity,
+}
+
+impl Attributes {
+    /// Without its ACLs.
+    pub fn of(status: &Statx, translation: &Translation) -> Attributes {
+        let real = FileIdentity::of(status);
+        Attributes {
+            mode: status.stx_mode.into(),
+            user: status.stx_uid,
+            group: status.stx_gid,
+            acls: BTreeMap::new(),
+            accessed: time(status.stx_atime),
+            modified: time(status.stx_mtime),
+            identity: translation.identity(real),
+            real,
+        }
+    }
+
+    pub fn with_acls(mut self, file: impl AsFd) -> Result<Attributes> {
+        if !matches!(self.file_type(), FileType::RegularFile | FileType::Directory) {
+            return Ok(self);
+        }
+        let path = magic_link(&file);
+        if matches!(fs::listxattr(&path, &mut [0u8; 1]), Ok(0) | Err(Errno::NOTSUP)) {
+            return Ok(self);
+        }
+        let mut value = vec![0; 1 << 16];
+        for name in ACLS {
+            match fs::getxattr(&path, name, &mut value[..]) {
+                Ok(len) => drop(self.acls.insert(name.into(), value[..len].to_vec().into())),
+                // The last is for one that we may not read, and so could not set either.
+                Err(Errno::NODATA | Errno::NOTSUP | Errno::ACCESS) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self)
+    }
+
+    pub fn file_type(&self) -> FileType {
+        FileType::from_raw_mode(self.mode)
+    }
+
+    /// Whether these were noted of the inode that is `now` so. Another machine numbers devices
+    /// differently, and not every file system knows when a file was born.
+    pub fn are_of(&self, now: &Statx, is_at_own_name: bool) -> bool {
+        let (then, real) = (self.real, FileIdentity::of(now));
+        let is_near = is_at_own_name || real.inode.device == then.inode.device;
+        let is_as_old = real.born == then.born && (is_near || real.born != Time::default());
+        real.inode.number == then.inode.number
+            && FileType::from_raw_mode(now.stx_mode.into()) == self.file_type()
+            && (is_as_old || time(now.stx_mtime) == self.modified)
+    }
+
+    /// Returns whether those who had access have it again. A copy of somebody else's file cannot
+    /// be given back to them, and then the mode is cut down so that nobody gains by that.
+    pub fn apply(&self, file: impl AsFd) -> Result<bool> {
+        let look = || Ok::<_, Errno>(Attributes::of(&examine(&file)?, &Translation::default()));
+        let mut now = look()?;
+        if (now.user, now.group) != (self.user, self.group) {
+            let (user, group) = (Uid::from_raw(self.user), Gid::from_raw(self.group));
+            // Apart, since the one may be allowed and the other not.
+            let _ = fs::chownat(&file, "", None, Some(group), AtFlags::EMPTY_PATH);
+            let _ = fs::chownat(&file, "", Some(user), None, AtFlags::EMPTY_PATH);
+            now = look()?;
+        }
+        if (now.accessed, now.modified) != (self.accessed, self.modified) {
+            let [last_access, last_modification] = [self.accessed, self.modified]
+                .map(|(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec });
+            let times = fs::Timestamps { last_access, last_modification };
+            let _ = fs::utimensat(&file, "", &times, AtFlags::EMPTY_PATH);
+        }
+        if self.file_type() == FileType::Symlink {
+            return Ok(true);
+        }
+        let (has_user, has_group) = (now.user == self.user, now.group == self.group);
+        let is_ours = now.user == geteuid().as_raw();
+        // An ACL speaks of the file's group, and would let another one in.
+        let has_acls = (has_group || self.acls.is_empty()) && self.set_acls(&file, now).is_ok();
+        let mut mode = if has_user { self.mode } else { self.mode & !libc::S_ISUID };
+        if !has_acls {
+            mode &= !(libc::S_ISGID | 0o077);
+        } else if !has_group {
+            let of_both = mode & mode >> 3 & 0o007;
+            mode = mode & !(libc::S_ISGID | 0o077) | of_both << 3 | of_both;
+        }
+        if fs::fstat(&file)?.st_mode != mode {
+            match fs::chmod(magic_link(&file), Mode::from_raw_mode(mode)) {
+                // Then the job cannot have set its mode either.
+                Err(Errno::PERM) if !is_ours => return Ok(true),
+                changed => changed?,
+            }
+        }
+        Ok(has_user && has_group && has_acls)
+    }
+
+    /// A new file may have inherited some from its directory.
+    fn set_acls(&self, file: impl AsFd, now: Attributes) -> Result<()> {
+        let (present, path) = (now.with_acls(&file)?.acls, magic_link(&file));
+        for name in ACLS.into_iter().filter(|&name| present.get(name) != self.acls.get(name)) {
+            match self.acls.get(name) {
+                Some(value) => fs::setxattr(&path, name, value, XattrFlags::empty())?,
+                // On NFS 4 every file has one.
+                None if name == ACLS[2] => {}
+                None => fs::removexattr(&path, name)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! What must be recorded before a file loses a name, and noted afterwards.
+//!
+//! A file that only moves is not kept: a restore finds it where it went.
+
+use std::fs;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustix::fs::{Access, AtFlags, CWD, FileType, accessat};
+
+use super::file::{State, Tracked};
+use super::ledger::{Found, Ledger};
+use super::log::{Deed, Record};
+use super::saved::Location;
+use crate::files::{Inode, Kind};
+
+/// What a call will have done to names, if it succeeds.
+#[derive(Default)]
+pub struct Renaming {
+    gained: Vec<(Arc<Tracked>, Location)>,
+    /// The file that it unlinks.
+    loser: Option<Arc<Tracked>>,
+    /// The file that it moves or alters, and where that will be.
+    subject: Option<(Arc<Tracked>, Location)>,
+    /// The name that it makes, if that has just been logged as absent.
+    new_name: Option<Location>,
+}
+
+impl Ledger {
+    /// Records go by path, so a name must not be known by two.
+    pub fn by_usual_path(&mut self, name: Location) -> Result<Location> {
+        let Some(parent) = name.parent().map(Location::from) else { return Ok(name) };
+        let Some(inode) = parent.status()?.as_ref().map(Inode::of) else { return Ok(name) };
+        match self.directories.get(&inode) {
+            Some(usual) if *usual == parent => {}
+            Some(usual) if usual.leads_to(inode) => return Ok(name.moved(&parent, usual)),
+            // A mount that is read-only would be no way back.
+            _ if accessat(CWD, &*parent, Access::WRITE_OK, AtFlags::EACCESS).is_err() => {}
+            _ => drop(self.directories.insert(inode, parent)),
+        }
+        Ok(name)
+    }
+
+    /// Something is about to get this name.
+    pub fn will_make(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let is_first = !self.touched.contains(name);
+        // A network file system remembers that a name was absent, until it looks at the directory.
+        name.parent().filter(|_| is_first).inspect(|it| tessellate_sys::revalidate(it));
+        if name.find()?.is_none() && self.touch(name)?.is_none() && is_first {
+            renaming.new_name = Some(name.clone());
+        }
+        Ok(())
+    }
+
+    pub fn will_alter(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
+        Ok(())
+    }
+
+    pub fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+        let Some((file, found)) = self.will_lose(name)? else { return Ok(()) };
+        let (is_written, links) = {
+            let state = file.state.lock();
+            (state.is_written, state.links)
+        };
+        // Its other names may be unknown to us, and a restore must reach what they lead to.
+        let needs_link = links > 1 || !is_written && !self.kept.has_copy(file.key);
+        let is_linked = needs_link && self.kept.link(&file, found.as_fd(), self.log.mark)?;
+        if !is_written && (!is_linked || self.kept.has_copy(file.key)) {
+            self.keep_copy(&file, found.as_fd())?;
+        }
+        file.state.lock().do_without_names(found);
+        renaming.loser = Some(file);
+        Ok(())
+    }
+
+    pub fn will_rename(
+        &mut self,
+        [from, to]: [&Location; 2],
+        is_exchange: bool,
+        renaming: &mut Renaming,
+    ) -> Result<()> {
+        self.will_make(to, renaming)?;
+        renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
+        match is_exchange {
+            true => self.will_move(to, from, renaming).map(drop),
+            false => self.will_unlink(to, renaming),
+        }
+    }
+
+    /// The name is about to stop leading to what it does.
+    fn will_lose(&mut self, name: &Location) -> Result<Option<Found>> {
+        let Some((file, found)) = self.touch(name)? else { return Ok(None) };
+        if file.state.lock().given.is_some() {
+            let name = name.display();
+            self.irreversible(format!("moved or removed {name}, which it was given open"));
+        }
+        if !file.state.lock().is_written {
+            self.will_do(&file, Deed::Moved);
+        }
+        Ok(Some((file, found)))
+    }
+
+    /// Records hold whole paths, so moving a directory moves every name under it.
+    fn will_move(
+        &mut self,
+        from: &Location,
+        to: &Location,
+        renaming: &mut Renaming,
+    ) -> Result<Option<Arc<Tracked>>> {
+        let is_directory = from.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory);
+        if is_directory && !self.is_closed_book(from) {
+            for entry in fs::read_dir(&**from)? {
+                let name = entry?.file_name();
+                self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
+            }
+        }
+        self.touch(to)?;
+        let moved = self.will_lose(from)?.map(|(file, _)| file);
+        renaming.gained.extend(moved.clone().map(|file| (file, to.clone())));
+        Ok(moved)
+    }
+
+    /// Whether we can neither look into the directory, nor need to. It is moved back as it is.
+    fn is_closed_book(&self, directory: &Location) -> bool {
+        let rights = Access::READ_OK | Access::EXEC_OK;
+        self.names.range(directory.below()).next().is_none()
+            && self.touched.range(directory.below()).next().is_none()
+            && accessat(CWD, &**directory, rights, AtFlags::EACCESS).is_err()
+    }
+
+    pub fn has_renamed(&mut self, Renaming { gained, loser, subject, .. }: Renaming) -> Result<()> {
+        for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
+            // Only to forget the name that it had.
+            file.find();
+            file.add_name(&name);
+        }
+        if let Some(file) = loser {
+            let mut state = file.state.lock();
+            state.links = state.links.saturating_sub(1);
+            drop(state);
+            if file.find().is_none() {
+                self.named.remove(&file.key);
+            }
+        }
+        subject.map_or(Ok(()), |(file, name)| self.follow_copy_up(&file, &name))
+    }
+
+    /// On overlayfs, the first change to a file may give it another inode.
+    fn follow_copy_up(&mut self, file: &Tracked, name: &Location) -> Result<()> {
+        let Some(status) = name.examine()? else { return Ok(()) };
+        let (inode, old) = (Inode::of_statx(&status), file.state.lock());
+        let is_file = FileType::from_raw_mode(status.stx_mode.into()).is_file();
+        if old.is_written || !is_file || old.status.1.are_of(&status, true) {
+            return Ok(());
+        }
+        let mut state = State::default();
+        (state.names, state.deeds) = (vec![name.clone()], old.deeds.clone());
+        drop(old);
+        let _same_key = self.insert(file.key, inode, state);
+        self.touch(name)?;
+        self.log.flush()
+    }
+
+    /// The name may be somebody else's after all, and then a rollback must not remove it.
+    pub fn has_failed(&mut self, renaming: Renaming) -> Result<()> {
+        if let Some(name) = renaming.new_name {
+            self.touched.remove(&name);
+            self.log.add(Record::NotMade(name));
+        }
+        self.log.flush()
+    }
+
+    /// A child would count our links, and may delete a file that the job has only moved.
+    pub fn prepare_for_child(&mut self, may_run_again: bool) -> Result<Vec<Arc<Tracked>>> {
+        let mut needless = Vec::new();
+        for file in self.kept.linked() {
+            let name = file.find().and_then(Location::of);
+            if let Some(name) = name {
+                self.touch(&name)?;
+                needless.push(file);
+            }
+        }
+        let is_moved = |state: &State| !state.is_written && state.deeds.contains(&Deed::Moved);
+        let moved = self.named.values().filter(|it| may_run_again && is_moved(&it.state.lock()));
+        for file in Vec::from_iter(moved.cloned()) {
+            if let Some(found) = file.find().filter(|_| !self.kept.has_copy(file.key)) {
+                self.keep_copy(&file, found.as_fd())?;
+            }
+        }
+        Ok(needless)
+    }
+}

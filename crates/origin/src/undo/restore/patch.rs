@@ -1,0 +1,155 @@
+//! Making a file's bytes what they were, and sparing those that others have appended.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::OFlags;
+
+use super::{Plan, Wanted};
+use crate::files::reopen_as_owner;
+use crate::image::Source;
+use crate::undo::appends::Tail;
+use crate::undo::file::{BLOCK, block_len, each_block_with_data, read_block};
+use crate::undo::kept::{self, Form, Hashes};
+use crate::undo::log::Deed;
+use crate::undo::saved::{Key, Location};
+use crate::{Events, disk};
+
+/// How a file differs from what it was.
+pub struct Patch {
+    len: u64,
+    /// Blocks to fetch, and blocks to zero.
+    missing: BTreeSet<u64>,
+    surplus: Vec<u64>,
+    pub changes_len: bool,
+}
+
+impl Patch {
+    pub fn is_empty(&self) -> bool {
+        self.missing.is_empty() && self.surplus.is_empty() && !self.changes_len
+    }
+}
+
+impl Plan<'_> {
+    pub(super) fn compare(&self, file: &File, key: Key, wanted: &Wanted) -> Result<Patch> {
+        let (len, hashes): (u64, Hashes) = match &wanted.saved.content {
+            Some(blocks) => {
+                (wanted.saved.len, blocks.iter().map(|(&index, it)| (index, it.blake3)).collect())
+            }
+            None => kept::open_copy(self.fence, key).map(|(_, len, hashes)| (len, hashes))?,
+        };
+        let old_len = file.metadata()?.len();
+        let (mut missing, mut surplus) = (BTreeSet::from_iter(hashes.keys().copied()), Vec::new());
+        each_block_with_data(file, old_len.min(len), |index, bytes| {
+            match hashes.get(&index) {
+                Some(hash) if blake3::hash(bytes) == *hash => drop(missing.remove(&index)),
+                Some(_) => {}
+                None => surplus.push(index),
+            }
+            Ok(())
+        })?;
+        let changes_len = old_len < len || old_len > len && !self.has_added_nothing(wanted);
+        Ok(Patch { len, missing, surplus, changes_len })
+    }
+
+    /// Then whatever follows is others', and can stay as if it had come just after the cut.
+    fn has_added_nothing(&self, wanted: &Wanted) -> bool {
+        let has_appended = wanted.deeds.contains(&Deed::Appended);
+        wanted.is_appended && !has_appended && self.has_log && !self.child_ran
+    }
+
+    /// Passes each block that the patch needs to `take`.
+    pub(super) fn fetch(
+        &self,
+        patch: &Patch,
+        (key, wanted): (Key, &Wanted),
+        source: Option<&mut (dyn Source + '_)>,
+        mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let mut read: Box<dyn FnMut(u64) -> io::Result<Vec<u8>>> = match &wanted.saved.content {
+            Some(blocks) => {
+                let source = source.expect("an image comes with its source");
+                Box::new(move |index| source.read(&blocks[&index]))
+            }
+            None => {
+                let copy = File::open(kept::path(self.fence, key, Form::Copy))?;
+                Box::new(move |index| read_block(&copy, index, patch.len))
+            }
+        };
+        for &index in &patch.missing {
+            let bytes = read(index)?;
+            ensure!(bytes.len() == block_len(index, patch.len), "a block has the wrong length");
+            take(index, &bytes)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply(
+        &self,
+        patch: &Patch,
+        file: &File,
+        (key, wanted): (Key, &Wanted),
+        source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<()> {
+        if patch.changes_len {
+            self.spare_others_bytes(file, key, wanted, events)?;
+            file.set_len(patch.len)?;
+        }
+        for &index in &patch.surplus {
+            file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
+        }
+        self.fetch(patch, (key, wanted), source, |at, bytes| file.write_all_at(bytes, at * BLOCK))?;
+        // A network file system reports a failed write only now.
+        Ok(disk::sync(file)?)
+    }
+
+    /// Writes only the blocks that the file does not have already.
+    pub(super) fn fill(
+        &self,
+        file: &File,
+        key: Key,
+        wanted: &Wanted,
+        source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<()> {
+        self.apply(&self.compare(file, key, wanted)?, file, (key, wanted), source, events)
+    }
+
+    /// The file is about to lose all that has been added to it since the cut.
+    pub(super) fn spare_others_bytes(
+        &self,
+        file: &File,
+        key: Key,
+        wanted: &Wanted,
+        events: &dyn Events,
+    ) -> Result<()> {
+        let start = if wanted.is_new() { 0 } else { wanted.saved.len };
+        let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(start));
+        if !wanted.is_appended || !tail.would_lose(file.metadata()?.len(), start) {
+            return Ok(());
+        }
+        let Some(name) = Location::of(file) else { return Ok(()) };
+        let aside = self.scratch.aside(&name, key);
+        let copy = || {
+            let mut options = File::options();
+            options.write(true).create_new(true).mode(0o600);
+            let mut copy = options.open(self.fence.through(&aside))?;
+            let mut file = File::from(reopen_as_owner(file, OFlags::RDONLY)?);
+            file.seek(SeekFrom::Start(start))?;
+            io::copy(&mut file, &mut copy)?;
+            disk::sync(&copy)?;
+            self.fence.sync_directories(&name.parent().map(Location::from).into_iter().collect())
+        };
+        copy().context("others have appended to it, and that cannot be set aside")?;
+        events.warn(&format!(
+            "others may have appended to {}, so the end that it loses is kept in {}",
+            name.display(),
+            aside.display()
+        ));
+        Ok(())
+    }
+}
