@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_types::{
-    Addr, CpuModel, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState, WINDOW,
+    Addr, CpuModel, Extent, JobTime, Mapping, NodeId, Prot, Region, Span, Usage, VectorState,
+    WINDOW,
 };
 
 use crate::calls::{Call, Caller, Layout, Located, Reply};
@@ -110,6 +111,15 @@ pub trait Machine {
     /// It discards the originals as it goes, so that there need not be room for both.
     /// `from` must be readable and `to` writable.
     fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno>;
+    /// Small pieces of `span`, which leave out only pages that nobody has touched.
+    fn maybe_touched(&mut self, span: Span) -> Vec<Span> {
+        Extent::covering(span).map(|extent| extent.span().intersect(span)).collect()
+    }
+    /// The content of such a piece, less some or all of the pages that nobody has touched.
+    fn read_touched(&mut self, piece: Span) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
+        let mut bytes = vec![0; piece.len() as usize];
+        self.read(piece.start, &mut bytes).map(|()| vec![(piece.start, bytes)])
+    }
     /// From the start of the `brk` heap to the break. Only remembered: it maps nothing.
     fn heap(&mut self) -> Span;
     fn set_heap(&mut self, heap: Span);
@@ -166,6 +176,13 @@ pub trait Machine {
     /// Whether the origin has poked this thread since the last call. A poke says that a signal
     /// may be pending, and interrupts every wait until it is taken.
     fn take_poke(&mut self) -> bool;
+
+    /// Stops the process's other threads, for a change that they must not see half made.
+    /// The caller must not have a turn. Can be interrupted.
+    fn stop_others(&mut self) -> Result<(), Interrupted> {
+        Ok(())
+    }
+    fn resume_others(&mut self) {}
 
     /// Stops every other thread, and from now on records this thread's stores to private memory
     /// so that they can be undone. That lets it stand in for a forked child.

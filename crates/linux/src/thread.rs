@@ -133,7 +133,7 @@ impl Thread {
         while let Err(stop) = outcome.and_then(|()| signal::deliver_pending(&mut cx)) {
             assert_eq!(stop, Stop::Exit);
             let Some(child) = cx.thread.child.take() else {
-                process::leave_separate_child(&mut cx);
+                process::leave(&mut cx);
                 return Flow::Exit;
             };
             child.resume_parent(&mut cx);

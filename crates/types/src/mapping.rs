@@ -75,6 +75,18 @@ impl Mapping {
         Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
     }
 
+    pub fn file(self) -> Option<FileId> {
+        match self.backing {
+            Backing::File { file, .. } => Some(file),
+            Backing::Zeroes => None,
+        }
+    }
+
+    /// Whether it may hold stores that have yet to reach its file.
+    pub fn stores_to_file(self) -> bool {
+        self.shared_file().is_some() && self.prot.covers(Prot::WRITE)
+    }
+
     /// The file that it shares, if any, and the position of its first byte.
     pub fn shared_file(self) -> Option<(FileId, u64)> {
         match self.backing {

@@ -149,10 +149,19 @@ pub enum FileCall {
     // Mappings.
     /// Gets `Mappable`, or the error that `mmap` would give for this descriptor.
     Map { fd: Fd, shared: bool, write: bool },
-    /// Gets `Bytes`, which are short at the end of the file.
-    ReadMapped { file: FileId, offset: u64, len: u64 },
-    /// Never extends the file.
-    WriteMapped { file: FileId, offset: u64, bytes: ByteBuf },
+    /// Follows every change to the mappings of files. The caller has made those that it asked to, and
+    /// has unmapped some of these files. Gets the `Number` 1 if a sweep is due.
+    Remapped(Vec<FileId>),
+    /// A private mapping of the file is about to become writable.
+    WillCopy(FileId),
+    /// Gets `Bytes`, which are short at the end of the file. Pages that `will_be_saved` are
+    /// remembered, so that the program's changes to them can be told from those of others.
+    ReadMapped { file: FileId, offset: u64, len: u64, will_be_saved: bool },
+    /// Writes what the program has changed in these pages, and never extends the file. They are
+    /// patched if a call of its own has just changed both them and the file.
+    WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, are_patched: bool },
+    /// The pages with these bytes will not be saved again unless they are read again.
+    ForgetMapped(FileId, Range<u64>),
     /// Gets the `Number` of bytes in the file.
     MappedLen(FileId),
     SyncMapped(FileId),
@@ -219,20 +228,22 @@ pub enum FileReply {
     /// The words of a `struct statfs`, without its padding.
     FileSystem([u64; 11]),
     Entries(Vec<Entry>),
-    Mappable { file: Option<FileId>, writable: bool, wants_sweep: bool },
+    Mappable { file: Option<FileId>, writable: bool },
     /// Nothing was done, because a shared mapping may hold newer bytes. The call comes back.
     Overlaps(Overlap, Box<FileCall>),
     /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.
     NeedsSurvey(Box<FileCall>),
 }
 
-/// The part that a call would touch of a file that has been mapped with `MAP_SHARED`.
+/// The part that a call would touch of a file that has mappings which must show its changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overlap {
     pub file: FileId,
     pub bytes: Range<u64>,
     /// Whether the call changes them.
     pub changes: bool,
+    /// No private mapping of the file has been writable, so those show its changes too.
+    pub reaches_private: bool,
 }
 
 /// How the guest's program was started.

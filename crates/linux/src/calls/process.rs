@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_types::{JobTime, Span, Tid};
+use tessellate_types::{Addr, JobTime, Span, Tid};
 
 use super::{ChildEvent, Ending, Layout, SemaphoreCall, SemaphoreSet, SigAction, SigInfo, SigSet};
 use crate::{Cluster, Errno};
@@ -18,11 +18,16 @@ pub enum ProcessCall {
     NewThread,
     /// The code is the process's if this was its last thread.
     ExitThread(u8),
-    /// Follows `ExitThread`, or in a separate child any end of a thread, once the thread will touch
-    /// memory no more. Answers whether it was a child's last, and so owes `ProcessGone`.
+    /// Follows any end of a thread, once it will touch memory no more. Answers whether it was its
+    /// process's last, and so owes `ProcessGone`.
     ThreadGone,
+    /// From one of the job's threads that was told to go while others may still run.
+    LeaveLocks(RobustLocks),
+    /// Answers all the [`RobustLocks`] that were left.
+    TakeLocks,
     ExitProcess(Ending),
-    /// A separate child's memory has been freed. It had used this much CPU time.
+    /// The process's mappings have been saved, and if it is a separate child, its memory has been
+    /// freed. It had used this much CPU time.
     ProcessGone(Duration),
     /// Answers [`Description`].
     Describe,
@@ -147,6 +152,7 @@ replies! {
     SemaphoreSet(SemaphoreSet),
     Layout(Layout),
     Spans(Vec<Span>),
+    Locks(Vec<RobustLocks>),
     NewThread(NewThread),
     Description(Box<Description>),
     Limit(Limit),
@@ -167,6 +173,13 @@ pub struct NewThread {
     pub ordinal: u64,
     /// How many threads the process has, with this one.
     pub threads: usize,
+}
+
+/// A thread's list of the robust mutexes that it holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RobustLocks {
+    pub head: Addr,
+    pub owner: Tid,
 }
 
 /// What the guest may ask about its process and the launching machine.

@@ -4,8 +4,10 @@
 //!
 //! - Whoever is about to unmap or discard one, take away its right to write, `msync` it, start a
 //!   child or exit calls [`write_back`] first. So only writable mappings hold unsaved stores.
+//!   It sends the pages that have been touched, and the origin writes what has changed in them.
 //! - The origin hands back any call that touches the bytes of such a file, and [`settle`] brings
-//!   the file up to date before that call and the mappings after it.
+//!   the file up to date before that call and the mappings after it. That includes
+//!   private mappings, as long as none of the file's has been writable.
 //! - All of that, and every change to such a mapping, is done in [`turn`]. Otherwise a thread could
 //!   save, patch or discard addresses that another has meanwhile unmapped and used again.
 //!
@@ -13,8 +15,7 @@
 
 use std::ops::Range;
 
-use serde_bytes::ByteBuf;
-use tessellate_types::{Backing, FileId, Prot, Region, Span, USER_SPACE};
+use tessellate_types::{Addr, Backing, FileId, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::ask::{answer, ask, ask_number, conclude};
 use crate::calls::{
@@ -40,28 +41,42 @@ pub fn map(
     write: bool,
 ) -> Result<MappedFile, Errno> {
     let reply = ask(machine, caller, FileCall::Map { fd, shared, write })?;
-    let (mapped, wants_sweep) = answer!(reply, FileReply::Mappable { file, writable, wants_sweep } =>
-        (MappedFile { file, writable }, wants_sweep));
-    if wants_sweep {
-        turn(machine.job(), caller, |job| sweep(job, caller))?;
+    Ok(answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }))
+}
+
+/// Follows [`map`], once the mapping has been made or has failed, and any unmapping of a file. The
+/// origin keeps mapped files open, and with them the space of those that have been deleted.
+pub fn remapped(machine: &mut dyn Machine, caller: Caller, gone: &[Region]) {
+    let mut gone: Vec<FileId> = gone.iter().filter_map(|it| it.mapping.file()).collect();
+    gone.dedup();
+    if ask_number(machine, caller, FileCall::Remapped(gone)) == Ok(1) {
+        turn(machine.job(), caller, |job| sweep(job, caller));
     }
-    Ok(mapped)
 }
 
 /// Lets the origin close the files that are no longer mapped. The list of mappings is not made at
 /// one instant, so whoever moves a mapping of a file must have its [`turn`].
-fn sweep(machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
-    ask(machine, caller, FileCall::BeginSweep)?;
-    let files = machine.regions(USER_SPACE).into_iter().filter_map(|it| match it.mapping.backing {
-        Backing::File { file, .. } => Some(file),
-        Backing::Zeroes => None,
-    });
-    ask(machine, caller, FileCall::EndSweep(files.collect())).map(drop)
+fn sweep(machine: &mut dyn Machine, caller: Caller) {
+    tell(machine, caller, FileCall::BeginSweep);
+    let files = machine.regions(USER_SPACE).into_iter().filter_map(|it| it.mapping.file());
+    tell(machine, caller, FileCall::EndSweep(files.collect()));
 }
 
-/// The call that fetches a mapping's content. Any caller will do, and it cannot block for long.
-pub fn read_mapped(file: FileId, offset: u64, len: u64) -> Call {
-    Call::File(FileCall::ReadMapped { file, offset, len })
+/// A private mapping of the file is about to become writable. The caller has its turn.
+pub fn will_copy(machine: &mut dyn Machine, caller: Caller, file: FileId) {
+    tell(machine, caller, FileCall::WillCopy(file));
+}
+
+/// For a call that fails only once the job has ended.
+fn tell(machine: &mut dyn Machine, caller: Caller, call: FileCall) {
+    let _ = ask(machine, caller, call);
+}
+
+/// The call that fetches a region's content. Any caller will do, and it cannot block for long.
+pub fn read_mapped(Region { span, mapping }: Region) -> Call {
+    let Backing::File { file, offset } = mapping.backing else { panic!("{span:?} has no file") };
+    let will_be_saved = mapping.stores_to_file();
+    Call::File(FileCall::ReadMapped { file, offset, len: span.len(), will_be_saved })
 }
 
 /// The answer to [`read_mapped`], which is short at the end of the file.
@@ -78,7 +93,7 @@ pub fn write_back(machine: &mut dyn Machine, caller: Caller, span: Span) -> Resu
         return Ok(());
     }
     turn(machine, caller, |machine| {
-        views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller))
+        views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller, false))
     })
 }
 
@@ -100,7 +115,12 @@ pub fn write_back_region(
     caller: Caller,
     region: Region,
 ) -> Result<(), Errno> {
-    View::of(region).map_or(Ok(()), |view| view.save(machine, caller))
+    View::of(region).map_or(Ok(()), |view| view.save(machine, caller, false))
+}
+
+/// The region has been saved, and is about to lose its pages or its right to write.
+pub fn forget(machine: &mut dyn Machine, caller: Caller, region: Region) {
+    View::of(region).inspect(|view| view.forget(machine, caller));
 }
 
 /// Waits until the files of the shared mappings in `span` are on disk, as `MS_SYNC` does.
@@ -118,21 +138,33 @@ pub(super) fn settle(
     overlap: Overlap,
     call: Box<FileCall>,
 ) -> Result<FileReply, Errno> {
-    let of_file = views(machine, USER_SPACE).into_iter().filter(|view| view.file == overlap.file);
-    let touched: Vec<View> = of_file.filter_map(|view| view.clip(&overlap.bytes)).collect();
-    touched.iter().try_for_each(|view| view.save(machine, caller))?;
+    let regions = machine.regions(USER_SPACE).into_iter();
+    let of_file = Vec::from_iter(regions.filter(|it| it.mapping.file() == Some(overlap.file)));
+    let follows = |&&Region { mapping, .. }: &&Region| {
+        let is_uncopied = overlap.reaches_private && !mapping.prot.covers(Prot::WRITE);
+        mapping.sharing.is_shared() || mapping.sharing == Sharing::Private && is_uncopied
+    };
+    let views: Vec<View> = of_file.iter().filter(follows).filter_map(|&it| View::any(it)).collect();
+    let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
+    touched.iter().try_for_each(|view| view.save(machine, caller, false))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
     let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
     for view in touched {
         match reply {
-            Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => {}
-            // Not from the file, which another thread's `msync` may just have made stale again.
-            Reply::File(FileReply::Written { count, .. }) if view.writable => {
+            Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => continue,
+            _ if !overlap.changes => continue,
+            _ if !view.writable => view.discard_read_only(machine, &views),
+            Reply::File(FileReply::Written { count, .. }) => {
                 view.patch(machine, overlap.bytes.start, &data[..count as usize])?;
             }
-            _ if overlap.changes => view.refresh(machine, caller)?,
-            _ => {}
+            _ => view.refresh(machine, caller)?,
         }
+        // Or the origin would miss a store that puts the old bytes back.
+        view.save(machine, caller, true)?;
+    }
+    // Then its next call need not come back.
+    if of_file.is_empty() {
+        sweep(machine, caller);
     }
     conclude(machine, caller, reply)
 }
@@ -151,9 +183,18 @@ fn views(machine: &mut dyn Machine, span: Span) -> Vec<View> {
 }
 
 impl View {
-    fn of(Region { span, mapping }: Region) -> Option<View> {
-        let (file, offset) = mapping.shared_file()?;
-        Some(View { span, file, offset, writable: mapping.prot.covers(Prot::WRITE) })
+    /// Only of a shared mapping.
+    fn of(region: Region) -> Option<View> {
+        View::any(region).filter(|_| region.mapping.sharing.is_shared())
+    }
+
+    fn any(Region { span, mapping }: Region) -> Option<View> {
+        let Backing::File { file, offset } = mapping.backing else { return None };
+        Some(View { span, file, offset, writable: mapping.stores_to_file() })
+    }
+
+    fn offset_of(self, addr: Addr) -> u64 {
+        self.offset.wrapping_add(addr.0.wrapping_sub(self.span.start.0))
     }
 
     fn clip(self, bytes: &Range<u64>) -> Option<View> {
@@ -173,17 +214,28 @@ impl View {
         starts.filter_map(move |start| self.clip(&(start..start + CHUNK)))
     }
 
-    fn save(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
+    /// Saves all of the pages that it lies in.
+    fn save(
+        self,
+        machine: &mut dyn Machine,
+        caller: Caller,
+        are_patched: bool,
+    ) -> Result<(), Errno> {
         if !self.writable {
             return Ok(());
         }
-        let backed = self.backed(machine, caller)?;
-        for View { span, file, offset, .. } in backed.into_iter().flat_map(View::chunks) {
-            let mut bytes = ByteBuf::from(vec![0; span.len() as usize]);
-            machine.read(span.start, &mut bytes)?;
-            ask(machine, caller, FileCall::WriteMapped { file, offset, bytes })?;
+        for piece in machine.maybe_touched(self.span.page_aligned()) {
+            for (start, bytes) in machine.read_touched(piece)? {
+                let (file, offset, bytes) = (self.file, self.offset_of(start), bytes.into());
+                ask(machine, caller, FileCall::WriteMapped { file, offset, bytes, are_patched })?;
+            }
         }
         Ok(())
+    }
+
+    fn forget(self, machine: &mut dyn Machine, caller: Caller) {
+        let bytes = self.offset..self.offset + self.span.len();
+        tell(machine, caller, FileCall::ForgetMapped(self.file, bytes));
     }
 
     /// Stores its share of `bytes`, which are at `offset` in the file.
@@ -195,25 +247,21 @@ impl View {
 
     /// A fault that read the file before the change may be about to fill these pages along with its
     /// own, which is in the same extent. Discarding that page waits for the fault to end.
-    fn discard_read_only(self, machine: &mut dyn Machine) {
+    fn discard_read_only(self, machine: &mut dyn Machine, of_file: &[View]) {
         let [first, last] = [self.span.start, self.span.end - 1].map(|addr| addr.page().extent());
-        let around = views(machine, Span { start: first.span().start, end: last.span().end });
-        for view in around.into_iter().filter(|view| view.file == self.file && !view.writable) {
-            machine.discard(view.span);
+        let around = Span { start: first.span().start, end: last.span().end };
+        for view in of_file.iter().filter(|view| !view.writable && view.span.overlaps(around)) {
+            machine.discard(view.span.intersect(around));
         }
-        machine.discard(self.span.page_aligned());
     }
 
     /// Writable pages are patched, not dropped: other threads may be storing beside these bytes.
     fn refresh(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
-        if !self.writable {
-            self.discard_read_only(machine);
-            return Ok(());
-        }
         let mut end_of_file = self.span.start;
         for chunk in self.backed(machine, caller)?.into_iter().flat_map(View::chunks) {
-            let call = read_mapped(chunk.file, chunk.offset, chunk.span.len());
-            let bytes = mapped_bytes(machine.call(caller, call))?;
+            let (View { file, offset, .. }, len) = (chunk, chunk.span.len());
+            let call = FileCall::ReadMapped { file, offset, len, will_be_saved: false };
+            let bytes = mapped_bytes(machine.call(caller, Call::File(call)))?;
             machine.write(chunk.span.start, &bytes)?;
             end_of_file = chunk.span.end;
         }
@@ -222,6 +270,8 @@ impl View {
         let _ = machine.write(end_of_file, &vec![0; rest_of_page as usize]);
         let beyond = Span { start: end_of_file.page_ceil(), end: self.span.end.page_ceil() };
         if !beyond.is_empty() {
+            View { span: beyond, offset: self.offset_of(beyond.start), ..self }
+                .forget(machine, caller);
             machine.discard(beyond);
         }
         Ok(())

@@ -21,7 +21,8 @@ mod timer;
 mod wait;
 
 pub use mapped::{
-    MappedFile, map, mapped_bytes, read_mapped, sync_mapped, turn, write_back, write_back_region,
+    MappedFile, forget, map, mapped_bytes, read_mapped, remapped, sync_mapped, turn, will_copy,
+    write_back, write_back_region,
 };
 pub use own_use::{access, announce, close, open, pread, status};
 

@@ -29,6 +29,9 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
     };
     start.0.checked_add(len).ok_or(Errno::EINVAL)?;
     let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
+    if matches!(advice, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) {
+        shared_files::drop_pages(cx, &contents)?;
+    }
     for &region in &contents.regions {
         if discards(cx, region)? {
             cx.machine.discard(region.span);
@@ -67,9 +70,7 @@ pub fn msync(cx: &mut Context, start: Addr, len: u64, flags: i32) -> SysResult {
     let contents = Contents::of(cx.machine, pages(start, len, Errno::ENOMEM)?);
     let caller = cx.caller();
     for &region in contents.regions.iter().filter(|&&region| !is_private(region)) {
-        shared_files::in_turn(cx, [region.mapping], |cx| {
-            files::write_back_region(cx.machine, caller, region)
-        })?;
+        files::write_back(cx.machine, caller, region.span)?;
         if waits {
             files::sync_mapped(cx.machine, caller, region.span)?;
         }

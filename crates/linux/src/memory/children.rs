@@ -13,10 +13,11 @@ pub fn own_regions(machine: &mut dyn Machine, span: Span) -> Vec<Region> {
     Contents::of(machine, span).regions
 }
 
-/// For `execve`.
-pub fn unmap_program(cx: &mut Context) {
+/// For `execve`. Returns what was there.
+pub fn unmap_program(cx: &mut Context) -> Vec<Region> {
     let everything = Contents::of(cx.machine, USER_SPACE);
     map::unmap(cx, &everything);
+    everything.regions
 }
 
 /// Fails if a child would lose memory, or its right to it, were these regions changed.
@@ -48,7 +49,7 @@ pub fn unmap_abandoned(cx: &mut Context) {
         let mut cx = Context { thread: cx.thread, machine, progress: Default::default() };
         for span in cx.query::<Vec<Span>>(ProcessCall::TakeAbandoned).expect("it cannot fail") {
             let regions = own_regions(cx.machine, span);
-            super::shared_files::retire(&mut cx, &regions);
+            super::shared_files::retire_from(&mut cx, &regions, true);
             cx.machine.unmap(span);
         }
     });

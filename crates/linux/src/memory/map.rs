@@ -2,11 +2,11 @@
 
 use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE};
 use tessellate_types::{
-    Addr, Backing, Mapping, PAGE_SIZE, Prot, Sharing, Span, USER_SPACE, WINDOW,
+    Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE, WINDOW,
 };
 
 use super::layout::{LOW_AREA, STACK_AREA};
-use super::{Contents, children, commit, pages, shared_files};
+use super::{Contents, alone_if, children, commit, note_unmapped, pages, shared_files};
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine, Place, files, loader};
@@ -20,24 +20,56 @@ pub fn mmap(
     fd: i32,
     offset: u64,
 ) -> SysResult {
-    let has = |flag: i32| flags & flag != 0;
     if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
         return Err(Errno::EINVAL.into());
     }
     let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
     let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset)?;
+    let mut replaced = Vec::new();
+    let start = make(cx, addr, len, flags, mapping, &mut replaced);
+    match mapping.backing {
+        Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
+        Backing::Zeroes => note_unmapped(cx, &replaced),
+    }
+    start
+}
+
+fn make(
+    cx: &mut Context,
+    addr: Addr,
+    len: u64,
+    flags: i32,
+    mapping: Mapping,
+    replaced: &mut Vec<Region>,
+) -> SysResult {
+    let has = |flag: i32| flags & flag != 0;
     let uses_memory = mapping.backing == Backing::Zeroes && mapping.prot.covers(Prot::WRITE);
     if uses_memory && !has(libc::MAP_NORESERVE) {
         commit(cx, len)?;
     }
-    if mapping.backing != Backing::Zeroes && offset.saturating_add(len) > i64::MAX as u64 {
+    if let Backing::File { offset, .. } = mapping.backing
+        && offset.saturating_add(len) > i64::MAX as u64
+    {
         return Err(Errno::EOVERFLOW.into());
     }
     if has(libc::MAP_GROWSDOWN) {
         cx.machine.warn("mmap: a MAP_GROWSDOWN mapping keeps the size that it was given");
     }
 
-    let start = shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?;
+    let start = if has(MAP_FIXED) && !has(MAP_FIXED_NOREPLACE) {
+        let span = fixed_span(cx, addr, len)?;
+        let old = Contents::of(cx.machine, span);
+        alone_if(cx, old.mappings().any(Mapping::stores_to_file), |cx| {
+            shared_files::in_turn(cx, [mapping], |cx| {
+                shared_files::refuse_alias(cx, mapping, len, Some(span))?;
+                map_over(cx, &old, mapping)
+            })
+        })?;
+        *replaced = old.regions;
+        addr.0
+    } else {
+        shared_files::in_turn(cx, [mapping], |cx| place(cx, addr, len, flags, mapping))?
+    };
     shared_files::warn_of_children(cx, mapping)?;
     // The kernel ignores this flag, and only the dynamic linker still gives it.
     let is_library = has(libc::MAP_DENYWRITE) && mapping.sharing == Sharing::Private;
@@ -50,14 +82,13 @@ pub fn mmap(
     Ok(start)
 }
 
+/// Where nothing is mapped yet.
 fn place(cx: &mut Context, addr: Addr, len: u64, flags: i32, mapping: Mapping) -> SysResult {
     let has = |flag: i32| flags & flag != 0;
-    let fixed =
-        has(MAP_FIXED | MAP_FIXED_NOREPLACE).then(|| fixed_span(cx, addr, len)).transpose()?;
+    let fixed = has(MAP_FIXED_NOREPLACE).then(|| fixed_span(cx, addr, len)).transpose()?;
     shared_files::refuse_alias(cx, mapping, len, fixed)?;
     let start = match fixed {
-        Some(_) if has(MAP_FIXED_NOREPLACE) => cx.machine.map(Place::Vacant(addr), len, mapping),
-        Some(span) => Ok(map_over(cx, span, mapping)?),
+        Some(_) => cx.machine.map(Place::Vacant(addr), len, mapping),
         None => {
             map_at_hint(cx.machine, addr, len, mapping).or_else(|_| match has(libc::MAP_32BIT) {
                 true => map_low(cx.machine, len, mapping),
@@ -110,8 +141,8 @@ pub fn fixed_span(cx: &mut Context, start: Addr, len: u64) -> SysResult<Span> {
     Ok(span)
 }
 
-pub fn map_over(cx: &mut Context, span: Span, mapping: Mapping) -> SysResult<Addr> {
-    let old = Contents::of(cx.machine, span);
+pub fn map_over(cx: &mut Context, old: &Contents, mapping: Mapping) -> SysResult<Addr> {
+    let span = old.span;
     if old.holds_child {
         return cx.refuse("a fixed address at which a child's memory is kept", Errno::ENOMEM);
     }
@@ -161,6 +192,7 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
     }
     let old = Contents::of(cx.machine, span);
     unmap(cx, &old);
+    note_unmapped(cx, &old.regions);
     Ok(0)
 }
 

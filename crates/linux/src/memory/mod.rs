@@ -17,13 +17,14 @@ pub use children::{own_regions, unmap_abandoned, unmap_program};
 pub use shared_files::{save_shared_files, warn_of_shared_files};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Region, Sharing, Span};
 
-use crate::context::{Context, SysResult};
-use crate::{Errno, Machine};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
+use crate::{Errno, Machine, files};
 
 crate::table::syscall_table! {
-    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to the file is not seen, and is overwritten when the copy is saved. That is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a file that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
+    partial mmap => map::mmap, "Addresses end at 64 TiB. `MAP_GROWSDOWN` does not grow, and there are no `MAP_HUGETLB` pages. Two shared mappings of the same bytes of a file are refused if either is writable. A shared mapping of a file is a copy, and is not coherent with other processes: what they write to pages that have been read is not seen. Only the bytes that the program has changed are saved, and if those cannot be told from another process's in the same page, the job halts. That sharing is named if a child runs while a file that was opened for writing is mapped shared, but not for read-only files or unrelated processes. A private mapping shows the program's later writes to its file only if no private mapping of that file has been writable. Children that have not called `execve` do share memory and mapped files, [slowly](children.md#shared-memory). Pages of a file that have been touched count against the cluster's memory until they are unmapped or dropped with `MADV_DONTNEED`, even if they are unchanged.";
     full munmap => map::munmap;
-    partial mremap => remap::mremap, "A move copies the pages that have been touched. It cannot make a second view of a shared mapping.";
+    partial mremap => remap::mremap, "A move copies the pages that have been touched. Other threads wait during a move to a fixed address. It cannot make a second view of a shared mapping.";
     full mprotect => protect::mprotect;
     partial pkey_mprotect => protect::pkey_mprotect, "Only without a key.";
     declined pkey_alloc => ENOSPC, "As on a CPU without protection keys.";
@@ -92,6 +93,28 @@ impl Contents {
     fn verdict(&self) -> SysResult {
         let mapped: u64 = self.regions.iter().map(|region| region.span.len()).sum();
         if mapped == self.span.len() { Ok(0) } else { Err(Errno::ENOMEM.into()) }
+    }
+}
+
+/// Does `work` while the other threads are stopped, if it takes steps where Linux takes one.
+fn alone_if<T>(
+    cx: &mut Context,
+    is_needed: bool,
+    work: impl FnOnce(&mut Context) -> SysResult<T>,
+) -> SysResult<T> {
+    if !is_needed {
+        return work(cx);
+    }
+    cx.machine.stop_others().map_err(|_| Stop::Interrupted(Restart::Always))?;
+    let result = work(cx);
+    cx.machine.resume_others();
+    result
+}
+
+/// Lets the origin close the files of regions that have gone.
+fn note_unmapped(cx: &mut Context, gone: &[Region]) {
+    if gone.iter().any(|region| region.mapping.file().is_some()) {
+        files::remapped(cx.machine, cx.thread.caller(), gone);
     }
 }
 

@@ -4,8 +4,8 @@ use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
 
 use super::layout::STACK_AREA;
 use super::{Contents, children, pages, shared_files};
-use crate::Errno;
 use crate::context::{Context, SysResult};
+use crate::{Errno, Place, files};
 
 const PROT_SEM: u64 = 8;
 const GROWS_DOWN: u64 = libc::PROT_GROWSDOWN as u64;
@@ -34,6 +34,9 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
     }
     if prot.covers(Prot::WRITE) {
         changing.iter().try_for_each(|&region| check_writable(cx, region))?;
+        for &region in changing.iter().filter(|region| gains_writes(region.mapping, prot)) {
+            prepare_for_stores(cx, region, prot)?;
+        }
     } else {
         shared_files::retire(cx, changing);
     }
@@ -43,6 +46,25 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
         cx.machine.protect(Span { end: last.span.end, ..contents.span }, prot)?;
     }
     contents.verdict()
+}
+
+fn gains_writes(old: Mapping, prot: Prot) -> bool {
+    prot.covers(Prot::WRITE) && !old.prot.covers(Prot::WRITE)
+}
+
+fn prepare_for_stores(
+    cx: &mut Context,
+    Region { span, mapping }: Region,
+    prot: Prot,
+) -> SysResult<()> {
+    let Some(file) = mapping.file() else { return Ok(()) };
+    if !mapping.sharing.is_shared() {
+        files::will_copy(cx.machine, cx.thread.caller(), file);
+    } else if cx.thread.separate_child.is_none() {
+        // The origin remembers only pages that are read for a writable mapping, so it starts afresh.
+        cx.machine.map(Place::Over(span.start), span.len(), Mapping { prot, ..mapping })?;
+    }
+    Ok(())
 }
 
 pub fn pkey_mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64, key: i32) -> SysResult {

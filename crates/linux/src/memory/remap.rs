@@ -5,7 +5,7 @@ use tessellate_types::{
     Addr, Backing, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
-use super::{Contents, children, commit, map, pages, shared_files};
+use super::{Contents, alone_if, children, commit, map, note_unmapped, pages, shared_files};
 use crate::context::{Context, SysResult};
 use crate::{Errno, Place};
 
@@ -39,7 +39,8 @@ pub fn mremap(
         start
     } else {
         // Even if it is private: a sweep could miss a file whose mapping is on the move.
-        shared_files::in_turn_if(cx, source.mapping.backing != Backing::Zeroes, |cx| {
+        let has_file = source.mapping.backing != Backing::Zeroes;
+        let change = |cx: &mut Context| {
             check_growth(cx, source, new_len - kept.len(), target)?;
             match () {
                 () if !must_move && grow_in_place(cx, source, new_len) => Ok(start),
@@ -48,10 +49,13 @@ pub fn mremap(
                 }
                 () => Err(Errno::ENOMEM.into()),
             }
-        })?
+        };
+        // Only then may other threads be using the addresses on either side.
+        alone_if(cx, must_move, |cx| shared_files::in_turn_if(cx, has_file, change))?
     };
     let tail = Contents::of(cx.machine, Span { start: kept.end, end: old.end });
     map::unmap(cx, &tail);
+    note_unmapped(cx, &tail.regions);
     Ok(moved.0)
 }
 
@@ -108,8 +112,9 @@ fn relocate(
     // A shared file's content travels by way of the file; anything else has to be copied in.
     let is_copied = mapping.shared_file().is_none();
     let prot = if is_copied { Prot(mapping.prot.0 | Prot::READ_WRITE.0) } else { mapping.prot };
-    let start = match target {
-        Some(span) => map::map_over(cx, span, Mapping { prot, ..mapping })?,
+    let replaced = target.map(|span| Contents::of(cx.machine, span));
+    let start = match &replaced {
+        Some(old) => map::map_over(cx, old, Mapping { prot, ..mapping })?,
         None => cx.machine.map(Place::Anywhere, new_len, Mapping { prot, ..mapping })?,
     };
 
@@ -127,5 +132,6 @@ fn relocate(
     } else {
         map::unmap(cx, &Contents { span: old, regions: vec![source], holds_child: false });
     }
+    replaced.inspect(|old| note_unmapped(cx, &old.regions));
     Ok(start)
 }

@@ -2,18 +2,19 @@
 
 use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
 
+use super::{Contents, alone_if};
 use crate::calls::{Description, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
-/// Does `work` on these mappings, in [`files::turn`] if any of them shares a file.
+/// Does `work` on these mappings, in [`files::turn`] if any of them may have to show a change to its file.
 pub fn in_turn<T>(
     cx: &mut Context,
     mappings: impl IntoIterator<Item = Mapping>,
     work: impl FnOnce(&mut Context) -> T,
 ) -> T {
-    let is_shared = mappings.into_iter().any(|mapping| mapping.shared_file().is_some());
-    in_turn_if(cx, is_shared, work)
+    let may_show = |it: Mapping| it.sharing.is_shared() || !it.prot.covers(Prot::WRITE);
+    in_turn_if(cx, mappings.into_iter().any(|it| it.file().is_some() && may_show(it)), work)
 }
 
 pub fn in_turn_if<T>(cx: &mut Context, is_needed: bool, work: impl FnOnce(&mut Context) -> T) -> T {
@@ -28,19 +29,54 @@ pub fn in_turn_if<T>(cx: &mut Context, is_needed: bool, work: impl FnOnce(&mut C
 /// Saves whatever has been stored through these regions, which are about to go or to stop being
 /// writable. They are made read-only first, so that no other thread's store comes too late.
 pub fn retire(cx: &mut Context, regions: &[Region]) {
-    for &region in regions {
+    // A separate child's are only views of the job's, which stay as they are.
+    retire_from(cx, regions, cx.thread.separate_child.is_none());
+}
+
+pub fn retire_from(cx: &mut Context, regions: &[Region], are_jobs_own: bool) {
+    for &region in regions.iter().filter(|region| region.mapping.stores_to_file()) {
         let Region { span, mapping } = region;
-        if mapping.shared_file().is_none() || !mapping.prot.covers(Prot::WRITE) {
-            continue;
-        }
         let read_only = Prot(mapping.prot.0 & Prot::EXEC.0 | Prot::READ.0);
-        let caller = cx.caller();
         // If it has gone already, the thread that unmapped it has saved it.
         if cx.machine.protect(span, read_only).is_ok() {
-            let saved = files::write_back_region(cx.machine, caller, region);
-            insist(cx, saved);
+            save(cx, region, are_jobs_own);
         }
     }
+}
+
+fn save(cx: &mut Context, region: Region, is_last: bool) {
+    let caller = cx.caller();
+    let saved = files::write_back_region(cx.machine, caller, region);
+    insist(cx, saved);
+    if is_last {
+        files::forget(cx.machine, caller, region);
+    }
+}
+
+/// Frees the pages of the shared mappings of files in `span`, and keeps their content.
+pub fn drop_pages(cx: &mut Context, contents: &Contents) -> SysResult<()> {
+    // A child's stores cannot be stopped, and this is only advice.
+    if cx.thread.separate_child.is_some()
+        || contents.mappings().all(|it| it.shared_file().is_none())
+    {
+        return Ok(());
+    }
+    let is_alone = contents.mappings().any(Mapping::stores_to_file);
+    alone_if(cx, is_alone, |cx| {
+        in_turn_if(cx, true, |cx| {
+            let now = Contents::of(cx.machine, contents.span).regions;
+            for region in now.into_iter().filter(|it| it.mapping.shared_file().is_some()) {
+                if region.mapping.stores_to_file() {
+                    if !is_alone || cx.query(ProcessCall::IsShared(region.span))? {
+                        continue;
+                    }
+                    save(cx, region, true);
+                }
+                cx.machine.discard(region.span);
+            }
+            Ok(())
+        })
+    })
 }
 
 /// For when the program ends, or starts a child that may read its files. Asks every node.

@@ -2,10 +2,11 @@
 
 use tessellate_types::{Addr, VectorState};
 
+use super::exit;
 use crate::calls::{Command, ProcessCall};
 use crate::context::{Context, Stop, SysResult};
 use crate::loader::Executable;
-use crate::{Errno, Machine, Thread, memory};
+use crate::{Errno, Machine, Thread, files, memory};
 
 // Linux's limits, with the usual 8 MiB stack.
 const MAX_STRING_BYTES: usize = 128 << 10;
@@ -34,11 +35,14 @@ fn replace_program(cx: &mut Context, Command { path, args, env }: Command) -> Sy
     cx.query_blocking::<()>(ProcessCall::Exec(path.clone()))?;
     cx.thread.signals.mask = cx.thread.signals.take_lasting_mask();
     // There is no way back from here.
+    exit::release_locks(cx);
+    exit::release_left_locks(cx);
     memory::save_shared_files(cx);
-    memory::unmap_program(cx);
+    let old = memory::unmap_program(cx);
     let registers = executable.load(cx.machine, caller).unwrap_or_else(|errno| {
         cx.machine.halt(&format!("execve cannot load {}: {errno:?}", path.escape_ascii()))
     });
+    files::remapped(cx.machine, caller, &old);
     cx.machine.set_vector_state(&VectorState::initial())?;
     let signals = cx.thread.signals.inherited();
     *cx.thread = Thread::new(caller, registers, signals);

@@ -6,9 +6,9 @@ use tessellate_types::{Addr, Tid};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::futex::{ANY_WAITER, update_word};
-use crate::calls::{Ending, ProcessCall};
+use crate::calls::{Ending, ProcessCall, RobustLocks};
 use crate::context::{Context, Stop, SysResult};
-use crate::{Errno, Machine};
+use crate::{Errno, Machine, memory};
 
 /// Bounds the walk of a list that has a cycle.
 const MAX_ROBUST_LOCKS: usize = 2048;
@@ -24,13 +24,41 @@ struct RobustList {
 }
 
 pub(crate) fn end_process<T>(cx: &mut Context, ending: Ending) -> SysResult<T> {
-    // Its parent may be waiting for one, in memory that they share.
+    // A child that is being played never gets to `leave`.
     if cx.thread.child.is_some() {
+        // Its parent may be waiting for one, in memory that they share.
         release_locks(cx);
+        memory::save_shared_files(cx);
     }
-    crate::memory::save_shared_files(cx);
     cx.query::<()>(ProcessCall::ExitProcess(ending))?;
     Err(Stop::Exit)
+}
+
+/// Every thread ends here, however its process does. The last one tidies up, when nothing can store
+/// any more. A job that has no mapping to save has ended by then.
+pub(crate) fn leave(cx: &mut Context) {
+    let is_child = cx.thread.separate_child.is_some();
+    if is_child {
+        // Its parent may be waiting for a lock in memory that they share.
+        release_locks(cx);
+    } else if let Some(head) = cx.thread.robust_list.take() {
+        // A thread that has yet to hear of the end must not find that their owner has died.
+        let locks = RobustLocks { head, owner: cx.thread.guest_tid() };
+        cx.query::<()>(ProcessCall::LeaveLocks(locks)).expect("it cannot fail");
+    }
+    if cx.query(ProcessCall::ThreadGone) != Ok(true) {
+        return;
+    }
+    if !is_child {
+        release_left_locks(cx);
+    }
+    memory::save_shared_files(cx);
+    let cpu_time = cx.machine.usage().cpu;
+    if is_child {
+        cx.machine.end_child();
+        memory::unmap_abandoned(cx);
+    }
+    cx.query::<()>(ProcessCall::ProcessGone(cpu_time)).expect("it cannot fail");
 }
 
 pub fn exit_group(cx: &mut Context, code: u32) -> SysResult {
@@ -42,20 +70,12 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
         return exit_group(cx, code);
     }
     release_locks(cx);
-    // A C library ends its last thread with `exit_group`, but a program without one may end here.
-    if cx.thread.is_main {
-        crate::memory::save_shared_files(cx);
-    }
     // The origin hears first, so that a thread which has been joined is gone for everyone.
     cx.query::<()>(ProcessCall::ExitThread(code as u8))?;
     if let Some(word) = cx.thread.clear_on_exit.filter(|word| word.0.is_multiple_of(4))
         && update_word(cx.machine, word, |_| Some(0)).is_ok()
     {
         cx.machine.futex_wake(word, 1, ANY_WAITER);
-    }
-    // Or an `execve` could put a new program where that word was. A child's threads say so later.
-    if cx.thread.separate_child.is_none() {
-        cx.query::<bool>(ProcessCall::ThreadGone)?;
     }
     Err(Stop::Exit)
 }
@@ -64,6 +84,14 @@ pub fn exit(cx: &mut Context, code: u32) -> SysResult {
 pub fn release_locks(cx: &mut Context) {
     if let Some(head) = cx.thread.robust_list.take() {
         let _ = release_robust_locks(cx.machine, head, cx.thread.guest_tid());
+    }
+}
+
+/// Those of the job's threads that were told to go.
+pub fn release_left_locks(cx: &mut Context) {
+    let left: Vec<RobustLocks> = cx.query(ProcessCall::TakeLocks).expect("it cannot fail");
+    for RobustLocks { head, owner } in left {
+        let _ = release_robust_locks(cx.machine, head, owner);
     }
 }
 

@@ -14,8 +14,8 @@ mod settings;
 mod stand_in;
 mod wait;
 
-pub(crate) use exit::end_process;
-pub(crate) use separate::{leave_separate_child, separate};
+pub(crate) use exit::{end_process, leave};
+pub(crate) use separate::separate;
 pub(crate) use stand_in::{StandIn, dispatch};
 
 crate::table::syscall_table! {

@@ -6,11 +6,10 @@
 use tessellate_types::{Registers, Tid};
 
 use super::clone::Request;
-use super::exit::release_locks;
 use crate::calls::{Caller, Layout, NewThread, ProcessCall};
 use crate::context::{Context, Stop, SysResult, query};
 use crate::restart::Restart;
-use crate::{Machine, Thread, files, memory};
+use crate::{Machine, Thread, files};
 
 /// Lets the child that the thread is playing go on by itself, and so ends the play.
 pub(crate) fn separate<T>(cx: &mut Context) -> SysResult<T> {
@@ -58,19 +57,4 @@ fn start(machine: &mut dyn Machine, played: Thread, layout: Layout) {
     let thread =
         Thread { tid, is_main: true, separate_child: Some(played.pid), child: None, ..played };
     machine.spawn(thread, machine.vector_state(), ordinal);
-}
-
-/// Every thread of a separate child ends here, and the last one takes the child's memory with it.
-pub(crate) fn leave_separate_child(cx: &mut Context) {
-    if cx.thread.separate_child.is_none() {
-        return;
-    }
-    // Its parent may be waiting for a lock in memory that they share.
-    release_locks(cx);
-    if cx.query(ProcessCall::ThreadGone) == Ok(true) {
-        let cpu_time = cx.machine.usage().cpu;
-        cx.machine.end_child();
-        memory::unmap_abandoned(cx);
-        cx.query::<()>(ProcessCall::ProcessGone(cpu_time)).expect("it cannot fail");
-    }
 }

@@ -154,6 +154,7 @@ impl Machine for Fake {
                 self.has_ended = true;
                 ().into()
             }
+            Call::Process(ProcessCall::LeaveLocks(_)) => ().into(),
             Call::Process(ProcessCall::ThreadGone) => false.into(),
             call => panic!("no test expects {call:?}"),
         })

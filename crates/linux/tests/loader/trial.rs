@@ -65,11 +65,7 @@ impl Strict<'_> {
                 return FileReply::Data { bytes, more: false };
             }
             FileCall::Map { .. } => {
-                return FileReply::Mappable {
-                    file: Some(FileId(0)),
-                    writable: false,
-                    wants_sweep: false,
-                };
+                return FileReply::Mappable { file: Some(FileId(0)), writable: false };
             }
             call => panic!("a loader has no need of {call:?}"),
         }

@@ -40,7 +40,12 @@ impl Files {
         let mut mapped = BTreeMap::new();
         for (id, AdoptedMapping { reader, writer, is_shared }) in (0..).zip(files.mapped) {
             let (reader, writer) = (Description::new(reader)?, writer.map(Description::new));
-            let file = Mapped { reader, writer: writer.transpose()?, was_shared: is_shared };
+            let file = Mapped {
+                reader,
+                writer: writer.transpose()?,
+                was_shared: is_shared,
+                was_copied: true,
+            };
             mapped.insert(FileId(id), file);
         }
         let next = mapped.len() as u32;

@@ -1,5 +1,5 @@
-//! The files behind mappings. Nobody tells us of an unmapping, so when many are open, the guest is
-//! asked for a sweep: it lists its mappings, and the other files are closed.
+//! The files behind mappings. Nobody counts a file's mappings. So when many files are open, or large
+//! ones may be unused, the guest is asked for a sweep: it lists its mappings, and the other files are closed.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
@@ -15,8 +15,9 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
-use tessellate_types::{FileId, PAGE_SIZE, Sharing, Tid};
+use tessellate_types::{FileId, Sharing, Tid};
 
+use super::baselines::{Baselines, PAGE};
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::{DONE, Outcome, Request, Stop};
@@ -30,6 +31,8 @@ const CANCEL_POLL: Duration = Duration::from_millis(10);
 
 /// A sweep is due when this many are open, and twice as many as the last one left.
 const LEAST_SWEPT: usize = 64;
+/// Or when files of this size in all have lost a mapping, since they may be deleted.
+const LEAST_SWEPT_BYTES: u64 = 1 << 20;
 
 const WRITE_SEALS: SealFlags = SealFlags::WRITE.union(SealFlags::FUTURE_WRITE);
 const ZERO_DEVICE: u32 = 5;
@@ -37,8 +40,10 @@ const ZERO_DEVICE: u32 = 5;
 #[derive(Default)]
 pub struct MappedFiles {
     known: RwLock<Known>,
+    /// Held while a page is read or written too, so that it is in step with the file.
+    pub baselines: Mutex<Baselines>,
     pub settling: Mutex<()>,
-    /// Which file each thread is changing, if that began before any shared mapping of it.
+    /// Which file each thread is changing, if that began before any mapping that must show it.
     changing: Mutex<HashMap<Tid, Inode>>,
     change_ended: Condvar,
 }
@@ -55,6 +60,7 @@ struct Known {
     /// Those that the sweep under way may close.
     doubted: BTreeSet<FileId>,
     survivors: usize,
+    unmapped_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -62,6 +68,8 @@ pub struct Mapped {
     pub reader: Arc<Description>,
     pub writer: Option<Arc<Description>>,
     pub was_shared: bool,
+    /// A private mapping has been writable, so its pages may hold stores and cannot be read again.
+    pub was_copied: bool,
 }
 
 impl MappedFiles {
@@ -82,14 +90,18 @@ impl MappedFiles {
         let writable = writable && !is_sealed;
         let id = match file.kind {
             Kind::Regular(inode) if file.made_up.is_none() || (is_allocator(file) && !shared) => {
-                Some(self.register(thread, inode, file, shared, writable)?)
+                Some(self.register(
+                    thread,
+                    inode,
+                    file,
+                    shared,
+                    if shared { writable } else { write },
+                )?)
             }
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
             _ => return Err(Errno::ENODEV.into()),
         };
-        let Known { files, survivors, .. } = &*self.known.read();
-        let wants_sweep = files.len() >= LEAST_SWEPT.max(2 * survivors);
-        Ok(FileReply::Mappable { file: id, writable, wants_sweep })
+        Ok(FileReply::Mappable { file: id, writable })
     }
 
     fn register(
@@ -108,8 +120,15 @@ impl MappedFiles {
                 let is_copied = is_cache || is_allocator(file);
                 let reader = if is_copied { copy(file)? } else { keep(file, OFlags::RDONLY)? };
                 let id = FileId(std::mem::replace(next, *next + 1));
-                files.insert(id, Mapped { reader, writer: None, was_shared: false });
-                *ids.entry(inode).or_insert(id)
+                files.insert(
+                    id,
+                    Mapped { reader, writer: None, was_shared: false, was_copied: false },
+                );
+                // Nothing holds the original open, so another file may get its inode.
+                if !is_cache {
+                    ids.insert(inode, id);
+                }
+                id
             }
         };
         latest.entry(thread).and_modify(|it| *it = [it[1], id]).or_insert([id; 2]);
@@ -119,7 +138,22 @@ impl MappedFiles {
             mapped.writer = Some(keep(file, OFlags::WRONLY)?);
         }
         mapped.was_shared |= shared;
+        mapped.was_copied |= !shared && writable;
         Ok(id)
+    }
+
+    /// Returns whether a sweep is due.
+    pub fn on_remapped(&self, thread: Tid, gone: &[FileId]) -> bool {
+        let readers = gone.iter().filter_map(|&id| self.reader(id));
+        let bytes: u64 = readers.map(|it| it.len().unwrap_or(0).min(LEAST_SWEPT_BYTES)).sum();
+        let Known { files, latest, survivors, unmapped_bytes, .. } = &mut *self.known.write();
+        latest.remove(&thread);
+        *unmapped_bytes += bytes;
+        *unmapped_bytes >= LEAST_SWEPT_BYTES || files.len() >= LEAST_SWEPT.max(2 * *survivors)
+    }
+
+    pub fn will_copy(&self, id: FileId) {
+        self.known.write().files.entry(id).and_modify(|file| file.was_copied = true);
     }
 
     /// With the next id.
@@ -135,6 +169,7 @@ impl MappedFiles {
 
     pub fn clear(&self) {
         *self.known.write() = Known::default();
+        *self.baselines.lock() = Baselines::default();
     }
 
     /// `None` if it has been unmapped since the caller saw its mapping.
@@ -157,15 +192,17 @@ impl MappedFiles {
         known.ids.get(&inode).copied().filter(|id| known.files[id].was_shared)
     }
 
-    /// As [`MappedFiles::shared`]. If it is not, it cannot become so until the change ends.
+    /// The file's id, if some mapping may have to show a change to it. If none does, none can be
+    /// made until the change ends.
     pub fn begin_change(&self, thread: Tid, kind: Kind) -> Option<FileId> {
         let Kind::Regular(inode) = kind else { return None };
-        let mut changing = self.changing.lock();
-        let shared = self.shared(kind);
-        if shared.is_none() {
+        let (mut changing, known) = (self.changing.lock(), self.known.read());
+        let is_shown = |id: &FileId| known.files[id].was_shared || !known.files[id].was_copied;
+        let shown = known.ids.get(&inode).copied().filter(is_shown);
+        if shown.is_none() {
             changing.insert(thread, inode);
         }
-        shared
+        shown
     }
 
     pub fn end_change(&self, thread: Tid) {
@@ -174,26 +211,12 @@ impl MappedFiles {
         }
     }
 
-    pub fn read(&self, id: FileId, offset: u64, len: u64) -> Outcome {
-        let read = |file: Arc<_>| read_once(&file, Position::At(offset), len as usize);
-        Ok(FileReply::Bytes(self.reader(id).map(read).transpose()?.unwrap_or_default().into()))
-    }
-
-    /// Pages that are unchanged are left alone, so holes stay holes and times stay as they were.
-    pub fn write(&self, files: &Files, id: FileId, offset: u64, bytes: &[u8]) -> Outcome {
-        const PAGE: usize = PAGE_SIZE as usize;
-        let mapped = self.known.read().files.get(&id).cloned();
-        let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
-            return Err(Errno::EACCES.into());
-        };
-        let stored = read_once(&reader, Position::At(offset), bytes.len())?;
-        let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
-        for ((new, old), at) in pages.zip((offset..).step_by(PAGE)) {
-            if new != old && files.write(&writer, Position::At(at), new)? < new.len() as u64 {
-                return Err(Errno(libc::ENOSPC).into());
-            }
-        }
-        Ok(DONE)
+    pub fn read(&self, id: FileId, offset: u64, len: u64, will_be_saved: bool) -> Outcome {
+        let Some(file) = self.reader(id) else { return Ok(FileReply::Bytes(Vec::new().into())) };
+        let baselines = will_be_saved.then(|| self.baselines.lock());
+        let bytes = read_once(&file, Position::At(offset), len as usize)?;
+        baselines.into_iter().for_each(|mut it| it.note_read(id, offset, &bytes));
+        Ok(FileReply::Bytes(bytes.into()))
     }
 }
 
@@ -228,13 +251,51 @@ impl Request<'_> {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;
         }
         let reply = mapped.map(self.caller.thread, &file, shared, write)?;
+        if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
+            self.job.table.lock().saves_at_end = true;
+        }
         // Changes that began earlier will not bring the mapping up to date, so they must end first.
         let mut changing = mapped.changing.lock();
-        while shared && changing.values().any(|inode| *inode == file.inode) {
+        while changing.values().any(|inode| *inode == file.inode) {
             self.cancel.check()?;
             mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
         }
         Ok(reply)
+    }
+
+    /// Bytes that are unchanged are left alone, so holes stay holes and times stay as they were.
+    pub fn write_mapped(
+        &self,
+        id: FileId,
+        offset: u64,
+        bytes: &[u8],
+        are_patched: bool,
+    ) -> Outcome {
+        let mapped = self.files.mapped.known.read().files.get(&id).cloned();
+        let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
+            return Err(Errno::EACCES.into());
+        };
+        let mut baselines = self.files.mapped.baselines.lock();
+        let stored = read_once(&reader, Position::At(offset), bytes.len())?;
+        let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
+        for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
+            let Ok(changes) = baselines.changes((id, at), ours, theirs, are_patched) else {
+                self.job.events.halt(&format!(
+                    "the program and another process have both changed the page at byte {at} of the \
+                     mapped file {}, and their changes cannot be merged: give each its own pages",
+                    reader.path().unwrap_or_default().escape_ascii()
+                ));
+                return Err(Errno(libc::EIO).into());
+            };
+            for run in changes {
+                let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
+                if self.files.write(&writer, to, new)? < new.len() as u64 {
+                    return Err(Errno(libc::ENOSPC).into());
+                }
+            }
+            baselines.note_saved(id, at, ours);
+        }
+        Ok(DONE)
     }
 
     /// The kernel knows nothing of the guest's mappings, and would let them be sealed out.
@@ -263,7 +324,9 @@ impl Request<'_> {
         let threads = table.processes.values().flat_map(|process| process.threads.keys());
         let threads: HashSet<Tid> = threads.copied().collect();
         drop(table);
-        let Known { files, latest, doubted, .. } = &mut *self.files.mapped.known.write();
+        let Known { files, latest, doubted, unmapped_bytes, .. } =
+            &mut *self.files.mapped.known.write();
+        *unmapped_bytes = 0;
         latest.retain(|thread, _| threads.contains(thread));
         *doubted = files.keys().copied().collect();
         latest.values().flatten().for_each(|id| _ = doubted.remove(id));
@@ -298,7 +361,8 @@ impl Request<'_> {
         let (mapped, thread) = (&self.files.mapped, self.caller.thread);
         let shared = if changes { mapped.begin_change(thread, kind) } else { mapped.shared(kind) };
         let Some(file) = shared else { return Ok(()) };
-        let overlap = Overlap { file, bytes: bytes()?, changes };
+        let reaches_private = mapped.known.read().files.get(&file).is_some_and(|it| !it.was_copied);
+        let overlap = Overlap { file, bytes: bytes()?, changes, reaches_private };
         if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
     }
 }

@@ -151,9 +151,22 @@ impl Request<'_> {
             }
 
             Map { fd, shared, write } => self.map(fd, shared, write),
-            ReadMapped { file, offset, len } => mapped.read(file, offset, len),
-            WriteMapped { file, offset, ref bytes } => {
-                mapped.write(self.files, file, offset, bytes)
+            Remapped(ref gone) => {
+                Ok(FileReply::Number(mapped.on_remapped(self.caller.thread, gone).into()))
+            }
+            WillCopy(file) => {
+                mapped.will_copy(file);
+                Ok(DONE)
+            }
+            ReadMapped { file, offset, len, will_be_saved } => {
+                mapped.read(file, offset, len, will_be_saved)
+            }
+            WriteMapped { file, offset, ref bytes, are_patched } => {
+                self.write_mapped(file, offset, bytes, are_patched)
+            }
+            ForgetMapped(file, ref bytes) => {
+                mapped.baselines.lock().forget(file, bytes.clone());
+                Ok(DONE)
             }
             MappedLen(file) => Ok(FileReply::Number(mapped.len(file)?)),
             SyncMapped(file) => {

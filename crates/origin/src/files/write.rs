@@ -84,16 +84,17 @@ impl Request<'_> {
             return Err(Errno::EINVAL.into());
         }
         let mapped = &self.files.mapped;
-        // A copy from a stream may wait for ever, so no mapping may wait for it.
-        let shared = match from.kind {
-            Kind::Stream => mapped.shared(to.kind),
-            _ => mapped.shared(from.kind).or(mapped.begin_change(self.caller.thread, to.kind)),
-        };
-        if shared.is_some() {
+        if mapped.shared(from.kind).or(mapped.shared(to.kind)).is_some() {
             let what = "copying in the kernel to or from a file that is mapped shared";
             return Err(Stop::Refused(what.into(), Errno::EINVAL));
         }
-        self.will_change(to.kind)?;
+        // A copy from a stream may wait for ever, so no mapping may wait for it.
+        match from.kind {
+            Kind::Stream => self.will_change(to.kind)?,
+            _ => self.settle(to.kind, true, || {
+                destination(&to, to_offset.map_or(Position::Current, Position::At), len)
+            })?,
+        }
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from)?;
         self.files.will_send(&to)?;

@@ -99,6 +99,10 @@ pub(crate) fn serve(
             DONE
         }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
+        ProcessCall::ProcessGone(_) if own == job.pid => {
+            job.update(Table::finish_saved);
+            DONE
+        }
         ProcessCall::ProcessGone(cpu_time) => {
             job.release(own);
             job.update(|table| table.bury(own, cpu_time));
@@ -131,6 +135,11 @@ fn serve_from_table(
             DONE
         }
         ThreadGone => table.end_exit(own).into(),
+        LeaveLocks(locks) => {
+            table.left_locks.push(locks);
+            DONE
+        }
+        TakeLocks => std::mem::take(&mut table.left_locks).into(),
         EndTurn => {
             table.end_turn(caller.thread);
             DONE

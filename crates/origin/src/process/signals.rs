@@ -252,10 +252,7 @@ impl Table {
         }
         let process = self.process(caller.process);
         if process.is_doomed(caller.thread) {
-            match process.is_separate() {
-                true => self.begin_exit(caller, 0),
-                false => self.exit_thread(caller, 0),
-            }
+            self.begin_exit(caller, 0);
             return Err(Errno::ESRCH);
         }
         if let errand @ Some(_) = self.errand_for(caller) {

@@ -8,7 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, CpuTimes, Ending, Errand, Layout, Limit, NewThread, Setting, SigSet, TimerId,
+    Caller, CpuTimes, Ending, Errand, Layout, Limit, NewThread, RobustLocks, Setting, SigSet,
+    TimerId,
 };
 use tessellate_types::{Addr, JobTime, Tid};
 
@@ -45,6 +46,10 @@ pub struct Table {
     /// Mappings that the job keeps only because children share them.
     pub abandoned: Vec<Range<Addr>>,
     pub semaphores: Semaphores,
+    /// A file has been mapped for writing. So the job ends as a separate child does: its threads are
+    /// told to go, and the last saves the mappings.
+    pub saves_at_end: bool,
+    pub left_locks: Vec<RobustLocks>,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
@@ -73,7 +78,7 @@ pub struct Process {
     pub survivor: Option<Tid>,
     /// Threads that have exited, but have yet to clear their ids in memory.
     pub departing: u32,
-    /// Why all of a separate child's threads must go.
+    /// Why all of its threads must go.
     pub fate: Option<Fate>,
     pub stopped_by: Option<i32>,
     /// Those that have been told to stop, and not yet to go on.
@@ -161,6 +166,8 @@ impl Table {
             children: BTreeMap::new(),
             abandoned: Vec::new(),
             semaphores: Semaphores::default(),
+            saves_at_end: false,
+            left_locks: Vec::new(),
             is_finished: false,
             outbox: Vec::new(),
             turns: Vec::new(),
@@ -171,7 +178,7 @@ impl Table {
 
     /// A copy for a checkpoint, or why there can be none.
     pub fn saved(&self) -> Result<Table, &'static str> {
-        if self.is_finished {
+        if self.is_finished || self.processes[&self.job].fate.is_some() {
             return Err("the program has ended");
         }
         if self.processes.values().any(Process::is_played) || self.has_running_child() {
@@ -228,7 +235,7 @@ impl Table {
         self.exit_thread(caller, code);
     }
 
-    /// Returns whether it was the last of a separate child.
+    /// Returns whether it was its process's last.
     pub fn end_exit(&mut self, id: Tid) -> bool {
         // Once the job has ended, threads leave without having begun to.
         if self.is_finished {
@@ -236,7 +243,7 @@ impl Table {
         }
         let process = self.process(id);
         process.departing -= 1;
-        process.is_separate() && process.departing == 0 && process.threads.is_empty()
+        process.departing == 0 && process.threads.is_empty()
     }
 
     pub fn exit_thread(&mut self, Caller { process: id, thread }: Caller, code: u8) {
@@ -266,19 +273,27 @@ impl Table {
             return self.end_child(id, ending, CpuTimes::default());
         }
         self.doom(id, Fate::Ends(ending));
-        if id != self.job {
+        if id != self.job || !self.is_finished {
             self.begin_exit(caller, 0);
         }
     }
 
-    /// Ends the job, or tells a separate child's threads to go. The first fate stands.
+    /// Ends the job, or tells a process's threads to go. The first fate stands.
     pub fn doom(&mut self, id: Tid, fate: Fate) {
-        if let (true, Fate::Ends(ending)) = (id == self.job, fate) {
+        if let (true, Fate::Ends(ending)) = (id == self.job && !self.saves_at_end, fate) {
             self.finish(ending.shell_status());
         } else if self.process(id).fate.is_none() {
             self.process(id).fate = Some(fate);
             self.poke_all(id);
         }
+    }
+
+    /// The job's last thread has saved its mappings.
+    pub fn finish_saved(&mut self) {
+        let Some(Fate::Ends(ending)) = self.process(self.job).fate else {
+            panic!("the job has lost its threads for no reason")
+        };
+        self.finish(ending.shell_status());
     }
 
     /// The first status stands, since other threads run on until they hear.

@@ -32,9 +32,12 @@ fn a_mapped_file_outlives_its_descriptor_and_never_grows() {
 
     guest.number(FileCall::Close(fd)).unwrap();
     let bytes = b"AFTERWARDS".to_vec().into();
-    guest.number(FileCall::WriteMapped { file, offset: 2, bytes }).unwrap();
+    guest.number(FileCall::WriteMapped { file, offset: 2, bytes, are_patched: false }).unwrap();
     assert_eq!(guest.content("data"), b"beAFTE");
-    assert_eq!(guest.bytes(FileCall::ReadMapped { file, offset: 4, len: 4096 }), b"TE");
+    assert_eq!(
+        guest.bytes(FileCall::ReadMapped { file, offset: 4, len: 4096, will_be_saved: false }),
+        b"TE"
+    );
 }
 
 #[test]
@@ -43,7 +46,7 @@ fn a_write_under_a_shared_mapping_waits_until_its_own_bytes_are_settled() {
     let fd = guest.create("data", b"......");
     let file = guest.map(fd, true).unwrap();
     let FileReply::Overlaps(stale, call) = guest.call(write(fd, b"ab")) else { panic!() };
-    assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true });
+    assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true, reaches_private: true });
 
     guest.number(FileCall::Seek { fd, offset: 3, whence: libc::SEEK_SET }).unwrap();
     let FileReply::Overlaps(fresh, call) = guest.call_again(stale, call) else {

@@ -7,7 +7,7 @@ use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, PartialCopy};
 use tessellate_types::{Addr, PageSet, Span};
 
-use super::{Faults, Parts};
+use super::Faults;
 use crate::memory::MOST_NEEDED_PAGES;
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
@@ -37,33 +37,37 @@ pub fn copy_touched_pages(
     to: Addr,
     originals: Originals,
 ) -> Result<(), Errno> {
-    let Parts { memory, discarder, .. } = faults.parts;
+    let discarder = faults.parts.discarder;
     for extent in discarder.maybe_touched(&faults.mailbox, &[from]) {
-        let mut left = extent.pages_in(from);
-        while !left.is_empty() {
-            let pages = left.take(MOST_NEEDED_PAGES);
-            let need = Need { extent, goal: Goal::Read, pages, want: left };
-            left -= pages;
-
-            let pins = faults.pinner.pin_whole_as_is(need).or(Err(Errno::EFAULT))?;
-            let touched: PageSet = pages & memory.holdings(extent).resident;
-            let read = |span: Span| {
-                let mut bytes = vec![0; span.len() as usize];
-                memory.window.copy_out(span.start, &mut bytes);
-                (span.start, bytes)
-            };
-            let runs: Vec<_> = touched.runs().map(|run| read(extent.span_of(run))).collect();
-            drop(pins);
-
-            for (start, bytes) in runs {
-                copy_to(faults, to + (start - from.start), &bytes)?;
-            }
+        let piece = extent.span().intersect(from);
+        for (start, bytes) in read_touched_pages(faults, piece)? {
+            copy_to(faults, to + (start - from.start), &bytes)?;
         }
         if originals == Originals::Discarded {
-            discarder.discard(&faults.mailbox, &[extent.span().intersect(from)]);
+            discarder.discard(&faults.mailbox, &[piece]);
         }
     }
     Ok(())
+}
+
+/// The runs of pages that have content, in a piece of one extent.
+pub fn read_touched_pages(faults: &mut Faults, piece: Span) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
+    let (memory, extent) = (faults.parts.memory, piece.start.page().extent());
+    let (mut left, mut runs) = (extent.pages_in(piece), Vec::new());
+    while !left.is_empty() {
+        let pages = left.take(MOST_NEEDED_PAGES);
+        let need = Need { extent, goal: Goal::Read, pages, want: left };
+        left -= pages;
+
+        let _pins = faults.pinner.pin_whole_as_is(need).or(Err(Errno::EFAULT))?;
+        let touched: PageSet = pages & memory.holdings(extent).resident;
+        for span in touched.runs().map(|run| extent.span_of(run)) {
+            let mut bytes = vec![0; span.len() as usize];
+            memory.window.copy_out(span.start, &mut bytes);
+            runs.push((span.start, bytes));
+        }
+    }
+    Ok(runs)
 }
 
 fn advance(result: Result<(), PartialCopy>, done: &mut usize) -> Result<(), PageFault> {

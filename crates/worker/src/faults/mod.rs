@@ -14,7 +14,7 @@ mod undo;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use copy::{Originals, copy_in, copy_to, copy_touched_pages};
+pub use copy::{Originals, copy_in, copy_to, copy_touched_pages, read_touched_pages};
 pub use miss::{Miss, Refusal};
 use pins::Pinner;
 pub use pins::Pins;

@@ -328,9 +328,7 @@ impl Pinner {
                     .find(|run| run.contains(&page.slot()))
                     .expect("it is unpopulated");
                 let region = region.clip(extent.span_of(run));
-                let (file, offset) = unpack!(region.mapping.backing, Backing::File { file, offset } => (file, offset));
-                let reply =
-                    self.origin.call(self.caller, read_mapped(file, offset, region.span.len()));
+                let reply = self.origin.call(self.caller, read_mapped(region));
                 // `SIGBUS` would end the program, and its checkpoints with it. A halt keeps them.
                 let bytes = mapped_bytes(reply).unwrap_or_else(|errno| {
                     let error = std::io::Error::from_raw_os_error(errno.0);

@@ -11,7 +11,7 @@ use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, child};
-use crate::faults::{Originals, copy_in, copy_to, copy_touched_pages};
+use crate::faults::{Originals, copy_in, copy_to, copy_touched_pages, read_touched_pages};
 use crate::mailbox::{Interrupt, Patience};
 use crate::messages::{Peer, PeerReply, Question, unpack};
 
@@ -92,6 +92,15 @@ impl Machine for Guest {
 
     fn move_touched(&mut self, from: Span, to: Addr) -> Result<(), Errno> {
         copy_touched_pages(&mut self.faults, from, to, Originals::Discarded)
+    }
+
+    fn maybe_touched(&mut self, span: Span) -> Vec<Span> {
+        let extents = self.services.faults.discarder.maybe_touched(&self.mailbox, &[span]);
+        extents.into_iter().map(|extent| extent.span().intersect(span)).collect()
+    }
+
+    fn read_touched(&mut self, piece: Span) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
+        read_touched_pages(&mut self.faults, piece)
     }
 
     fn heap(&mut self) -> Span {
@@ -193,10 +202,21 @@ impl Machine for Guest {
         self.mailbox.status.take(Interrupt::Poke)
     }
 
-    fn begin_fork(&mut self) -> Result<(), Interrupted> {
-        if !self.faults.is_forked_child() {
-            self.services.forks.stop_other_threads(&self.mailbox, self.tid)?;
+    fn stop_others(&mut self) -> Result<(), Interrupted> {
+        match self.faults.is_forked_child() {
+            true => Ok(()),
+            false => self.services.forks.stop_other_threads(&self.mailbox, self.tid),
         }
+    }
+
+    fn resume_others(&mut self) {
+        if !self.faults.is_forked_child() {
+            self.services.forks.resume_other_threads();
+        }
+    }
+
+    fn begin_fork(&mut self) -> Result<(), Interrupted> {
+        self.stop_others()?;
         self.faults.become_child();
         Ok(())
     }
@@ -210,9 +230,7 @@ impl Machine for Guest {
         for region in reprotected.iter().rev() {
             self.mappings.protect_regions(region.span, region.mapping.prot).expect(all_there);
         }
-        if !self.faults.is_forked_child() {
-            self.services.forks.resume_other_threads();
-        }
+        self.resume_others();
     }
 
     fn snapshot(&mut self, left_out: &[Span]) -> Layout {

@@ -1,4 +1,4 @@
-//! Stopping all of the job's threads but one, for a fork.
+//! Stopping all of the job's threads but one, for a fork or for a change of mappings that takes steps.
 //!
 //! One node takes turns for forks and sends both `Freeze` and `Thaw`, so that every node sees them
 //! in the same order.

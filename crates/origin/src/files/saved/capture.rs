@@ -63,7 +63,9 @@ impl Files {
         let has_posix_locks = tables.values().any(|table| table.has_posix_locks);
         let (mapped, next_mapped) = self.mapped.all();
         let mapped = mapped.into_iter().map(|(id, it)| {
-            (id, (census.index(&it.reader), it.writer.map(|it| census.index(&it)), it.was_shared))
+            let (reader, writer) =
+                (census.index(&it.reader), it.writer.map(|it| census.index(&it)));
+            (id, (reader, writer, it.was_shared, it.was_copied))
         });
         let mapped = mapped.collect();
 
@@ -86,6 +88,7 @@ impl Files {
             tables,
             has_used_network: self.network.was_used.load(Relaxed),
             mapped,
+            baselines: self.mapped.baselines.lock().clone(),
             next_mapped,
             loaded: self.image.lock().clone(),
         };

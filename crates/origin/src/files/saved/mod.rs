@@ -14,6 +14,7 @@ use tessellate_linux::calls::{EpollEvent, Fd, Image};
 use tessellate_types::{FileId, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
+use super::baselines::Baselines;
 use super::description::Former;
 use super::sockets::SavedEndpoint;
 use super::timer::Schedule;
@@ -30,8 +31,9 @@ pub struct SavedDescriptors {
     sockets: BTreeMap<u64, SavedSocket>,
     tables: BTreeMap<Tid, SavedTable>,
     pub has_used_network: bool,
-    /// The reader, the writer, and whether it was ever mapped shared.
-    mapped: BTreeMap<FileId, (Index, Option<Index>, bool)>,
+    /// The reader, the writer, and whether it was ever mapped shared, and privately for writing.
+    mapped: BTreeMap<FileId, (Index, Option<Index>, bool, bool)>,
+    baselines: Baselines,
     next_mapped: u32,
     loaded: Image,
 }

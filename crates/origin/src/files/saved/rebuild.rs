@@ -102,11 +102,12 @@ impl SavedDescriptors {
         for (&child, saved) in self.tables.iter().filter(|(process, _)| **process != job) {
             files.tables.get_mut().insert(child, Arc::new(saved.rebuild(&all).into()));
         }
-        let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared))| {
+        let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared, was_copied))| {
             let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));
-            (id, Mapped { reader, writer, was_shared })
+            (id, Mapped { reader, writer, was_shared, was_copied })
         });
         files.mapped.restore(mapped.collect(), self.next_mapped);
+        *files.mapped.baselines.get_mut() = self.baselines.clone();
         *files.image.get_mut() = self.loaded.clone();
         *files.network.was_used.get_mut() = self.has_used_network;
         *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());

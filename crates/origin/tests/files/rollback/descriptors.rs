@@ -57,10 +57,18 @@ fn a_mapped_memfd_keeps_its_id_content_and_seals() {
     let mapped = job.call(FileCall::Map { fd, shared: true, write: true });
     let FileReply::Mappable { file: Some(file), .. } = mapped else { panic!() };
     job.checkpoint();
-    job.number(FileCall::WriteMapped { file, offset: 0, bytes: b"after!".to_vec().into() })
-        .unwrap();
+    job.number(FileCall::WriteMapped {
+        file,
+        offset: 0,
+        bytes: b"after!".to_vec().into(),
+        are_patched: false,
+    })
+    .unwrap();
     job.recover().unwrap();
-    assert_eq!(job.bytes(FileCall::ReadMapped { file, offset: 0, len: 100 }), b"before");
+    assert_eq!(
+        job.bytes(FileCall::ReadMapped { file, offset: 0, len: 100, will_be_saved: false }),
+        b"before"
+    );
     assert_eq!(job.number(seals(libc::F_GET_SEALS)), Ok(libc::F_SEAL_GROW as u64));
 }
 

@@ -99,6 +99,29 @@ impl Machine for InChild<'_> {
         self.with_space(|space, guest| space.move_touched(guest, from, to))
     }
 
+    fn maybe_touched(&mut self, span: Span) -> Vec<Span> {
+        self.with_space(|space, guest| {
+            space.write_back(guest, span);
+            let mut pieces = Vec::new();
+            for area in space.areas.within(span).into_iter().filter(|area| area.has_room()) {
+                let in_child = |it: Span| {
+                    Span::at(area.region.span.start + (it.start - area.kept_at), it.len())
+                };
+                pieces.extend(guest.maybe_touched(area.kept()).into_iter().map(in_child));
+            }
+            pieces
+        })
+    }
+
+    fn read_touched(&mut self, piece: Span) -> Result<Vec<(Addr, Vec<u8>)>, Errno> {
+        self.with_space(|space, guest| {
+            let (kept_at, len) =
+                space.reach(guest, piece.start, piece.len() as usize, Access::Read)?;
+            let runs = guest.read_touched(Span::at(kept_at, len as u64))?.into_iter();
+            Ok(runs.map(|(start, bytes)| (piece.start + (start - kept_at), bytes)).collect())
+        })
+    }
+
     fn heap(&mut self) -> Span {
         self.with_space(|space, _| space.heap)
     }
@@ -136,6 +159,15 @@ impl Machine for InChild<'_> {
 
     fn usage(&mut self) -> Usage {
         Usage { cpu: self.with_space(|space, _| space.cpu_time), ..Usage::default() }
+    }
+
+    fn stop_others(&mut self) -> Result<(), Interrupted> {
+        self.with_space(|space, _| space.pauses += 1);
+        Ok(())
+    }
+
+    fn resume_others(&mut self) {
+        self.with_space(|space, _| space.pauses -= 1);
     }
 
     fn begin_fork(&mut self) -> Result<(), Interrupted> {

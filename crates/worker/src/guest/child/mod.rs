@@ -40,6 +40,8 @@ pub const NODE: NodeId = NodeId(0);
 /// A snapshot of this size takes long enough for the user to wonder.
 const NOTABLE_BYTES: u64 = 4 << 30;
 
+const PAUSE_POLL: Duration = Duration::from_millis(1);
+
 /// Those that have run on this node, and have not ended.
 #[derive(Default)]
 pub struct Children(Mutex<FxHashMap<Tid, Arc<Child>>>);
@@ -92,7 +94,14 @@ pub(super) fn advance(guest: &mut Guest, id: Tid, thread: &mut Thread, is_poked:
         return thread.on_poke(&mut InChild { guest, child: &child });
     }
     guest.check_lease();
-    match child.with_space(guest, |space, guest| space.run(guest, &mut thread.registers)) {
+    let run = |space: &mut Space, guest: &mut Guest| {
+        (space.pauses == 0).then(|| space.run(guest, &mut thread.registers))
+    };
+    let Some(trap) = child.with_space(guest, run) else {
+        let _ = guest.sleep_until(Some(guest.now() + PAUSE_POLL));
+        return Flow::Resume;
+    };
+    match trap {
         Trap::Syscall => thread.on_syscall(&mut InChild { guest, child: &child }),
         Trap::Exception(exception) => {
             thread.on_exception(&mut InChild { guest, child: &child }, exception)

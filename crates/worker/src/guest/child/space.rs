@@ -23,6 +23,8 @@ pub struct Space {
     pub areas: Areas,
     pub heap: Span,
     pub cpu_time: Duration,
+    /// How many threads are in calls that the child's code must not see half done.
+    pub pauses: u32,
     cache: Cache,
 }
 
@@ -32,7 +34,7 @@ impl Space {
         let mut areas = Areas::default();
         layout.areas.into_iter().for_each(|area| areas.insert(area));
         let cache = Cache::new(guest.mailbox.block_on(|| Runner::start(guest.link)));
-        Space { id, areas, heap: layout.heap, cpu_time: layout.cpu_time, cache }
+        Space { id, areas, heap: layout.heap, cpu_time: layout.cpu_time, pauses: 0, cache }
     }
 
     /// The origin must know at once what is shared. The rest it needs only for a checkpoint.

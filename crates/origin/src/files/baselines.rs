@@ -1,0 +1,168 @@
+//! Tells which bytes of a shared mapping the program has changed, so that only those reach its file.
+//!
+//! A page's *baseline* is what it held when it was last filled or saved. To compare it with the file
+//! instead would take other processes' writes for the program's stores, and undo them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_types::{FileId, PAGE_SIZE};
+
+pub const PAGE: usize = PAGE_SIZE as usize;
+/// 8 MiB, which every checkpoint holds. Further pages are known only by their hashes.
+const MOST_COPIES: usize = 2048;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Baselines {
+    /// By position in the file. A page that was read twice, and changed by another process in
+    /// between, has both, since we cannot know which of them the guest kept.
+    pages: BTreeMap<(FileId, u64), Vec<Content>>,
+    copies: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Content {
+    Repeated(u8),
+    Copy(ByteBuf),
+    Hash([u8; 16]),
+}
+
+/// The program and another process have both changed a page, of which only a hash is left.
+#[derive(Debug, PartialEq)]
+pub struct Conflict;
+
+impl Baselines {
+    /// A mapping is about to be filled with these bytes.
+    pub fn note_read(&mut self, file: FileId, offset: u64, bytes: &[u8]) {
+        for (page, at) in bytes.chunks(PAGE).zip((offset..).step_by(PAGE)) {
+            let page = padded(page);
+            if !self.of(file, at).iter().any(|it| it.is(&page)) {
+                self.add(file, at, &page);
+            }
+        }
+    }
+
+    /// The program's changes to the page `ours` are in the file.
+    pub fn note_saved(&mut self, file: FileId, at: u64, ours: &[u8]) {
+        self.forget(file, at..at + 1);
+        self.add(file, at, &padded(ours));
+    }
+
+    /// The parts of the page `ours` that must be written over `theirs`, which is what the file has.
+    /// `is_patched` says that one of the program's own calls has just changed both.
+    pub fn changes(
+        &self,
+        (file, at): (FileId, u64),
+        ours: &[u8],
+        theirs: &[u8],
+        is_patched: bool,
+    ) -> Result<Vec<Range<usize>>, Conflict> {
+        let known = self.of(file, at);
+        let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
+        if ours == theirs || is_known(ours) {
+            return Ok(Vec::new());
+        }
+        let all = || {
+            let runs = differences(ours, theirs.iter().copied());
+            Vec::from_iter(runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end))
+        };
+        match known {
+            _ if known.is_empty() || is_known(theirs) => Ok(all()),
+            [Content::Repeated(byte)] => Ok(differences(ours, std::iter::repeat(*byte))),
+            [Content::Copy(old)] => Ok(differences(ours, old.iter().copied())),
+            _ if is_patched => Ok(all()),
+            _ => Err(Conflict),
+        }
+    }
+
+    /// For the pages that start among these bytes.
+    pub fn forget(&mut self, file: FileId, bytes: Range<u64>) {
+        let gone = self.pages.extract_if((file, bytes.start)..(file, bytes.end), |_, _| true);
+        self.copies -= gone.flat_map(|it| it.1).filter(|it| matches!(it, Content::Copy(_))).count();
+    }
+
+    fn of(&self, file: FileId, at: u64) -> &[Content] {
+        self.pages.get(&(file, at)).map_or(&[], Vec::as_slice)
+    }
+
+    fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE]) {
+        let content = if *page == [page[0]; PAGE] {
+            Content::Repeated(page[0])
+        } else if self.copies < MOST_COPIES {
+            self.copies += 1;
+            Content::Copy(page.to_vec().into())
+        } else {
+            Content::Hash(hash(page))
+        };
+        self.pages.entry((file, at)).or_insert_with(|| Vec::with_capacity(1)).push(content);
+    }
+}
+
+impl Content {
+    fn is(&self, page: &[u8; PAGE]) -> bool {
+        match self {
+            Content::Repeated(byte) => *page == [*byte; PAGE],
+            Content::Copy(bytes) => bytes[..] == page[..],
+            Content::Hash(known) => *known == hash(page),
+        }
+    }
+}
+
+/// A mapping shows zeroes beyond the end of its file.
+fn padded(bytes: &[u8]) -> [u8; PAGE] {
+    let mut page = [0; PAGE];
+    page[..bytes.len()].copy_from_slice(bytes);
+    page
+}
+
+fn hash(page: &[u8]) -> [u8; 16] {
+    *blake3::hash(page).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+fn differences(new: &[u8], old: impl Iterator<Item = u8>) -> Vec<Range<usize>> {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    for (at, _) in new.iter().zip(old).enumerate().filter(|(_, (new, old))| *new != old) {
+        match runs.last_mut() {
+            Some(run) if run.end == at => run.end += 1,
+            _ => runs.push(at..at + 1),
+        }
+    }
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: FileId = FileId(0);
+
+    /// What the file holds after a save of the page that was read as `abcd`.
+    fn saved(baselines: &Baselines, ours: &[u8], theirs: &[u8]) -> Result<Vec<u8>, Conflict> {
+        let mut file = theirs.to_vec();
+        for run in baselines.changes((FILE, 0), ours, theirs, false)? {
+            file[run.clone()].copy_from_slice(&ours[run]);
+        }
+        Ok(file)
+    }
+
+    #[test]
+    fn only_the_programs_own_changes_are_written() {
+        let mut baselines = Baselines::default();
+        baselines.note_read(FILE, 0, b"abcd");
+        assert_eq!(saved(&baselines, b"abcd", b"aXcd").unwrap(), b"aXcd");
+        assert_eq!(saved(&baselines, b"1bc2", b"aXcd").unwrap(), b"1Xc2");
+        baselines.note_saved(FILE, 0, b"1bc2");
+        assert_eq!(saved(&baselines, b"abcd", b"1Xc2").unwrap(), b"aXcd");
+    }
+
+    #[test]
+    fn with_only_a_hash_a_page_that_both_have_changed_is_a_conflict() {
+        let mut baselines = Baselines { copies: MOST_COPIES, ..Baselines::default() };
+        baselines.note_read(FILE, 0, b"abcd");
+        assert_eq!(saved(&baselines, b"abcd", b"aXcd").unwrap(), b"aXcd");
+        assert_eq!(saved(&baselines, b"1bcd", b"abcd").unwrap(), b"1bcd");
+        assert_eq!(saved(&baselines, b"1bcd", b"aXcd"), Err(Conflict));
+    }
+}
