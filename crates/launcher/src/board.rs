@@ -8,17 +8,19 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tessellate_origin::Origin;
-use tessellate_types::Epoch;
+use tessellate_sys::child::Sent;
+use tessellate_types::{Epoch, Tid};
 
 use crate::control::{NodeStatus, State, Status};
 use crate::epoch::Job;
 use crate::pool::Name;
 use crate::record::Keeper;
+use crate::signal_log::SignalLog;
 use crate::stats::Tally;
 use crate::watch::Watch;
 
 /// A signal that is sent to a whole job reaches its processes within this time of each other.
-const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
+pub const SIGNAL_SPREAD: Duration = Duration::from_secs(1);
 
 pub struct Board {
     pub keeper: Arc<Keeper>,
@@ -27,8 +29,7 @@ pub struct Board {
     pub watch: Watch,
     /// Each stays until it is answered, through any number of epochs.
     orders: Mutex<VecDeque<Arc<Order>>>,
-    /// Those from outside that no committed checkpoint holds. A rollback must not lose them.
-    signals: Mutex<Signals>,
+    pub signals: Mutex<SignalLog>,
     /// When, and the status to exit with.
     told_to_stop: OnceLock<(Instant, u8)>,
 }
@@ -43,12 +44,6 @@ pub struct Scene {
     pub stall: Option<String>,
     /// Set while the program runs.
     pub job: Option<Arc<Job>>,
-}
-
-#[derive(Default)]
-struct Signals {
-    sent: VecDeque<i32>,
-    forgotten: usize,
 }
 
 pub struct Order {
@@ -189,35 +184,28 @@ impl Board {
         Ok(())
     }
 
-    pub fn signal(&self, signal: i32) {
+    /// Passes a signal from outside to a forked child, or else to the program.
+    pub fn signal(&self, child: Option<Tid>, sent: Sent) {
         let mut signals = self.signals.lock();
-        signals.sent.push_back(signal);
-        self.job().inspect(|job| job.origin().signal(signal));
-    }
-
-    /// Those that have been passed on since the last checkpoint.
-    pub fn recent_signals(&self) -> Vec<i32> {
-        self.signals.lock().sent.clone().into()
+        signals.add(self.job().as_deref().map(Job::origin), child, sent);
     }
 
     /// Makes `job` the one that runs, and repeats the signals that it has missed.
     pub fn begin_running(&self, job: &Arc<Job>) {
-        let signals = self.signals.lock();
+        let saved = self.keeper.record().standing.saved;
+        let mut signals = self.signals.lock();
         let mut scene = self.scene.lock();
         (scene.state, scene.job) = (State::Running, Some(job.clone()));
         drop(scene);
-        signals.sent.iter().for_each(|&signal| job.origin().signal(signal));
+        signals.begin_epoch(job.origin(), saved.map(|saved| saved.checkpoint));
     }
 
-    /// Also returns how many signals had come when `cut` ran.
-    pub fn between_signals<T>(&self, cut: impl FnOnce() -> T) -> (T, usize) {
-        let signals = self.signals.lock();
-        (cut(), signals.forgotten + signals.sent.len())
-    }
-
-    pub fn forget_signals(&self, count: usize) {
-        let signals = &mut *self.signals.lock();
-        signals.sent.drain(..count.saturating_sub(signals.forgotten));
-        signals.forgotten = signals.forgotten.max(count);
+    pub fn begin_recovering(&self) {
+        let mut signals = self.signals.lock();
+        let mut scene = self.scene.lock();
+        scene.state = State::Recovering;
+        let job = scene.job.take();
+        drop(scene);
+        job.inspect(|job| signals.end_epoch(job.origin()));
     }
 }

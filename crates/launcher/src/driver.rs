@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Error, Result};
-use signal_hook::iterator::Signals;
+use anyhow::{Context, Error, Result, ensure};
 use tessellate_origin::{Host, Origin, Undelivered};
 use tessellate_report::{EventKind, counted};
 
 use crate::board::{Board, Order, Wish};
 use crate::clock::JobClock;
 use crate::commit::{self, Opened};
-use crate::control::{Control, State};
+use crate::control::Control;
 use crate::epoch::{self, End, Job, Mishap};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
@@ -43,8 +42,6 @@ pub struct Driver {
     /// Since the last commit. A bug that is met twice on the way to the next would be met for ever.
     has_panicked: bool,
     forwards_signals: bool,
-    /// They wait for the first epoch to run.
-    pub caught_signals: Option<Signals>,
 }
 
 impl Driver {
@@ -71,7 +68,6 @@ impl Driver {
             false_starts: 0,
             has_panicked: false,
             forwards_signals: false,
-            caught_signals: None,
         }
     }
 
@@ -84,7 +80,13 @@ impl Driver {
         }
         loop {
             let members = opened.scribe.members.clone();
-            let goes_on = match epoch::run(self, opened) {
+            let end = epoch::run(self, opened);
+            if let Ok(End::Exited(status, origin)) = &end
+                && !self.is_in_doubt(*status, origin)
+            {
+                self.await_children(*status, origin)?;
+            }
+            let goes_on = match end {
                 Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
                     origin.retire();
                     self.board.begin_stopping(status);
@@ -121,8 +123,7 @@ impl Driver {
     /// For when an epoch's threads are about to run.
     pub fn begin_running(&mut self, job: &Arc<Job>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
-            let caught = self.caught_signals.take().map_or_else(signals::catch, Ok)?;
-            signals::listen(caught, self.board.clone(), self.stop_rule.clone())?;
+            signals::listen(self.board.clone(), self.stop_rule.clone())?;
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();
@@ -145,8 +146,7 @@ impl Driver {
     pub fn end_running(&mut self, has_exited: bool) {
         self.stopped_at = Instant::now();
         if !has_exited {
-            let mut scene = self.board.scene.lock();
-            (scene.state, scene.job) = (State::Recovering, None);
+            self.board.begin_recovering();
         }
     }
 
@@ -158,6 +158,19 @@ impl Driver {
         self.control.iter().for_each(|control| control.note());
     }
 
+    /// A signal that is meant to end the job ends its children too, and with them its success.
+    fn await_children(&self, status: u8, origin: &Origin) -> Result<()> {
+        let is_told_to_end = signals::is_told_to_end(self.board.clone(), status);
+        if !origin.await_children(is_told_to_end) {
+            origin.retire();
+            ensure!(
+                status != 0 || self.board.is_stopping(),
+                "a signal ended the program's children before they had finished: run it again"
+            );
+        }
+        Ok(())
+    }
+
     /// Whether the program's end may be the work of a signal from outside, and so must not cost
     /// its checkpoint. One that is stopping us can have killed whoever was reading its output, too.
     fn is_in_doubt(&self, status: u8, origin: &Origin) -> bool {
@@ -165,7 +178,9 @@ impl Driver {
             return status != 0 || self.board.check_bystanders(origin).is_err();
         }
         let can_go_on = self.board.keeper.record().standing.saved.is_some();
-        can_go_on && self.stop_rule.is_some() && is_forced(status, &self.board.recent_signals())
+        can_go_on
+            && self.stop_rule.is_some()
+            && is_forced(status, &self.board.signals.lock().recent())
     }
 
     /// The stores have the program's ending, so a successor can release the rest of its output.

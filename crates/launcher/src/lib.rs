@@ -28,6 +28,7 @@ mod record;
 mod remove;
 mod resume;
 mod run;
+mod signal_log;
 mod signals;
 mod state_files;
 mod stats;

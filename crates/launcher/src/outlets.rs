@@ -15,7 +15,7 @@ use crate::driver::Driver;
 use crate::pool::Pool;
 use crate::record::{self, JobRecord, Keeper};
 use crate::resume::Unrestorable;
-use crate::signals::{StopRule, Stopped};
+use crate::signals::{self, StopRule, Stopped};
 use crate::stats::StatsFile;
 use crate::watch::Watchers;
 use crate::{Site, tell_user, warn_user};
@@ -32,6 +32,10 @@ impl Outlets {
     pub fn open(site: &Site, enter: fn(&Path) -> Result<JobDir>) -> Result<Outlets> {
         // Before anything is changed.
         site.job_dir.as_deref().map(JobDir::check).transpose()?;
+        // A process that is being adopted is better off if we die, and so let it go.
+        if site.adoptee.is_none() {
+            signals::listen_while_starting(site.stop_signals.clone())?;
+        }
         Ok(Outlets {
             started: Instant::now(),
             stats: site.stats.as_deref().map(StatsFile::create).transpose()?,

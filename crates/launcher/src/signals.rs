@@ -6,18 +6,27 @@ use std::{fmt, process, thread};
 
 use anyhow::Result;
 use libc::{
-    SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH,
+    SIGABRT, SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGIO, SIGPIPE, SIGPROF, SIGPWR, SIGQUIT, SIGSTKFLT,
+    SIGTERM, SIGURG, SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH, SIGXCPU,
 };
-use signal_hook::iterator::Signals;
+use parking_lot::Mutex;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook::iterator::{Handle, SignalsInfo};
+use signal_hook::low_level::emulate_default_handler;
 use tessellate_origin::ignored_signals;
-use tessellate_types::Checkpoint;
+use tessellate_sys::Alarm;
+use tessellate_sys::child::Sent;
+use tessellate_types::{Checkpoint, Tid};
 
-use crate::board::{Board, Wish};
+use crate::board::{Board, SIGNAL_SPREAD, Wish};
 use crate::tell_user;
 
-/// What others send to a process in order to tell it something.
-const HEARD: [i32; 9] =
-    [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH];
+/// What others send to a process in order to tell it something. So are the real-time signals.
+#[rustfmt::skip]
+const HEARD: [i32; 17] = [
+    SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH,
+    SIGABRT, SIGIO, SIGPROF, SIGPWR, SIGSTKFLT, SIGURG, SIGVTALRM, SIGXCPU,
+];
 
 /// Those of them that ask it to end.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -66,40 +75,110 @@ pub fn is_forced(status: u8, passed_on: &[i32]) -> bool {
 /// For when the program has just ended with `status`. Whoever sends a signal that ends it, or one
 /// that would have, expects us to end too.
 pub fn is_told_to_end(board: Arc<Board>, status: u8) -> impl Fn() -> bool + Send {
-    let before = board.recent_signals();
+    let before = board.signals.lock().recent();
     let was_killed = before.iter().any(|&signal| is_forced(status, &[signal]));
     let ends = |signal: &i32| ENDING.contains(signal) && !ignored_signals().contains(*signal);
     move || {
         was_killed
             || board.is_stopping()
-            || board.recent_signals().iter().skip(before.len()).any(ends)
+            || board.signals.lock().recent().iter().skip(before.len()).any(ends)
     }
 }
 
-/// Until this is called a signal acts on the launcher itself, whose nodes die with it. From then
-/// on it waits for [`listen`].
-pub fn catch() -> Result<Signals> {
-    Ok(Signals::new(HEARD)?)
+/// A process has one set of handlers, and so one of these.
+static LISTENER: Mutex<Listener> =
+    Mutex::new(Listener { handle: None, early: Vec::new(), job: None });
+
+struct Listener {
+    handle: Option<Handle>,
+    /// For the program, which has yet to run.
+    early: Vec<Sent>,
+    job: Option<(Arc<Board>, Option<StopRule>)>,
 }
 
-pub fn listen(mut signals: Signals, board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
+fn heard() -> impl Iterator<Item = i32> {
+    HEARD.into_iter().chain(libc::SIGRTMIN()..Alarm::signal())
+}
+
+/// From now until [`listen`], there is nothing to save, and one of `stop_signals` ends the launcher
+/// as it would a job. Other signals are kept for the program.
+pub fn listen_while_starting(stop_signals: Vec<i32>) -> Result<()> {
+    catch(stop_signals, &ENDING)
+}
+
+/// Keeps every signal for [`listen`].
+pub fn hold() -> Result<()> {
+    catch(Vec::new(), &[])
+}
+
+fn catch(stop_signals: Vec<i32>, fatal: &'static [i32]) -> Result<()> {
+    if LISTENER.lock().handle.is_some() {
+        return Ok(());
+    }
+    // Those that are ignored must stay so in the processes that start the nodes.
+    let is_wanted = |&it: &i32| !ignored_signals().contains(it) || stop_signals.contains(&it);
+    let mut signals = SignalsInfo::<WithRawSiginfo>::new(heard().filter(is_wanted))?;
+    LISTENER.lock().handle = Some(signals.handle());
     thread::Builder::new().name("signals".into()).spawn(move || {
-        for signal in signals.forever() {
-            match rule.clone().filter(|rule| rule.signals.contains(&signal)) {
-                None => board.signal(signal),
-                Some(rule) if board.begin_stopping(status_after(signal)) => {
-                    let board = board.clone();
-                    thread::spawn(move || stop(&board, &rule, signal));
+        for sent in signals.forever().map(Sent::from) {
+            let mut listener = LISTENER.lock();
+            match &listener.job {
+                Some((board, rule)) => hear(board, rule.as_ref(), sent),
+                None if stop_signals.contains(&sent.signal) => {
+                    tell_user("stopped before the job was running");
+                    process::exit(status_after(sent.signal).into());
                 }
-                Some(rule) if signal == SIGINT && board.has_long_been_stopping() => {
-                    cut_short(&board, &rule, signal);
-                }
-                // One signal may come by several ways.
-                Some(_) => {}
+                None if fatal.contains(&sent.signal) => drop(emulate_default_handler(sent.signal)),
+                None => listener.early.push(sent),
             }
         }
     })?;
     Ok(())
+}
+
+/// From now on, signals are for this job.
+pub fn listen(board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
+    hold()?;
+    let mut listener = LISTENER.lock();
+    heard()
+        .try_for_each(|signal| listener.handle.iter().try_for_each(|it| it.add_signal(signal)))?;
+    listener.early.drain(..).for_each(|sent| hear(&board, rule.as_ref(), sent));
+    listener.job = Some((board, rule));
+    Ok(())
+}
+
+fn hear(board: &Arc<Board>, rule: Option<&StopRule>, sent: Sent) {
+    let signal = sent.signal;
+    if board.job().is_some_and(|job| job.origin().claim_signal(sent)) {
+        return;
+    }
+    match rule.filter(|rule| rule.signals.contains(&signal)) {
+        None => board.signal(None, sent),
+        Some(rule) if board.begin_stopping(status_after(signal)) => {
+            let (board, rule) = (board.clone(), rule.clone());
+            thread::spawn(move || stop(&board, &rule, signal));
+        }
+        Some(rule) if signal == SIGINT && board.has_long_been_stopping() => {
+            cut_short(board, rule, signal);
+        }
+        // One signal may come by several ways.
+        Some(_) => {}
+    }
+}
+
+/// A signal that stops the job may be sent to all of its processes. A forked child must then stop
+/// with its parent, and not die.
+pub fn pass_to_child(board: Arc<Board>, child: Tid, sent: Sent) {
+    let rule = LISTENER.lock().job.as_ref().and_then(|(_, rule)| rule.clone());
+    if !rule.is_some_and(|rule| rule.signals.contains(&sent.signal)) {
+        return board.signal(Some(child), sent);
+    }
+    thread::spawn(move || {
+        thread::sleep(SIGNAL_SPREAD);
+        if !board.is_stopping() {
+            board.signal(Some(child), sent);
+        }
+    });
 }
 
 /// If the checkpoint is committed, the epoch ends by itself and the order is never answered.

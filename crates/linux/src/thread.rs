@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, Exception, Registers, Tid};
 
-use crate::calls::{Caller, Ending, ProcessCall};
+use crate::calls::{Caller, Ending, ProcessCall, SigSet};
 use crate::context::{Context, Stop, SysResult, query};
 use crate::process::{self, StandIn};
 use crate::restart::{Progress, Unfinished};
@@ -46,6 +46,7 @@ pub struct Program {
     pub path: Vec<u8>,
     pub args: Vec<Vec<u8>>,
     pub env: Vec<Vec<u8>>,
+    pub blocked: SigSet,
 }
 
 /// What the worker must do with a thread next.
@@ -62,7 +63,7 @@ impl Thread {
     /// Loads the job's program and returns its first thread. If that fails, the job ends with the
     /// status that a shell would give, and the thread faults at its first step.
     pub fn launch(program: &Program, machine: &mut dyn Machine) -> Thread {
-        let Program { pid, path, args, env } = program;
+        let Program { pid, path, args, env, blocked } = program;
         let caller = Caller { process: *pid, thread: *pid };
         let registers = loader::load(machine, caller, path, args, env).unwrap_or_else(|errno| {
             let error = std::io::Error::from_raw_os_error(errno.0);
@@ -72,7 +73,9 @@ impl Thread {
             let _ = query::<()>(machine, caller, ProcessCall::ExitProcess(status));
             Registers::default()
         });
-        Thread::new(caller, registers, ThreadSignals::default())
+        let mut thread = Thread::new(caller, registers, ThreadSignals::default());
+        thread.signals.mask = *blocked;
+        thread
     }
 
     pub(crate) fn new(id: Caller, registers: Registers, signals: ThreadSignals) -> Thread {

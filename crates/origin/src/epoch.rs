@@ -70,6 +70,7 @@ impl Host {
     /// As with [`Origin::restore`], any earlier one must have retired, and it can be tried again.
     pub fn undo_files(&self, epoch: Epoch, warn: fn(&str)) -> Result<()> {
         let fence = Arc::new(self.raise_fence(epoch)?);
+        self.mark(epoch).kill_all()?;
         undo::Plan::undo_everything(self, &fence, Arc::new(NoProgram(warn)))
     }
 
@@ -120,6 +121,8 @@ impl Origin {
         let (image, mut source) = from.unzip();
 
         let fence = Arc::new(host.raise_fence(epoch)?);
+        let mark = host.mark(epoch);
+        mark.kill_all()?;
         let descriptors = image.map(|image| &image.process.descriptors);
         let sockets = descriptors.into_iter().flat_map(SavedDescriptors::endpoints);
         host.sockets.keep_only(sockets.clone());
@@ -135,14 +138,14 @@ impl Origin {
                 let files = Files::first(table.job, host, &pipes, &tracker)?;
                 files.note_given_inputs();
                 restored.finish()?;
-                Origin::start(cluster, program, events, table, files)
+                Origin::start(cluster, program, events, table, files, mark)
             }
             Some(OriginImage { process: saved, .. }) => {
                 let files =
                     saved.descriptors.rebuild(saved.table.job, host, &pipes, &mut restored)?;
                 restored.finish()?;
                 let table = saved.table.clone();
-                let origin = Origin::start(cluster, &saved.program, events, table, files);
+                let origin = Origin::start(cluster, &saved.program, events, table, files, mark);
                 origin.set_usage(saved.usage);
                 origin
             }
@@ -167,6 +170,9 @@ impl Origin {
             return Err(NotNow("a file is on loan".into()));
         }
         let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
+        if job.has_descendant() {
+            return Err(NotNow("a process that a child has started is running".into()));
+        }
         let (outputs, inputs) = host.cut_streams()?;
         let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
@@ -194,8 +200,7 @@ impl Origin {
     }
 
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
-        let has_one = self.0.table.lock().has_running_child();
-        has_one || self.0.last_child_ended.lock().is_some_and(|ended| ended >= moment)
+        self.0.has_had_descendant_since(moment)
     }
 
     /// Whether a pipe or a connection from outside the job may have come to its end since then.
@@ -228,6 +233,12 @@ impl Origin {
     /// Ends the epoch. Once this returns, the origin touches nothing outside. Calls that are
     /// submitted later are interrupted.
     pub fn retire(&self) {
+        self.end_calls();
+        self.0.kill_descendants();
+        self.0.files.close_all();
+    }
+
+    pub(crate) fn end_calls(&self) {
         let job = &self.0;
         job.files.room.close();
         *job.is_retired.write() = true;
@@ -237,8 +248,5 @@ impl Origin {
         job.update(|_| ());
         let mut in_flight = job.in_flight.lock();
         job.call_ended.wait_while(&mut in_flight, |calls| !calls.is_empty());
-        drop(in_flight);
-        job.end_children();
-        job.files.close_all();
     }
 }

@@ -23,6 +23,30 @@ pub struct Tail {
 pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 
 impl Origin {
+    /// For when the program has ended. Its files are closed, and then its children have time to end.
+    /// Returns false if `is_to_stop` has cut that short.
+    pub fn await_children(&self, is_to_stop: impl Fn() -> bool) -> bool {
+        self.end_calls();
+        self.0.files.close_descriptors();
+        self.0.await_descendants(is_to_stop)
+    }
+
+    /// For when the job's end is final. Those that are left go on, and so does their output.
+    pub fn let_children_go(&self) -> Result<()> {
+        if self.0.has_descendant() {
+            self.0.events.warn("children that outlive the program are left running");
+            self.0.files.rollback.iter().try_for_each(|it| it.host.streams.leave_relays())?;
+        }
+        self.0.family.disown();
+        Ok(())
+    }
+
+    /// As [`Origin::retire`], but it spares the children.
+    fn shut(&self) {
+        self.end_calls();
+        self.0.files.close_all();
+    }
+
     /// For when the program has ended. Its status counts only once this has succeeded. `is_recorded`
     /// says that the status will outlast a loss of power.
     pub fn sync_outputs(&self, is_recorded: bool) -> Result<Outputs> {
@@ -32,7 +56,7 @@ impl Origin {
             is_recorded.then(|| disk::sync_unknown_writes(std::iter::empty())).transpose()?;
             return Ok(Outputs::default());
         };
-        self.retire();
+        self.shut();
         tracker.sync_outputs()
     }
 
@@ -46,7 +70,7 @@ impl Origin {
         let Some(Rollback { host, tracker }) = &self.0.files.rollback else {
             return Ok(Tail::default());
         };
-        self.retire();
+        self.shut();
         tracker.check()?;
         Ok(Tail { outputs: host.cut_streams()?.0, host: Some(host.clone()) })
     }

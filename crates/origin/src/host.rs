@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
+use tessellate_sys::child::Mark;
 use tessellate_sys::ours;
 use tessellate_types::{Epoch, Tid};
 
@@ -150,6 +151,12 @@ impl Host {
         // Its log says what the next rollback writes, and where.
         ours::check(&self.directory)?;
         Fence::raise(&self.directory, epoch, self.settings.directory.is_some())
+    }
+
+    /// A later launcher on this machine knows by it what an earlier one has left running.
+    pub(crate) fn mark(&self, epoch: Epoch) -> Mark {
+        let hash = blake3::hash(self.directory.as_os_str().as_encoded_bytes());
+        Mark::new(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]), epoch.0.into())
     }
 
     pub(crate) fn is_on_way_to_undo(&self, path: &Path) -> bool {

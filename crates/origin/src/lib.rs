@@ -27,8 +27,9 @@ pub mod terminal;
 mod undo;
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
@@ -38,12 +39,13 @@ pub use host::{Host, Settings};
 pub use image::{OriginImage, Sink, Source};
 pub use outputs::Outputs;
 use parking_lot::{Condvar, Mutex, RwLock};
-pub use process::ignored_signals;
+pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};
 pub use streams::Undelivered;
 use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
+use tessellate_sys::child::{Mark, Sent};
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
 
 use crate::cancel::Cancel;
@@ -63,6 +65,8 @@ pub trait Events: Send + Sync {
     fn finished(&self, status: u8);
     /// The last child process has ended. Until the next checkpoint, a rollback would repeat it.
     fn wants_checkpoint(&self) {}
+    /// A process outside the job has signalled a forked child. Nothing has been done about it.
+    fn child_signalled(&self, _child: Tid, _sent: Sent) {}
     /// The job cannot go on, and nothing that it does from now on counts.
     fn halt(&self, why: &str) {
         self.warn(why);
@@ -95,8 +99,9 @@ pub(crate) struct Job {
     is_retired: RwLock<bool>,
     pool: Arc<Pool>,
     /// The way to the process of each child that has yet to call `execve`.
-    reserved: Mutex<HashMap<Tid, mpsc::Sender<process::Start>>>,
-    last_child_ended: Mutex<Option<std::time::Instant>>,
+    reserved: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
+    family: process::Family,
+    senders: Mutex<Vec<process::Sender>>,
 }
 
 impl Origin {
@@ -104,7 +109,8 @@ impl Origin {
     pub fn new(cluster: Cluster, program: &Path, events: Box<dyn Events>) -> Origin {
         let pid = Tid(std::process::id() as i32);
         let table = process::first_table(pid, program);
-        Origin::start(cluster, program, events.into(), table, Files::new(pid))
+        let mark = Mark::new(RandomState::new().hash_one(pid), 0);
+        Origin::start(cluster, program, events.into(), table, Files::new(pid), mark)
     }
 
     fn start(
@@ -113,6 +119,7 @@ impl Origin {
         events: Arc<dyn Events>,
         table: Table,
         files: Files,
+        mark: Mark,
     ) -> Origin {
         let pid = table.job;
         let job = Arc::new(Job {
@@ -130,7 +137,8 @@ impl Origin {
             is_retired: RwLock::default(),
             pool: Arc::default(),
             reserved: Mutex::default(),
-            last_child_ended: Mutex::default(),
+            family: process::Family::new(mark),
+            senders: Mutex::default(),
         });
         let timekeeper = job.clone();
         start_thread("origin-time", move || timekeeper.keep_time());
@@ -216,11 +224,6 @@ impl Origin {
         let Some(cancel) = self.0.in_flight.lock().get(&key).cloned() else { return };
         cancel.request();
         self.0.update(|_| ()); // It may be waiting for the table to change.
-    }
-
-    /// Sends the guest's process a signal from outside.
-    pub fn signal(&self, signal: i32) {
-        self.0.signal_from_outside(signal);
     }
 
     /// Whether a thread that has just arrived on a node must be poked.

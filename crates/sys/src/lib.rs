@@ -26,6 +26,7 @@ pub mod cpu;
 pub mod descriptor;
 mod fault;
 mod file_version;
+pub mod first_signals;
 pub mod frozen;
 pub mod idle;
 pub mod interrupt;

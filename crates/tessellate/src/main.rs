@@ -41,6 +41,10 @@ fn main() -> ExitCode {
             return ExitCode::from(if error.use_stderr() { OWN_FAILURE } else { 0 });
         }
     };
+    // A proxy counts on the signals that it was started with.
+    if !matches!(command, Command::Proxy { .. }) {
+        tessellate_sys::first_signals::set_aside();
+    }
     raise_descriptor_limit();
     tessellate_sys::resolver::avoid_plugins();
     ExitCode::from(execute(command).unwrap_or_else(|error| {

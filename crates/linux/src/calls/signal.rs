@@ -140,6 +140,12 @@ impl SigInfo {
         SigInfo::new(signal, code, [pair(sender.0, uid), 0, 0, 0])
     }
 
+    /// As `sigqueue` gives one.
+    pub fn with_value(mut self, value: u64) -> SigInfo {
+        self.fields[1] = value;
+        self
+    }
+
     pub fn from_fault(signal: i32, code: i32, addr: Addr) -> SigInfo {
         SigInfo::new(signal, code, [addr.0, 0, 0, 0])
     }

@@ -239,10 +239,14 @@ impl Files {
         Ok(())
     }
 
-    pub fn close_all(&self) {
-        self.keep_sockets();
+    pub fn close_descriptors(&self) {
         self.tables.write().clear();
         self.kept_open.lock().clear();
+    }
+
+    pub fn close_all(&self) {
+        self.keep_sockets();
+        self.close_descriptors();
         self.reads.lock().clear();
         self.writes.lock().clear();
         self.mapped.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{
-    Caller, ChildEvent, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo,
+    Caller, ChildEvent, Children, CpuTimes, Detachment, Ending, Reaped, SigInfo, SigSet,
 };
 use tessellate_types::{JobTime, Tid};
 
@@ -16,6 +16,10 @@ use super::table::{Fate, Notice, Process, Role, Table};
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
     pub parent: Option<Tid>,
+    /// The parent's thread that made it.
+    pub maker: Tid,
+    /// As it was at `execve`. Before that, its process has it.
+    death_signal: i32,
     /// Once it has called `execve`. This is its own id, unless the job has been restored since its fork.
     pub real_pid: Option<i32>,
     pub group: Tid,
@@ -57,9 +61,17 @@ impl Table {
         process.is_dumpable = *is_dumpable;
         process.names.insert(parent.thread, name);
         self.processes.insert(id, process);
-        let (parent, cpu) = (Some(parent.process), CpuTimes::default());
-        self.children
-            .insert(id, Child { parent, real_pid: None, group, session, event: None, cpu });
+        let child = Child {
+            parent: Some(parent.process),
+            maker: parent.thread,
+            death_signal: 0,
+            real_pid: None,
+            group,
+            session,
+            event: None,
+            cpu: CpuTimes::default(),
+        };
+        self.children.insert(id, child);
         true
     }
 
@@ -91,7 +103,13 @@ impl Table {
     /// A separate child's threads and memory outlast this by a moment.
     pub fn make_real(&mut self, caller: Caller, pid: i32) {
         let id = caller.process;
-        self.children.get_mut(&id).expect("the caller is a child").real_pid = Some(pid);
+        let death_signal = self.process(id).death_signal;
+        let child = self.children.get_mut(&id).expect("the caller is a child");
+        (child.real_pid, child.death_signal) = (Some(pid), death_signal);
+        self.hand_signals_over(caller, SigSet::ALL, pid);
+        if self.children.values().any(|child| child.parent == Some(id)) {
+            self.warn("execve: a child's new program cannot wait for the children that it had");
+        }
         if pid != id.0 {
             self.warn(
                 "execve: a child from before a recovery or a resume keeps its pid only for the \
@@ -99,11 +117,12 @@ impl Table {
             );
         }
         if self.process(id).is_played() {
+            self.process(id).fate = Some(Fate::Replaced);
             return drop(self.remove_process(id));
         }
         // Even if it was being killed, it is the real process's end that its parent must hear of.
         if let Some(Fate::Ends(_)) = self.process(id).fate.replace(Fate::Replaced) {
-            self.outbox.push(Notice::Kill(pid));
+            self.outbox.push(Notice::Signal(pid, libc::SIGKILL));
         }
         self.poke_all(id);
         self.begin_exit(caller, 0);
@@ -124,20 +143,38 @@ impl Table {
     /// Its own children become orphans.
     pub fn remove_process(&mut self, id: Tid) -> Process {
         let process = self.processes.remove(&id).expect("a process goes once");
+        if !matches!(process.fate, Some(Fate::Replaced)) {
+            self.send_death_signals(id, None);
+        }
         let own = self.children.iter().filter(|(_, child)| child.parent == Some(id));
         for orphan in Vec::from_iter(own.map(|(&orphan, _)| orphan)) {
             let child = self.children.get_mut(&orphan).expect("it was listed");
             child.parent = None;
             if child.has_ended() {
                 self.forget_child(orphan);
-            } else if let Some(signal @ 1..) = self.processes.get(&orphan).map(|it| it.death_signal)
-                && !matches!(process.fate, Some(Fate::Replaced))
-            {
-                let info = SigInfo::from_process(signal, libc::SI_USER, id, self.uid);
-                let _ = self.post(orphan, None, Pending::new(info, None));
             }
         }
         process
+    }
+
+    /// To those that asked for one, of the children that this thread or any has made.
+    pub fn send_death_signals(&mut self, parent: Tid, thread: Option<Tid>) {
+        let is_meant = |child: &Child| {
+            child.parent == Some(parent) && thread.is_none_or(|thread| child.maker == thread)
+        };
+        let meant = self.children.iter().filter(|(_, child)| is_meant(child));
+        let meant =
+            meant.map(|(&id, child)| (id, child.running_pid().zip(Some(child.death_signal))));
+        for (id, started) in Vec::from_iter(meant) {
+            match (started, self.processes.get(&id).map(|it| it.death_signal)) {
+                (Some((pid, signal @ 1..)), _) => self.outbox.push(Notice::Signal(pid, signal)),
+                (None, Some(signal @ 1..)) => {
+                    let info = SigInfo::from_process(signal, libc::SI_USER, parent, self.uid);
+                    let _ = self.post(id, None, Pending::new(info, None));
+                }
+                _ => {}
+            }
+        }
     }
 
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {

@@ -4,83 +4,43 @@ use std::ffi::{CString, OsStr};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::{io, thread};
+use std::sync::Arc;
 
-use tessellate_linux::calls::{Caller, ChildEvent, Command, CpuTimes, Ending, SigSet, TimerId};
+use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
-use tessellate_sys::child::{self, Event, Recipe, Reserved, Settings};
+use tessellate_sys::child::{Failure, Recipe, Settings};
 use tessellate_types::Tid;
 
+use super::placeholder::Placeholder;
 use super::separate::longest_play;
 use crate::Job;
 use crate::cancel::Cancel;
 use crate::files::{Description, Embargo};
 
-/// Tells the thread that keeps a child's reserved process to start a program in it.
-pub struct Start {
-    job: Arc<Job>,
-    caller: Caller,
-    recipe: Recipe<Arc<Description>>,
-    /// A child may use any file, so this lasts as long as it does.
-    embargo: Embargo,
-    outcome: mpsc::Sender<io::Result<()>>,
-}
-
 /// Makes a child for `parent` to play. Its id is that of a real process, in which its program will
 /// run, so it is the same before and after `execve`, to the guest and to the kernel.
 pub fn fork(
-    job: &Job,
+    job: &Arc<Job>,
     parent: Caller,
     clear_handlers: bool,
     stops_job: bool,
 ) -> Result<Tid, Errno> {
     loop {
-        let (id, starter) = reserve()?;
+        let placeholder = Placeholder::new(job, None).map_err(|error| {
+            job.events.warn(&format!("fork: the launcher cannot start a process: {error}"));
+            Errno::EAGAIN
+        })?;
+        let id = Tid(placeholder.pid);
         let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
         let deadline = stops_job.then_some(deadline);
         // An id outlives its process if the child ran no program, or the job has been restored.
         if job.update(|table| table.fork(parent, id, clear_handlers, deadline)) {
-            job.reserved.lock().insert(id, starter);
+            job.reserved.lock().insert(id, placeholder);
+            job.mirror_group(id);
             job.files.fork(parent.process, id);
             return Ok(id);
         }
-    }
-}
-
-/// The process goes when the sender does, unless it has been started.
-fn reserve() -> io::Result<(Tid, mpsc::Sender<Start>)> {
-    let ((report, reserved), (starter, starts)) = (mpsc::channel(), mpsc::channel());
-    // A child dies with the thread that made it, so each has one of its own.
-    thread::Builder::new().name("origin-child".into()).spawn(move || match Reserved::new() {
-        Ok(process) => {
-            let _ = report.send(Ok(Tid(process.pid())));
-            keep(process, starts);
-        }
-        Err(error) => drop(report.send(Err(error))),
-    })?;
-    Ok((reserved.recv().expect("the child's thread reports")?, starter))
-}
-
-fn keep(mut process: Reserved, starts: mpsc::Receiver<Start>) {
-    let pid = process.pid();
-    while let Ok(Start { job, caller, recipe, embargo, outcome }) = starts.recv() {
-        let started = process.exec(&recipe);
-        drop(recipe);
-        if started.is_err() {
-            let _ = outcome.send(started);
-            continue;
-        }
-        drop(starts);
-        let is_played = job.table.lock().process(caller.process).is_played();
-        if is_played {
-            job.release(caller.process);
-        }
-        job.update(|table| table.make_real(caller, pid));
-        let _ = outcome.send(started);
-        watch(&job, caller.process, pid);
-        return drop(embargo);
     }
 }
 
@@ -91,44 +51,46 @@ pub fn spawn(
     blocked: SigSet,
     embargo: Embargo,
 ) -> Result<(), Errno> {
+    let path = String::from_utf8_lossy(&command.path).into_owned();
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
     let words = recipe.settings.args.iter().chain([&recipe.settings.path]);
     job.files.guess_inputs(&recipe.cwd, words.map(|word| word.as_bytes()));
-    let (outcome, started) = mpsc::channel();
-    let start = Start { job: job.clone(), caller, recipe, embargo, outcome };
-    let reserved = job.reserved.lock().get(&caller.process).cloned();
-    // A separate child's process does not outlive the epoch, as the child does.
-    let starter = reserved.map_or_else(|| reserve().map(|(_, starter)| starter), Ok)?;
-    // It fails if another of the child's threads has got there first.
-    starter.send(start).or(Err(Errno::EAGAIN))?;
-    Ok(started.recv().or(Err(Errno::EAGAIN))??)
+    start(job, caller, recipe, embargo).map_err(|failure| match failure {
+        Failure::Refused(errno) => Errno(errno),
+        // The program would take an errno for the command's own failure, and go on without it.
+        Failure::Unfit(why) => {
+            job.events.halt(&format!("execve: cannot start {path}: {why}; check `ulimit -Ha`"));
+            Errno::EIO
+        }
+    })
 }
 
-fn watch(job: &Job, id: Tid, pid: i32) {
-    let exit = loop {
-        match child::await_event(pid).expect("nothing else in the launcher reaps children") {
-            Event::Exit(exit) => break exit,
-            Event::Stop(signal) => {
-                job.update(|table| table.report(id, ChildEvent::Stopped(signal)))
-            }
-            Event::Continuation => job.update(|table| table.report(id, ChildEvent::Continued)),
+fn start(
+    job: &Arc<Job>,
+    caller: Caller,
+    mut recipe: Recipe<Arc<Description>>,
+    embargo: Embargo,
+) -> Result<(), Failure> {
+    let unfit = |error: std::io::Error| Failure::Unfit(error.to_string());
+    if !job.family.mark.put_in(&mut recipe.settings.limits) {
+        return Err(Failure::Unfit("the limit on file locks must be unlimited".into()));
+    }
+    job.family.will_grow().map_err(unfit)?;
+    let known = job.reserved.lock().get(&caller.process).cloned();
+    let placeholder = match known {
+        Some(placeholder) => placeholder,
+        // A separate child's process does not outlive the epoch, as the child does. All of its
+        // threads must use the same new one.
+        None => {
+            let new = Placeholder::new(job, Some(caller.process)).map_err(unfit)?;
+            let placeholder = job.reserved.lock().entry(caller.process).or_insert(new).clone();
+            job.mirror_group(caller.process);
+            placeholder
         }
     };
-    let ending = match exit.was_killed {
-        true => Ending::Killed(exit.status),
-        false => Ending::Exited(exit.status as u8),
-    };
-    let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
-    *job.last_child_ended.lock() = Some(std::time::Instant::now());
-    let was_last = job.update(|table| {
-        table.end_child(id, ending, cpu);
-        !table.has_running_child() && !table.is_finished
-    });
-    if was_last && job.files.tracker().is_some() {
-        job.events.wants_checkpoint();
-    }
+    placeholder.start(caller, recipe, embargo)
 }
 
 fn recipe(
@@ -142,7 +104,7 @@ fn recipe(
     let inheritance = job.files.inheritance(played)?;
     let table = job.table.lock();
     let process = &table.processes[&played];
-    let [group, session] = table.group_and_session(played);
+    let [_, session] = table.group_and_session(played);
     let settings = Settings {
         path,
         args: command.args.into_iter().map(c_string).collect(),
@@ -154,7 +116,6 @@ fn recipe(
         timers: [TimerId::Alarm, TimerId::Virtual, TimerId::Profile].map(|id| {
             process.timers.get(&id).map(|it| it.setting(job.events.now())).unwrap_or_default()
         }),
-        leads_group: group == played,
         leads_session: session == played,
     };
     Ok(Recipe { settings, descriptors: inheritance.descriptors, cwd: inheritance.cwd })

@@ -44,12 +44,9 @@ pub fn adopted_table(adopted: AdoptedProcess) -> Table {
     table
 }
 
-/// Those that the launcher was started with, as by `nohup`. Rust's start-up adds `SIGPIPE`.
+/// Those that the launcher was started with, as by `nohup`.
 pub fn ignored_signals() -> SigSet {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let field = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let bits = field.and_then(|hex| u64::from_str_radix(hex.trim(), 16).ok());
-    SigSet(bits.unwrap_or(0)) - SigSet::of(&[libc::SIGPIPE])
+    SigSet(tessellate_sys::first_signals::ignored())
 }
 
 /// The parent, process group and session. Each is zero if it is outside our pid namespace, which

@@ -6,8 +6,11 @@
 
 mod children;
 mod exec;
+mod family;
 mod host;
 mod names;
+mod outside;
+mod placeholder;
 mod semaphores;
 mod send;
 mod separate;
@@ -21,13 +24,15 @@ mod timers;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use exec::Start;
+pub(crate) use family::Family;
 pub use host::ignored_signals;
 pub(crate) use host::{adopted_table, first_table, process_group};
-use signals::Pending;
+pub(crate) use outside::Sender;
+pub use outside::{Repeat, Stance};
+pub(crate) use placeholder::Placeholder;
 use table::Notice;
 pub(crate) use table::Table;
-use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, SigInfo, TimerId};
+use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_types::Tid;
@@ -98,6 +103,10 @@ pub(crate) fn serve(
             job.update(|table| table.exit_process(caller, ending));
             DONE
         }
+        ProcessCall::Detach(child, how) => {
+            let detached = job.update(|table| table.detach(own, child, how));
+            reply(detached.map(|()| job.mirror_group(child)))
+        }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
             job.update(Table::finish_saved);
@@ -164,7 +173,6 @@ fn serve_from_table(
             DONE
         }
         DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
-        Detach(child, how) => reply(table.detach(own, child, how)),
         Separate(layout) => table.separate(caller, layout, job.events.now()).into(),
         LoadLayout(child) => table.layout(child).clone().into(),
         SaveLayout(child, layout) => {
@@ -258,7 +266,8 @@ impl Job {
     fn publish(&self, table: &mut Table) {
         self.flush(table);
         self.table_changed.notify_all();
-        let has_timers = table.processes.values().any(|process| !process.timers.is_empty());
+        let has_timers =
+            table.processes.values().any(|it| !it.timers.is_empty() || !it.repeats.is_empty());
         if has_timers || table.processes.len() > 1 || table.is_finished {
             self.deadlines_changed.notify_all();
         }
@@ -276,7 +285,7 @@ impl Job {
                     self.files.loans.wind_up(move || events.finished(status));
                 }
                 Notice::Reap(pid) => tessellate_sys::child::reap(pid),
-                Notice::Kill(pid) => drop(tessellate_sys::child::kill(pid, libc::SIGKILL)),
+                Notice::Signal(pid, signal) => drop(tessellate_sys::child::kill(pid, signal)),
             }
         }
     }
@@ -285,20 +294,6 @@ impl Job {
     fn release(&self, child: Tid) {
         self.reserved.lock().remove(&child);
         self.files.exit(child);
-    }
-
-    /// Kills the real children, and returns when they have gone.
-    pub(crate) fn end_children(&self) {
-        self.reserved.lock().clear();
-        let mut table = self.table.lock();
-        for (&id, child) in &table.children {
-            let Some(pid) = child.running_pid() else { continue };
-            let targets = [pid].into_iter().chain((child.group == id).then_some(-pid));
-            targets.for_each(|target| drop(tessellate_sys::child::kill(target, libc::SIGKILL)));
-        }
-        self.table_changed.wait_while(&mut table, |table| table.has_running_child());
-        let ended = table.children.values_mut().filter_map(|child| child.real_pid.take());
-        ended.for_each(tessellate_sys::child::reap);
     }
 
     /// Acts on the passing of time, until the job ends.
@@ -315,16 +310,14 @@ impl Job {
     /// Returns the time until the next tick is due.
     fn tick(&self, table: &mut Table) -> Option<Duration> {
         let now = self.events.now();
-        let deadlines =
-            [table.run_timers(now), table.ask_for_clocks(now), table.watch_stand_ins(now)];
+        let deadlines = [
+            table.run_timers(now),
+            table.ask_for_clocks(now),
+            table.watch_stand_ins(now),
+            table.post_repeats(now),
+        ];
         self.flush(table);
         deadlines.into_iter().flatten().min().map(|deadline| deadline.since(now))
-    }
-
-    pub(crate) fn signal_from_outside(&self, signal: i32) {
-        let info = SigInfo::from_process(signal, libc::SI_USER, Tid(0), self.table.lock().uid);
-        // A full queue loses it, as on Linux.
-        let _ = self.update(|table| table.post(self.pid, None, Pending::new(info, None)));
     }
 
     /// A process's threads, by the ids that the guest knows.

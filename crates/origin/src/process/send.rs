@@ -97,7 +97,7 @@ fn refuse(table: &mut Table, what: &str) -> Result<(), Errno> {
 
 impl Table {
     /// Whether its signals are kept here, and not by the kernel.
-    fn is_guest(&self, id: Tid) -> bool {
+    pub fn is_guest(&self, id: Tid) -> bool {
         self.processes.get(&id).is_some_and(|it| !matches!(it.fate, Some(Fate::Replaced)))
     }
 }

@@ -55,6 +55,8 @@ impl Table {
         // Its parent must have all of that time in which to act.
         process.timers.values_mut().for_each(|timer| timer.restart(now));
         (process.main, process.role) = (tid, Role::Separate(layout));
+        let own = self.children.values_mut().filter(|it| it.parent == Some(caller.process));
+        own.for_each(|child| child.maker = tid);
         NewThread { tid, ordinal: 0, threads: 1 }
     }
 

@@ -73,7 +73,8 @@ impl Queue {
     /// Whether it was added, and not merged with one that is there.
     fn add(&mut self, new: Pending) -> Result<bool, Errno> {
         let signal = new.info.signal;
-        if signal < FIRST_REALTIME_SIGNAL {
+        // Each of a program's own timers has a signal to itself, even a standard one.
+        if signal < FIRST_REALTIME_SIGNAL && !matches!(new.timer, Some(TimerId::Posix(_))) {
             if self.signals(true).contains(signal) {
                 return Ok(false);
             }
@@ -89,7 +90,12 @@ impl Queue {
         offered.map(|(index, pending)| (index, pending.info.signal))
     }
 
-    fn signals(&self, to_main: bool) -> SigSet {
+    /// Those that no thread has yet looked at.
+    pub fn unseen(&self) -> SigSet {
+        self.0.iter().filter(|it| it.is_news).map(|it| it.info.signal).collect()
+    }
+
+    pub fn signals(&self, to_main: bool) -> SigSet {
         self.offered(to_main).map(|(_, signal)| signal).collect()
     }
 
@@ -221,6 +227,17 @@ impl Table {
         Ok(())
     }
 
+    /// Sends those of `signals` that are pending to the real process that takes the caller's place.
+    pub fn hand_signals_over(&mut self, caller: Caller, signals: SigSet, pid: i32) {
+        let process = self.processes.get_mut(&caller.process).expect("a caller's process exists");
+        let own = process.threads.get_mut(&caller.thread);
+        for queue in own.into_iter().chain([&mut process.pending]) {
+            while let Some(pending) = queue.take(signals, true) {
+                self.outbox.push(Notice::Signal(pid, pending.info.signal));
+            }
+        }
+    }
+
     /// Opens the signals that were kept for the main thread to every thread.
     pub fn offer_to_all(&mut self, id: Tid) {
         let process = self.processes.get_mut(&id).expect("the process exists");
@@ -288,6 +305,7 @@ impl Table {
     /// Takes a signal for `sigtimedwait`, which leaves its action alone.
     pub fn accept(&mut self, caller: Caller, wanted: SigSet) -> Taken {
         let process = self.process(caller.process);
+        process.awaited |= wanted;
         let info = process.dequeue(caller.thread, wanted).map(|it| process.complete(it));
         self.conclude_take(caller, info.map(|info| (info, SigAction::DEFAULT)))
     }

@@ -2,7 +2,7 @@
 //!
 //! This is plain data and does no I/O. What must happen outside is left in the outbox.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use tessellate_linux::calls::{
 use tessellate_types::{Addr, JobTime, Tid};
 
 use super::children::Child;
+use super::outside::Repeat;
 use super::semaphores::Semaphores;
 use super::signals::{Actions, Queue};
 use super::timers::Timer;
@@ -29,7 +30,8 @@ pub enum Notice {
     Finished(u8),
     /// The guest is done with this real process, which has ended.
     Reap(i32),
-    Kill(i32),
+    /// For a real process.
+    Signal(i32, i32),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,6 +68,11 @@ pub struct Process {
     pub threads: BTreeMap<Tid, Queue>,
     pub names: BTreeMap<Tid, Vec<u8>>,
     pub pending: Queue,
+    /// Signals from outside that a rollback has undone, and when the last of them was posted.
+    pub repeats: VecDeque<Repeat>,
+    pub last_repeat: JobTime,
+    /// Those that it has asked for by `sigwait`.
+    pub awaited: SigSet,
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
     pub limits: Vec<Limit>,
@@ -112,6 +119,9 @@ impl Process {
             threads: BTreeMap::from([(main, Queue::default())]),
             names: BTreeMap::new(),
             pending: Queue::default(),
+            repeats: VecDeque::new(),
+            last_repeat: JobTime::default(),
+            awaited: SigSet::EMPTY,
             actions,
             timers: BTreeMap::new(),
             limits,
@@ -260,6 +270,9 @@ impl Table {
         if was_last {
             return self.doom(id, Fate::Ends(Ending::Exited(code)));
         }
+        if self.process(id).fate.is_none() {
+            self.send_death_signals(id, Some(thread));
+        }
         if was_main {
             self.offer_to_all(id);
         }
@@ -301,9 +314,10 @@ impl Table {
         if std::mem::replace(&mut self.is_finished, true) {
             return;
         }
-        if self.has_running_child() || self.processes.values().any(Process::outlives_job) {
-            self.warn("children that outlive the program are not supported, and are killed");
+        if self.processes.values().any(Process::outlives_job) {
+            self.warn("forked children that outlive the program are not supported, and are killed");
         }
+        self.send_death_signals(self.job, None);
         self.outbox.push(Notice::Finished(status));
     }
 

@@ -236,6 +236,10 @@ impl ReplayedInput {
         Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.spool.end() })
     }
 
+    pub fn is_feeding(&self) -> bool {
+        self.state.lock().writer.is_some()
+    }
+
     pub fn has_ended_since(&self, moment: Instant) -> bool {
         self.state.lock().ended_at.is_some_and(|ended| ended >= moment)
     }

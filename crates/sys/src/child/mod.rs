@@ -3,14 +3,44 @@
 //! `std::process::Command` will not do: it searches `PATH`, reorders the environment, has no safe
 //! way to pass descriptors beyond the first three, and gives a pid only once all that is known.
 
+mod family;
+mod helper;
+mod placeholder;
 mod reserved;
 
 use std::time::Duration;
 use std::{io, mem, ptr};
 
-pub use reserved::{Recipe, Reserved, Settings};
+pub use family::{Mark, Reaper};
+pub use helper::leave_relay;
+use helper::{await_input, close_all_but, fork_helper};
+pub use reserved::{Bell, Failure, News, Recipe, Reserved, Settings};
+use serde::{Deserialize, Serialize};
 
 use crate::checked;
+
+/// A signal, as its receiver sees it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Sent {
+    pub signal: i32,
+    pub code: i32,
+    /// Zero if it is the kernel.
+    pub sender: i32,
+    pub uid: u32,
+    pub value: u64,
+}
+
+impl From<libc::siginfo_t> for Sent {
+    fn from(info: libc::siginfo_t) -> Sent {
+        let plain = Sent { signal: info.si_signo, code: info.si_code, ..Sent::default() };
+        if info.si_code > 0 {
+            return plain;
+        }
+        // SAFETY: the kernel fills the whole union, and these are plain numbers.
+        let (sender, uid, value) = unsafe { (info.si_pid(), info.si_uid(), info.si_value()) };
+        Sent { sender, uid, value: value.sival_ptr as u64, ..plain }
+    }
+}
 
 pub struct Exit {
     /// Whether `status` is a signal, and not an exit code.
@@ -85,6 +115,12 @@ pub fn reap(pid: i32) {
 pub fn kill(pid: i32, signal: i32) -> io::Result<()> {
     // SAFETY: it takes no pointers.
     checked(unsafe { libc::kill(pid, signal) }).map(drop)
+}
+
+/// Puts a child that has yet to run a program in a process group.
+pub fn set_group(pid: i32, group: i32) -> io::Result<()> {
+    // SAFETY: it takes no pointers.
+    checked(unsafe { libc::setpgid(pid, group) }).map(drop)
 }
 
 /// A process's soft and hard limits, by resource number. Zero is this process.

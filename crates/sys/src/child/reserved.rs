@@ -1,26 +1,22 @@
-//! A process that has its pid before it has a program. It waits at a socket for the rest.
+//! A process that has its pid before it has a program. This is the launcher's side of it.
 
-use std::convert::Infallible;
-use std::ffi::{CString, c_char};
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::ffi::CString;
+use std::io::{self, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::ptr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::io::{fcntl_dupfd_cloexec, retry_on_intr};
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
-};
+use rustix::io::retry_on_intr;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{kill, reap};
-use crate::checked;
+use super::{Sent, fork_helper, kill, placeholder, reap};
 
-const SIGSET_BYTES: usize = 8;
-const ONE_DESCRIPTOR: usize = rustix::cmsg_space!(ScmRights(1));
+pub(super) const ONE_DESCRIPTOR: usize = rustix::cmsg_space!(ScmRights(1));
 
 pub struct Recipe<File> {
     pub settings: Settings,
@@ -38,58 +34,86 @@ pub struct Settings {
     /// Signal 1 is the lowest bit.
     pub blocked_signals: u64,
     pub ignored_signals: u64,
-    /// Soft and hard, by resource number.
+    /// Soft and hard, by resource number. One that this machine does not allow is lowered.
     pub limits: Vec<[u64; 2]>,
     /// The time left and the interval, by the numbers that `setitimer` takes.
     pub timers: [[Duration; 2]; 3],
-    pub leads_group: bool,
     pub leads_session: bool,
 }
 
-/// The process is killed when the *thread* that made it ends.
+#[derive(Serialize, Deserialize)]
+pub enum News {
+    /// Someone has sent this to its pid.
+    Signal(Sent),
+    /// The bell has been rung. From now on signals stay pending, for the program.
+    Ready,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Failure {
+    /// The errno of `execve` itself. It may be tried again.
+    Refused(i32),
+    /// We could not set the process up as it should be.
+    Unfit(String),
+}
+
+/// Until it runs a program, the process is killed when this is dropped, or the *thread* that made
+/// it ends.
 pub struct Reserved {
     pid: i32,
-    /// Until it runs a program. Before that, dropping this kills and reaps it.
-    socket: Option<UnixStream>,
+    socket: Option<Arc<UnixStream>>,
+}
+
+/// Lets another thread end [`Reserved::listen`]: with [`News::Ready`], or for good if it is dropped.
+pub struct Bell(Arc<UnixStream>);
+
+impl Bell {
+    /// Not again before the [`Reserved::exec`] that it leads to has returned.
+    pub fn ring(&self) -> io::Result<()> {
+        (&*self.0).write_all(&[0])
+    }
+}
+
+impl Drop for Bell {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
 }
 
 impl Reserved {
-    pub fn new() -> io::Result<Reserved> {
-        let (mut ours, theirs) = UnixStream::pair()?;
+    pub fn new() -> io::Result<(Reserved, Bell)> {
         let parent = std::process::id() as i32;
-        // Until the child has reset them, our handlers would run in it.
-        let mask = set_signal_mask(u64::MAX);
-        // SAFETY: the child takes no lock but the C allocator's, which `fork` leaves usable.
-        let forked = checked(unsafe { libc::fork() });
-        if let Ok(0) = forked {
-            let _ = await_program(theirs, parent);
-            // SAFETY: `_exit` runs none of the parent's clean-up.
-            unsafe { libc::_exit(127) }
-        }
-        set_signal_mask(mask);
-        drop(theirs);
-        let pid = forked?;
-        // Until it speaks, it keeps all of our descriptors open.
-        let ready = read_word(&mut ours);
-        let reserved = Reserved { pid, socket: Some(ours) };
-        ready.and(Ok(reserved))
+        let (pid, socket) = fork_helper(|socket| placeholder::await_program(socket, parent))?;
+        let socket = Arc::new(socket);
+        Ok((Reserved { pid, socket: Some(socket.clone()) }, Bell(socket)))
     }
 
     pub fn pid(&self) -> i32 {
         self.pid
     }
 
-    /// After a failure it may be tried again. After a success, the caller must [`reap`] the process.
-    pub fn exec(&mut self, recipe: &Recipe<impl AsFd>) -> io::Result<()> {
-        let socket = self.socket.as_mut().expect("it has no program yet");
-        if send_recipe(socket, recipe).is_err() {
-            // It has been killed, or has half a recipe. Either way it is seen to die by a signal.
-            kill(self.pid, libc::SIGKILL)?;
-        } else if let Ok(errno) = read_word(socket) {
-            return Err(io::Error::from_raw_os_error(errno as i32));
+    fn socket(&self) -> &UnixStream {
+        self.socket.as_ref().expect("it has no program yet")
+    }
+
+    /// `None` if it has been killed, or its bell has gone.
+    pub fn listen(&self) -> Option<News> {
+        receive(self.socket()).ok()
+    }
+
+    /// For after [`News::Ready`]. After a success, the caller must [`reap`] the process.
+    pub fn exec(&mut self, recipe: &Recipe<impl AsFd>) -> Result<(), Failure> {
+        let sent = send_recipe(self.socket(), recipe);
+        let _ = sent.as_ref().map_err(|_| self.socket().shutdown(Shutdown::Write));
+        match (receive(self.socket()), sent) {
+            // Otherwise it has been killed or has given up.
+            (_, Err(error)) if !is_hang_up(&error) => Err(Failure::Unfit(error.to_string())),
+            (Ok(failure), _) => Err(failure),
+            (Err(_), _) => {
+                self.socket = None;
+                Ok(())
+            }
         }
-        self.socket = None;
-        Ok(())
     }
 }
 
@@ -101,100 +125,28 @@ impl Drop for Reserved {
     }
 }
 
-fn send_recipe(socket: &mut UnixStream, recipe: &Recipe<impl AsFd>) -> io::Result<()> {
+fn is_hang_up(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+}
+
+pub(super) fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    socket.write_all(&[&(bytes.len() as u32).to_ne_bytes(), &bytes[..]].concat())
+}
+
+pub(super) fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> io::Result<T> {
+    let mut len = [0; 4];
+    socket.read_exact(&mut len)?;
+    let mut bytes = vec![0; u32::from_ne_bytes(len) as usize];
+    socket.read_exact(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
+
+fn send_recipe(socket: &UnixStream, recipe: &Recipe<impl AsFd>) -> io::Result<()> {
     let (numbers, files): (Vec<i32>, Vec<_>) =
         recipe.descriptors.iter().map(|(number, file)| (number, file)).unzip();
-    let bytes = postcard::to_stdvec(&(&recipe.settings, numbers)).map_err(io::Error::other)?;
-    socket.write_all(&(bytes.len() as u32).to_ne_bytes())?;
-    socket.write_all(&bytes)?;
+    send(socket, &(&recipe.settings, numbers))?;
     [&recipe.cwd].into_iter().chain(files).try_for_each(|file| send_file(socket, file.as_fd()))
-}
-
-/// The forked child's whole life. It answers each recipe that fails with an errno.
-fn await_program(mut socket: UnixStream, parent: i32) -> io::Result<()> {
-    // SAFETY: the calls take only numbers.
-    unsafe {
-        checked(libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))?;
-        if libc::getppid() != parent {
-            return Ok(());
-        }
-    }
-    let mut errno = 0;
-    loop {
-        close_all_but(socket.as_fd())?;
-        socket.write_all(&i32::to_ne_bytes(errno))?;
-        let mut bytes = vec![0; read_word(&mut socket)? as usize];
-        socket.read_exact(&mut bytes)?;
-        let (settings, numbers): (Settings, Vec<i32>) =
-            postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-
-        // Everything that it needs is moved above the numbers that it will overwrite.
-        let floor = numbers.iter().max().map_or(0, |number| number + 1);
-        socket = fcntl_dupfd_cloexec(&socket, floor)?.into();
-        let receive = |_| Ok(fcntl_dupfd_cloexec(receive_file(&socket)?, floor)?);
-        // All are taken from the socket, even if one fails.
-        let files = Vec::from_iter((0..=numbers.len()).map(receive));
-        let Err(error) = io::Result::<Vec<_>>::from_iter(files).and_then(|files| {
-            become_program(&settings, &files[0], numbers.into_iter().zip(&files[1..]))
-        });
-        set_signal_mask(u64::MAX);
-        errno = error.raw_os_error().unwrap_or(libc::EIO);
-    }
-}
-
-/// Only for the forked child, where no other descriptor has an owner that will use it again.
-fn close_all_but(kept: BorrowedFd) -> io::Result<()> {
-    let kept = kept.as_raw_fd() as u32;
-    let below = kept.checked_sub(1).map(|last| (0, last));
-    for (first, last) in below.into_iter().chain([(kept + 1, u32::MAX)]) {
-        // SAFETY: see above.
-        checked(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })?;
-    }
-    Ok(())
-}
-
-fn become_program<'a>(
-    settings: &Settings,
-    cwd: &OwnedFd,
-    descriptors: impl Iterator<Item = (i32, &'a OwnedFd)>,
-) -> io::Result<Infallible> {
-    let (args, env) = (pointers(&settings.args), pointers(&settings.env));
-    // SAFETY: every pointer is to a live value of the layout that its call expects, and `args` and
-    // `env` end in null. The descriptors' new numbers are free.
-    unsafe {
-        // An earlier attempt may have done this.
-        let has_session = libc::getsid(0) == libc::getpid();
-        if settings.leads_session && !has_session {
-            checked(libc::setsid())?;
-        } else if settings.leads_group && !has_session {
-            checked(libc::setpgid(0, 0))?;
-        }
-        checked(libc::fchdir(cwd.as_raw_fd()))?;
-        libc::umask(settings.umask);
-        for (number, source) in descriptors {
-            checked(libc::dup2(source.as_raw_fd(), number))?;
-        }
-        for (resource, limit) in settings.limits.iter().enumerate() {
-            checked(libc::syscall(libc::SYS_setrlimit, resource, limit.as_ptr()))?;
-        }
-        for bit in 0..64 {
-            // A handler of 0 is `SIG_DFL` and 1 is `SIG_IGN`. `SIGKILL` and `SIGSTOP` just fail.
-            let action = [settings.ignored_signals >> bit & 1, 0, 0, 0];
-            libc::syscall(libc::SYS_rt_sigaction, bit + 1, action.as_ptr(), 0_usize, SIGSET_BYTES);
-        }
-        for (which, [left, interval]) in settings.timers.into_iter().enumerate() {
-            let times = [interval, left].map(|time| [time.as_secs(), time.subsec_micros().into()]);
-            checked(libc::syscall(libc::SYS_setitimer, which, times.as_ptr(), 0_usize))?;
-        }
-        set_signal_mask(settings.blocked_signals);
-        libc::execve(settings.path.as_ptr(), args.as_ptr(), env.as_ptr());
-    }
-    Err(io::Error::last_os_error())
-}
-
-fn read_word(socket: &mut UnixStream) -> io::Result<u32> {
-    let mut word = [0; 4];
-    socket.read_exact(&mut word).map(|()| u32::from_ne_bytes(word))
 }
 
 fn send_file(socket: &UnixStream, file: BorrowedFd) -> io::Result<()> {
@@ -203,30 +155,4 @@ fn send_file(socket: &UnixStream, file: BorrowedFd) -> io::Result<()> {
     control.push(SendAncillaryMessage::ScmRights(&files));
     retry_on_intr(|| sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
     Ok(())
-}
-
-fn receive_file(socket: &UnixStream) -> io::Result<OwnedFd> {
-    let mut space = [MaybeUninit::uninit(); ONE_DESCRIPTOR];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
-    let file = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut files) => files.next(),
-        _ => None,
-    });
-    file.ok_or(io::Error::from_raw_os_error(libc::EMFILE))
-}
-
-/// Returns the thread's old mask.
-fn set_signal_mask(mask: u64) -> u64 {
-    let mut old = 0_u64;
-    let (new_at, old_at) = (&raw const mask, &raw mut old);
-    // SAFETY: both point to kernel signal sets.
-    unsafe {
-        libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, new_at, old_at, SIGSET_BYTES)
-    };
-    old
-}
-
-fn pointers(strings: &[CString]) -> Vec<*const c_char> {
-    strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect()
 }

@@ -6,20 +6,25 @@ use std::sync::{Arc, Weak};
 use anyhow::anyhow;
 use tessellate_net::Mesh;
 use tessellate_origin::Events;
+use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
 use tessellate_wire::ToWorker;
 
+use crate::board::Board;
 use crate::epoch::job::{Event, Job};
+use crate::signals;
 
 pub struct OriginEvents {
     /// Weak, since the job owns the origin, and both must go when their epoch does.
     job: Weak<Job>,
+    board: Weak<Board>,
     mesh: Mesh,
 }
 
 impl OriginEvents {
-    pub fn new(job: &Arc<Job>) -> Box<OriginEvents> {
-        Box::new(OriginEvents { job: Arc::downgrade(job), mesh: job.mesh.clone() })
+    pub fn new(job: &Arc<Job>, board: &Arc<Board>) -> Box<OriginEvents> {
+        let board = Arc::downgrade(board);
+        Box::new(OriginEvents { job: Arc::downgrade(job), board, mesh: job.mesh.clone() })
     }
 
     fn with_job(&self, act: impl FnOnce(&Job)) {
@@ -56,6 +61,13 @@ impl Events for OriginEvents {
             job.wants_checkpoint.store(true, Ordering::Relaxed);
             job.nudge();
         });
+    }
+
+    fn child_signalled(&self, child: Tid, sent: Sent) {
+        self.board
+            .upgrade()
+            .into_iter()
+            .for_each(|board| signals::pass_to_child(board, child, sent));
     }
 
     fn halt(&self, why: &str) {

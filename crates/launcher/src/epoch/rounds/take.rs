@@ -21,7 +21,6 @@ use crate::pool::Member;
 /// The job at one moment, while its pages are being saved.
 struct Snapshot {
     origin: Cut,
-    signals: usize,
     time: JobTime,
     images: Vec<NodeImage>,
 }
@@ -98,8 +97,10 @@ impl Rounds {
         self.gather(settled)?;
 
         self.job.origin().recall_loans().map_err(|_| Over)?;
-        let (origin, signals) = self.board.between_signals(|| self.job.origin().cut());
-        let origin = origin.map_err(Delayed)?;
+        let mut signals = self.board.signals.lock();
+        let origin = self.job.origin().cut().map_err(Delayed)?;
+        signals.note_cut(self.attempt);
+        drop(signals);
         let cut = |node: NodeId| {
             let Member { name, address, .. } = replicas[node.index()];
             let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
@@ -111,11 +112,11 @@ impl Rounds {
             Progress::Cut(image) => Some(image),
             _ => None,
         })?;
-        Ok(Snapshot { origin, signals, time: self.job.mesh.now(), images })
+        Ok(Snapshot { origin, time: self.job.mesh.now(), images })
     }
 
     fn save(&mut self, snapshot: Snapshot, stall: &Stall) -> Result<Manifest> {
-        let Snapshot { origin, signals, time, images } = snapshot;
+        let Snapshot { origin, time, images } = snapshot;
         stall.on_progress();
         let files =
             self.scribe.store_bulk(self.attempt, |sink| origin.save(&mut Watched(sink, stall)));
@@ -138,7 +139,7 @@ impl Rounds {
         self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
 
         self.base = Some(self.attempt);
-        self.board.forget_signals(signals);
+        self.board.signals.lock().note_commit(self.attempt);
         self.board.tally.lock().note_commit(&manifest);
         self.job.if_current(|| self.job.origin().committed(&manifest.origin));
         self.job.report(Event::Committed);

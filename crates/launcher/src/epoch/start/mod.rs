@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use anyhow::{Result, ensure};
+use tessellate_linux::calls::SigSet;
 use tessellate_linux::{Cluster, Program};
 use tessellate_origin::{Origin, OriginImage, Source};
 use tessellate_store::{Catalog, Reader};
@@ -108,7 +109,8 @@ fn make_origin<'a>(
     from: Option<(&OriginImage, &mut dyn Source)>,
     cluster: &Cluster,
 ) -> Result<&'a Origin> {
-    let (program, events) = (Path::new(&driver.recipe.program), OriginEvents::new(job));
+    let (program, events) =
+        (Path::new(&driver.recipe.program), OriginEvents::new(job, &driver.board));
     let origin = match &driver.host {
         None => Origin::new(cluster.clone(), program, events),
         Some(host) => Origin::restore(host, epoch, from, cluster.clone(), program, events)
@@ -161,6 +163,7 @@ fn first_program(pid: Tid, recipe: &Recipe) -> Program {
         path: recipe.program.as_bytes().into(),
         args: recipe.args.iter().map(|arg| arg.as_bytes().into()).collect(),
         env: recipe.env.iter().map(variable).collect(),
+        blocked: SigSet(tessellate_sys::first_signals::blocked()),
     }
 }
 

@@ -79,7 +79,8 @@ pub struct Endpoint {
     stage: Stage,
     /// Someone outside may have sent it something, or may count on what it has sent.
     is_known_outside: bool,
-    /// A child process has it too, and we do not see what that does with it.
+    /// A child process has had it too, and may have connected it. No checkpoint is taken while a
+    /// child lives, and the next one changes the version.
     is_shared: bool,
     /// The last thing that it did was to send.
     awaits_answer: bool,

@@ -57,7 +57,7 @@ impl SavedEndpoint {
 
     /// For the socket that has its version.
     fn is_still(&self) -> bool {
-        !self.endpoint.is_shared && self.endpoint.has_name() == self.has_name
+        self.endpoint.has_name() == self.has_name
     }
 
     /// Another like it, as far as there can be one.

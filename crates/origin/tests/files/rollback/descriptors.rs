@@ -101,7 +101,8 @@ fn pending_signals_and_timers_return() {
         let new = Some(TimerSetting { first, is_absolute: false, interval: Duration::ZERO });
         ProcessCall::SwapTimer { timer: TimerId::Alarm, new, clocks: None }
     };
-    job.origin.signal(libc::SIGUSR1);
+    let sent = tessellate_sys::child::Sent { signal: libc::SIGUSR1, ..Default::default() };
+    job.origin.signal(None, sent);
     job.process_call(pid, alarm(hour));
     job.checkpoint();
     job.process_call(pid, ProcessCall::Accept(SigSet::of(&[libc::SIGUSR1])));
