@@ -82,7 +82,11 @@ fn ask<T: DeserializeOwned>(
         session.receive()
     };
     attempt().map_err(|error| match error {
-        _ if error.is_deserted() || matches!(error, Error::Nameless) => error.to_string(),
+        Error::Vacant
+        | Error::WrongKey
+        | Error::Version { .. }
+        | Error::Stranger
+        | Error::Nameless => error.to_string(),
         _ => format!("{error}: check that a node runs at {address}, and open that port"),
     })
 }

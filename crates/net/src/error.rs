@@ -31,13 +31,6 @@ pub enum Error {
     Io(io::Error),
 }
 
-impl Error {
-    /// Whether the address answered, and has no node of this cluster behind it.
-    pub fn is_deserted(&self) -> bool {
-        matches!(self, Error::Vacant | Error::WrongKey | Error::Version { .. } | Error::Stranger)
-    }
-}
-
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
         match error.kind() {

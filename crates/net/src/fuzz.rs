@@ -54,7 +54,8 @@ pub fn frames(input: &[u8]) {
             3 => stream.extend_from_within(at..stream.len().min(at + 512)),
             _ => {
                 let message = vec![b; a.into()];
-                let header = Header { received: 0, high_water: 0, kind: Kind::Message };
+                let header =
+                    Header { received: 0, high_water: 0, is_deaf: false, kind: Kind::Message };
                 let frame = frame::append(&mut honest, &(header, &message));
                 sealer.seal(frame);
                 stream.extend_from_slice(frame);

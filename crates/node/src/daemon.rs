@@ -64,6 +64,8 @@ pub fn serve(
     // Workers inherit it. One that many nodes turn to has two connections to each.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    // And this. A write beyond `ulimit -f` must fail its checkpoint, and not kill the writer.
+    tessellate_sys::outsiders::ignore(&[rustix::process::Signal::XFSZ.as_raw()]);
     let (workers, endings) = Default::default();
     let daemon = Arc::new(Daemon { credentials, store, workers, endings });
     loop {
@@ -105,7 +107,9 @@ impl Daemon {
         };
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
-        let own = Processes { node, daemon_pid: process::id(), worker_pid: tenant.pid };
+        let (daemon_pid, worker_pid) = (process::id(), tenant.pid);
+        let own =
+            Processes { node, daemon_pid, worker_pid, pid_space: crate::tenancy::pid_space() };
         let started = tenant.wards.start(&claim, &self.credentials, own);
         if started.is_err() {
             self.evict(&tenant);

@@ -12,15 +12,18 @@
 //! A daemon cannot tell a broken connection from a dead holder, except by waiting: a living one
 //! dials again, and repeats its claim. So does the launcher, where the tree has broken.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, process, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::retry_on_intr;
+use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Error, Membership, Purpose, Session};
 use tessellate_types::{JobTime, NodeId, Span};
@@ -55,6 +58,28 @@ pub struct Processes {
     pub node: NodeId,
     pub daemon_pid: u32,
     pub worker_pid: u32,
+    /// Where those numbers mean something.
+    pub pid_space: Option<u64>,
+}
+
+impl Processes {
+    /// Whether the worker is. False if that cannot be told from here.
+    pub fn is_known_dead(&self) -> bool {
+        let is_gone = match fs::read_to_string(format!("/proc/{}/stat", self.worker_pid)) {
+            Ok(stat) => stat.contains(") Z "),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        is_gone && self.pid_space.is_some() && self.pid_space == pid_space()
+    }
+}
+
+/// Names this kernel, namespace and user. `/proc` may hide another user's processes.
+pub(crate) fn pid_space() -> Option<u64> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let (namespace, user) = (fs::read_link("/proc/self/ns/pid").ok()?, getuid().as_raw());
+    let is_our_proc = fs::read_link("/proc/self").ok()? == Path::new(&process::id().to_string());
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    is_our_proc.then(|| hasher.hash_one((boot, namespace, user)))
 }
 
 /// The node that could not be started, and why.
@@ -74,8 +99,8 @@ pub struct Tenancy {
     pub node: NodeId,
     notice: Arc<Notice>,
     ending: mpsc::Receiver<Result<Ending, Error>>,
-    /// We have stopped trying to reach the daemon, so the worker may live on.
-    is_out_of_reach: bool,
+    /// What to say once the daemon's last word has been returned.
+    afterwards: fn() -> Error,
 }
 
 struct Notice {
@@ -140,14 +165,19 @@ impl Tenancy {
         self.notice.is_released.store(true, SeqCst);
     }
 
-    /// Waits until the daemon has reaped the worker. [`Error::Closed`] means that the daemon is
-    /// gone, or that the ending has been returned before.
+    /// Waits until the daemon has reaped the worker. [`Error::Closed`] means that the ending has been
+    /// returned before. [`Error::Vacant`] means that the daemon seems to be gone, but a firewall or a
+    /// broken tunnel looks the same, so the worker may live on.
     pub fn await_end(&mut self, patience: Duration) -> Result<Ending, Error> {
         let outcome = self.ending.recv_timeout(patience).map_err(|error| match error {
-            mpsc::RecvTimeoutError::Disconnected if !self.is_out_of_reach => Error::Closed,
-            _ => Error::Silent,
+            mpsc::RecvTimeoutError::Disconnected => (self.afterwards)(),
+            mpsc::RecvTimeoutError::Timeout => Error::Silent,
         })?;
-        self.is_out_of_reach = matches!(outcome, Err(Error::Silent));
+        self.afterwards = match outcome {
+            Ok(_) => || Error::Closed,
+            Err(Error::Vacant) => || Error::Vacant,
+            Err(_) => || Error::Silent,
+        };
         outcome
     }
 }
@@ -176,7 +206,7 @@ impl Keeper {
         let (report, ending) = mpsc::channel();
         let keep = move || report.send(self.keep(session));
         thread::Builder::new().name("tenancy".into()).spawn(keep)?;
-        Ok(Tenancy { node, notice, ending, is_out_of_reach: false })
+        Ok(Tenancy { node, notice, ending, afterwards: || Error::Silent })
     }
 
     fn dial(&self, usual_patience: Duration) -> Result<(Session, Started), Error> {
@@ -205,7 +235,7 @@ impl Keeper {
             match self.dial(REDIAL_PATIENCE) {
                 Ok((new, Ok(_))) => session = Some(new),
                 Ok((_, Err((_, how)))) => return Ok(Ending { how, below: Vec::new() }),
-                Err(error) if error.is_deserted() => return Err(Error::Closed),
+                Err(Error::Vacant) => return Err(Error::Vacant),
                 // Left alone, the daemon ends it.
                 Err(_) if self.has_notice() => return Err(Error::Silent),
                 Err(_) => thread::sleep(REDIAL_PAUSE),
@@ -242,7 +272,7 @@ mod tests {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).unwrap();
         let notice = Arc::new(Notice { bell, is_released: false.into() });
         let (report, ending) = mpsc::channel();
-        let mut tenancy = Tenancy { node: NodeId(0), notice, ending, is_out_of_reach: false };
+        let mut tenancy = Tenancy { node: NodeId(0), notice, ending, afterwards: || Error::Silent };
         assert!(report.send(Err(Error::Silent)).is_ok());
         drop(report);
         for _ in 0..3 {

@@ -91,3 +91,21 @@ pub fn truncate_by_path(path: &str, len: u64) -> rustix::io::Result<()> {
     let outcome = checked(unsafe { truncate(path.as_ptr(), len as off_t) });
     outcome.map(drop).map_err(|it| rustix::io::Errno::from_io_error(&it).expect("the kernel's"))
 }
+
+/// Rust's start-up opens `/dev/null` on a standard descriptor that is closed, so that output would
+/// vanish with no error. This comes first, and opens it the wrong way round: using it gives `EBADF`.
+#[unsafe(link_section = ".init_array")]
+#[used]
+static KEEP_CLOSED_ONES_USELESS: extern "C" fn() = {
+    extern "C" fn fill() {
+        for (number, mode) in [(0, libc::O_WRONLY), (1, libc::O_RDONLY), (2, libc::O_RDONLY)] {
+            // SAFETY: the path is a C string. There is one thread, so `open` takes that very number.
+            unsafe {
+                if libc::fcntl(number, libc::F_GETFD) == -1 {
+                    libc::open(c"/dev/null".as_ptr(), mode);
+                }
+            }
+        }
+    }
+    fill
+};

@@ -57,7 +57,9 @@ fn change_mask(how: c_int, mask: u64) -> u64 {
     old
 }
 
+/// Also unblocks the traps, which the parent may have left blocked, for this thread and its children.
 pub fn install_handlers() {
+    set_blocked(!runtime_mask(), false);
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| TRAPS.into_iter().chain([KICK, INTERRUPT, ARRIVAL]).for_each(install));
 }

@@ -162,7 +162,11 @@ pub fn remove(job_dir: &Path) -> Result<()> {
 /// An abort would read as the program's own SIGABRT.
 fn report_panics() {
     panic::set_hook(Box::new(|panic| {
-        tell_user(format_args!("internal error: {panic}"));
+        match panic.payload_as_str().filter(|it| it.starts_with("failed to spawn thread")) {
+            // The standard library's way of reporting a limit of the host's.
+            Some(_) => tell_user(format_args!("cannot start a thread: raise `ulimit -u`")),
+            None => tell_user(format_args!("internal error: {panic}")),
+        }
         process::exit(OWN_FAILURE.into())
     }));
 }

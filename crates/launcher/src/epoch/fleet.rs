@@ -14,6 +14,7 @@ use super::Mishap;
 
 /// How long to wait for a daemon's word that its worker is gone. It may be paused or cut off.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(3);
+const LOOK: Duration = Duration::from_millis(5);
 
 /// Dropping it ends them all. So does the death of this process.
 pub struct Fleet {
@@ -64,7 +65,7 @@ impl Fleet {
     pub fn cause_of_loss(&mut self, node: NodeId) -> Option<String> {
         match self.tenancy(node)?.await_end(DAEMON_PATIENCE) {
             Ok(ending) => Some(format!("its worker ended ({})", ending.how)),
-            Err(Error::Closed) => Some("its daemon is gone".into()),
+            Err(Error::Closed | Error::Vacant) => Some("its daemon is gone".into()),
             Err(_) => None,
         }
     }
@@ -101,8 +102,17 @@ impl Fleet {
 
     fn is_gone_by(&mut self, node: NodeId, deadline: Instant) -> bool {
         let left = deadline.saturating_duration_since(Instant::now());
-        let tenancy = self.tenancies.remove(&node);
-        tenancy.is_some_and(|mut it| matches!(it.await_end(left), Ok(_) | Err(Error::Closed)))
+        match self.tenancies.remove(&node).map(|mut it| it.await_end(left)) {
+            Some(Ok(_) | Err(Error::Closed)) => true,
+            // That is no proof, but nothing more will be heard, so the node is not called silent.
+            Some(Err(Error::Vacant)) => {
+                while !self.workers[node.index()].is_known_dead() && Instant::now() < deadline {
+                    thread::sleep(LOOK);
+                }
+                true
+            }
+            _ => false,
+        }
     }
 
     /// `None` if we have no descriptor or thread to spare.

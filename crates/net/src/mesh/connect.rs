@@ -139,7 +139,8 @@ impl Shared {
         match Session::dial(address, &self.credentials, purpose, patience) {
             Ok((session, Verdict::Welcome)) => Ok(Some(session)),
             Ok((_, Verdict::Refused(why))) => Err(Loss::Ended(explain(&why))),
-            Err(error) if error.is_deserted() => Err(Loss::Deserted(explain(&error))),
+            Err(error @ Error::Vacant) => Err(Loss::Deserted(explain(&error))),
+            // A greeting that is not understood may only have been damaged on its way.
             Ok((_, Verdict::Crossed)) | Err(_) => Ok(None),
         }
     }

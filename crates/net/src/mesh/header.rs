@@ -6,11 +6,13 @@ use tessellate_types::{JobTime, NodeId};
 use super::Lane;
 
 /// Begins every frame of a stream.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Header {
     /// How much of the opposite stream has arrived, in bytes of whole frames.
     pub received: u64,
     pub high_water: u64,
+    /// The sender has been waiting, and has lately heard nothing of that stream.
+    pub is_deaf: bool,
     pub kind: Kind,
 }
 
@@ -30,6 +32,9 @@ pub enum Kind {
     Knock(NodeId, Lane),
     /// The sender has closed its mesh.
     Farewell,
+    /// Some bytes of a message that is too large for a frame. After the last piece comes the frame
+    /// that it would have had, with nothing in it.
+    Piece,
 }
 
 impl Kind {

@@ -3,8 +3,8 @@
 use std::mem;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
@@ -18,7 +18,7 @@ use crate::{Error, decode};
 /// Enough to read a whole extent, and what follows it, in one call.
 const READ_BYTES: usize = 512 << 10;
 
-/// What the receiving half tells the rest, without a lock. Each only grows.
+/// What the receiving half tells the rest, without a lock. Positions and counts only grow.
 #[derive(Default)]
 pub struct Tally {
     /// In the peer's stream: the end of the last whole frame.
@@ -31,6 +31,10 @@ pub struct Tally {
     pub owed: AtomicU64,
     /// In our stream: what the peer has.
     pub acknowledged: AtomicU64,
+    /// How many more bytes the frame that has begun to arrive says that it has.
+    pub missing: AtomicU64,
+    /// As its last frame said.
+    pub is_peer_deaf: AtomicBool,
 }
 
 impl Tally {
@@ -63,6 +67,8 @@ pub struct Inbox {
     pub feed: Option<Feed>,
     /// The key that the peer's stream began with, and the cipher as it now stands.
     stream: Option<([u8; 32], Cipher)>,
+    /// Those that have come of a large message.
+    pieces: Vec<u8>,
 }
 
 impl Inbox {
@@ -106,6 +112,8 @@ impl Inbox {
             }
         }
         let left = unread.len();
+        let missing = frame::size(unread)?.map_or(0, |size| size.saturating_sub(left));
+        tally.missing.store(missing as u64, Relaxed);
         buffer.drain(..buffer.len() - left);
         *(if left == 0 { spare } else { &mut feed.partial }) = buffer;
         self.feed = Some(feed);
@@ -142,15 +150,24 @@ impl Inbox {
         while let Some(frame) = next_frame(unread)? {
             position += frame.len() as u64;
             let (time, body) = opener.open(frame)?;
-            let (Header { received, high_water, kind }, message) =
+            let (Header { received, high_water, is_deaf, kind }, message) =
                 postcard::take_from_bytes(body).expect("the same build sealed it");
             // Before the handler runs, so that its reply carries the acknowledgement.
             tally.acknowledged.store(received, Relaxed);
             tally.received.store(position, Relaxed);
+            tally.is_peer_deaf.store(is_deaf, Relaxed);
             if kind.is_awaited() {
                 tally.owed.fetch_add(1, Release);
             }
-            deliver(Stamp { time, high_water }, kind, message);
+            let stamp = Stamp { time, high_water };
+            match kind {
+                Kind::Piece => {
+                    let piece = postcard::from_bytes(message).expect("the same build sealed it");
+                    self.pieces.extend_from_slice(piece);
+                }
+                _ if self.pieces.is_empty() => deliver(stamp, kind, message),
+                _ => deliver(stamp, kind, &mem::take(&mut self.pieces)),
+            }
             tally.handled.store(position, Release);
         }
         Ok(())

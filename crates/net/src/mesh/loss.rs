@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Loss {
     /// Its daemon says that it no longer exists, or it said farewell itself.
     Ended(String),
-    /// No node of this cluster listens at its address, and workers die with their daemons. A
+    /// Nothing listens at its address, and workers die with their daemons. A
     /// firewall can say the same, so act on this at once, but rest no safety on it.
     Deserted(String),
     /// What was sent to it has gone unanswered for this long. The mesh keeps trying and loses

@@ -35,6 +35,8 @@ pub struct Outbox {
     pub is_closed: bool,
     /// Upkeep knows of the route.
     pub is_in_use: bool,
+    /// See [`Header::is_deaf`].
+    pub is_deaf: bool,
     pub dial: Dial,
 }
 
@@ -98,8 +100,9 @@ impl Outbox {
         }
         self.trim(tally);
         let (owed, received) = tally.to_acknowledge();
+        let header = Header { received, high_water: stamp.high_water, is_deaf: self.is_deaf, kind };
         let stream = self.stream();
-        stream.push(stamp.time, Header { received, high_water: stamp.high_water, kind }, message);
+        stream.push(stamp.time, header, message);
         if kind.is_awaited() {
             self.awaited = stream.end();
         }
@@ -200,6 +203,12 @@ impl Outbox {
     pub fn take_feed(&mut self) -> Option<Feed> {
         let connection = self.connection.as_mut()?;
         Some(Feed::new(self.connections, connection.socket.clone(), connection.opener.take()?))
+    }
+
+    /// The receiving half sees the break, and has another connection made.
+    pub fn hang_up(&self) {
+        // This fails only if the connection is gone already.
+        self.connection.iter().for_each(|it| _ = it.socket.shutdown(Shutdown::Both));
     }
 
     /// Drops the connection of that number, unless it has been replaced.

@@ -138,7 +138,7 @@ impl Receiver {
                     self.delay_line.lock().hold_message(shaper, *route, left, bytes)
                 }
                 (Kind::Message | Kind::Delayed(_), _) => on_message(route.peer, bytes),
-                (Kind::Ack, _) => {}
+                (Kind::Ack | Kind::Piece, _) => {}
                 (Kind::Ping, _) => pinged = true,
                 (Kind::Rest, _) => rested = true,
                 (Kind::Knock(node, lane), _) => shared.knock(node, lane),

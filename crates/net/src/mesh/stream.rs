@@ -7,16 +7,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::Serialize;
+use serde_bytes::Bytes;
 use tessellate_types::JobTime;
 
 use super::backlog::{Backlog, keep_if_room};
-use super::header::{Header, Preamble};
+use super::header::{Header, Kind, Preamble};
+use crate::encode;
 use crate::secure::frame::{self, Cipher, random_key};
 
 /// A chunk takes frames until it is this long. Chunks are dropped whole, so nothing is ever moved.
 const CHUNK_BYTES: usize = 64 << 10;
 /// What an urgent stream keeps of its emptied chunks, until it falls quiet.
 const SPARE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 1 << 20;
 
 pub struct Stream {
     key: [u8; 32],
@@ -44,15 +47,28 @@ impl Stream {
     }
 
     pub fn push(&mut self, stamp: JobTime, header: Header, message: &impl Serialize) {
+        if self.try_push(stamp, header, message) {
+            return;
+        }
+        let piece = Header { kind: Kind::Piece, ..header };
+        for bytes in encode(message).chunks(PIECE_BYTES) {
+            assert!(self.try_push(stamp, piece, &Bytes::new(bytes)));
+        }
+        assert!(self.try_push(stamp, header, &()));
+    }
+
+    /// Returns whether the message fitted one frame.
+    fn try_push(&mut self, stamp: JobTime, header: Header, message: &impl Serialize) -> bool {
         if self.chunks.back().is_none_or(|(_, chunk)| chunk.len() >= CHUNK_BYTES) {
             let shared = self.backlog.as_ref().map(|it| it.empty_chunk());
             self.chunks.push_back((self.end, shared.or(self.spare.pop()).unwrap_or_default()));
         }
         let (_, chunk) = self.chunks.back_mut().expect("there is one now");
-        let frame = frame::append(chunk, &(header, message));
+        let Some(frame) = frame::try_append(chunk, &(header, message)) else { return false };
         frame::stamp(frame, stamp);
         self.sealer.seal(frame);
         self.end += frame.len() as u64;
+        true
     }
 
     /// The bytes from `position`, which is before the end, to the end of their chunk.

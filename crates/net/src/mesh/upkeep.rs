@@ -5,7 +5,8 @@
 //!
 //! A route is silent while we wait for an acknowledgement and nothing at all arrives. Anything
 //! counts, since the acknowledgement may be queued behind it. If only one direction works, the end
-//! that hears nothing is the one to report it.
+//! that hears nothing is the one to report it. A worker has nobody to report the launcher to, so there
+//! the launcher counts the silence for it.
 //!
 //! To close a connection is to break it and not dial again until there is something to send. So it
 //! needs no agreement: whatever was on its way is sent again, as after any break.
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 use tessellate_types::NodeId;
 
 use super::header::Kind;
+use super::inbox::Tally;
 use super::{Channel, Loss, OnLost, Shared};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -34,13 +36,52 @@ const REPORT_TICKS: u32 = 32;
 /// connection is the very one that it needs next.
 const CONNECTIONS_PER_QUIET_TICK: u32 = 8;
 
+/// An acknowledgement may take a tick or two.
+const DEAF_TICKS: u32 = 3;
+/// A frame is in doubt if, at the pace of one period, it would need more than so many further ones.
+const TRICKLE_PERIODS: u64 = 4;
+
 #[derive(Default)]
 struct Vigil {
     heard: u64,
+    acknowledged: u64,
     /// Ticks since anything was heard.
     quiet: u32,
-    /// How many of those were spent waiting.
+    /// Ticks spent waiting, with no sign that the route works.
     silent: u32,
+    unfinished: Unfinished,
+}
+
+/// A frame's length is checked only when all of it has come. If that was damaged, the frames behind
+/// it may take hours to make it up, and all that time the route is not silent.
+#[derive(Default)]
+struct Unfinished {
+    position: u64,
+    /// As the period began.
+    missing: u64,
+    ticks: u32,
+    /// Each doubles the period, so that a sound frame gets through the slowest link in the end.
+    doubts: u32,
+}
+
+impl Unfinished {
+    /// Returns whether to have the frame sent again.
+    fn tick(&mut self, tally: &Tally) -> bool {
+        let (position, missing) = (tally.received.load(Relaxed), tally.missing.load(Relaxed));
+        if position != self.position || missing == 0 || self.missing == 0 {
+            let doubts = if position == self.position { self.doubts } else { 0 };
+            *self = Unfinished { position, missing, ticks: 0, doubts };
+            return false;
+        }
+        self.ticks += 1;
+        if self.ticks < REDIAL_TICKS << self.doubts {
+            return false;
+        }
+        let gained = std::mem::replace(&mut self.missing, missing).abs_diff(missing);
+        let is_in_doubt = gained > 0 && gained * TRICKLE_PERIODS < missing;
+        (self.ticks, self.doubts) = (0, self.doubts + u32::from(is_in_doubt));
+        is_in_doubt
+    }
 }
 
 pub fn start(shared: &Arc<Shared>, on_lost: &OnLost) -> io::Result<()> {
@@ -72,13 +113,23 @@ impl Shared {
     ) -> Option<Loss> {
         let (mut outbox, heard) = (outbox.lock(), tally.heard.load(Relaxed));
         outbox.trim(tally);
+        let acknowledged = tally.acknowledged.load(Relaxed);
+        let has_heard = std::mem::replace(&mut vigil.heard, heard) < heard;
+        let has_advanced = std::mem::replace(&mut vigil.acknowledged, acknowledged) < acknowledged;
+        let is_unheard = self.id == NodeId::LAUNCHER
+            && tally.is_peer_deaf.load(Relaxed)
+            && outbox.is_waiting(tally)
+            && !has_advanced;
+        outbox.is_deaf = !has_heard && vigil.silent >= DEAF_TICKS;
         outbox.acknowledge(tally);
-        if heard > vigil.heard {
-            *vigil = Vigil { heard, ..Vigil::default() };
-            outbox.dial.is_suspect = false;
+        if vigil.unfinished.tick(tally) {
+            outbox.hang_up();
+        }
+        vigil.quiet = if has_heard { 0 } else { vigil.quiet.saturating_add(1) };
+        if has_heard && !is_unheard {
+            (vigil.silent, outbox.dial.is_suspect) = (0, false);
             return None;
         }
-        vigil.quiet = vigil.quiet.saturating_add(1);
         if !outbox.is_waiting(tally) {
             if vigil.quiet == 1 {
                 outbox.shrink(tally);
@@ -113,5 +164,27 @@ impl Shared {
         idle.sort_unstable_by_key(|&(quiet, _)| Reverse(quiet));
         let rested = idle.iter().filter(|(_, it)| it.outbox.lock().rest(&it.tally));
         rested.take(excess).for_each(drop);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ticks at which a frame of 8 MB is asked for again, if so many bytes come in each.
+    fn doubts(bytes_per_tick: u64) -> Vec<u64> {
+        let (tally, mut unfinished) = (Tally::default(), Unfinished::default());
+        let is_doubted = |tick: &u64| {
+            tally.missing.store(8_000_000_u64.saturating_sub(tick * bytes_per_tick), Relaxed);
+            unfinished.tick(&tally)
+        };
+        (0..100).filter(is_doubted).collect()
+    }
+
+    #[test]
+    fn a_frame_that_only_trickles_in_is_sent_again_ever_less_often() {
+        assert_eq!(doubts(1000), [12, 36, 84]);
+        assert_eq!(doubts(200_000), [0; 0]);
+        assert_eq!(doubts(0), [0; 0], "that is silence, which the sender deals with");
     }
 }

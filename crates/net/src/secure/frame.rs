@@ -35,15 +35,24 @@ pub fn random_key() -> [u8; 32] {
 
 /// Appends a frame that is not yet stamped or sealed, and returns it.
 pub fn append<'a>(buffer: &'a mut Vec<u8>, message: &impl Serialize) -> &'a mut [u8] {
+    try_append(buffer, message).expect("a message is too large to send")
+}
+
+/// The same, unless the message is too large for one.
+pub fn try_append<'a>(buffer: &'a mut Vec<u8>, message: &impl Serialize) -> Option<&'a mut [u8]> {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
     encode_onto(buffer, message);
     let length = buffer.len() - start - HEADER_BYTES;
-    assert!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too large to send");
+    if length > MAX_MESSAGE_BYTES {
+        buffer.truncate(start);
+        buffer.shrink_to_fit();
+        return None;
+    }
     buffer.extend([0; TAG_BYTES]);
     let frame = &mut buffer[start..];
     frame[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-    frame
+    Some(frame)
 }
 
 pub fn stamp(frame: &mut [u8], time: JobTime) {

@@ -87,6 +87,8 @@ impl Session {
     /// Has the kernel break the connection after this long without a sign of the other machine.
     /// It is at least five seconds. A process that is only paused still gives signs.
     pub fn keep_alive(&self, limit: Duration) -> io::Result<()> {
+        // The kernel takes no longer times.
+        let limit = limit.min(Duration::from_secs(20 * 3600));
         sockopt::set_tcp_keepidle(&self.socket, limit * 2 / 5)?;
         sockopt::set_tcp_keepintvl(&self.socket, limit / 5)?;
         sockopt::set_tcp_user_timeout(&self.socket, limit.as_millis() as u32)?;

@@ -56,6 +56,15 @@ fn sixteen_mebibytes_arrive_whole() {
     assert!(members.iter().all(|member| member.letter().body == large));
 }
 
+#[test]
+fn a_message_that_is_too_large_for_a_frame_keeps_its_place() {
+    let (_, members) = start(Setup::of(1));
+    let large: Vec<u8> = (0..40 << 20).map(|index: u32| (index % 251) as u8).collect();
+    let bodies = [&large[..9], &large, &large[1..], &large[..9]];
+    bodies.iter().for_each(|body| members[1].post(0, Lane::Urgent, 0, body));
+    assert!(bodies.iter().all(|body| members[0].letter().body == *body));
+}
+
 /// Reports each message's size, but takes a large one only when it is let.
 struct Dam {
     sizes: mpsc::Sender<usize>,

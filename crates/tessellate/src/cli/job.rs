@@ -146,7 +146,7 @@ pub struct RunArguments {
     #[arg(help_heading = "Checkpoints")]
     pub reset_connections: bool,
     /// Give a silent node this long before going on without it [default and least: 8s]
-    #[arg(long, value_name = "TIME", value_parser = values::interval)]
+    #[arg(long, value_name = "TIME", value_parser = values::patience)]
     #[arg(help_heading = "Checkpoints")]
     pub patience: Option<Duration>,
     #[command(flatten, next_help_heading = "Checkpoints")]

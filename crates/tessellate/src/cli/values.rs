@@ -38,6 +38,12 @@ pub fn interval(text: &str) -> Result<Duration> {
     Some(time(text)?).filter(|time| !time.is_zero()).context("it cannot be zero")
 }
 
+/// Time-outs are multiples of it, which must not overflow.
+pub fn patience(text: &str) -> Result<Duration> {
+    const YEAR: Duration = Duration::from_secs(366 * 24 * 3600);
+    Some(interval(text)?).filter(|time| *time <= YEAR).context("it cannot be over a year")
+}
+
 /// `None` for never.
 #[derive(Clone, Copy)]
 pub struct Schedule(pub Option<Pace>);
