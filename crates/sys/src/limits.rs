@@ -2,9 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::LazyLock;
+
+use crate::mapped::Mapped;
 
 /// A guest thread's timers: one for the lease, and one for profiling.
 const TIMERS_PER_THREAD: u64 = 2;
+/// A guest thread's host has two stacks and the like, each with its guard.
+const MAPPINGS_PER_THREAD: u64 = 6;
+/// For the runtime's code, its heaps and its own threads.
+const OTHER_MAPPINGS: u64 = 2048;
 
 /// How many guest threads fit here. A quarter of each limit is left for the runtime's own threads
 /// and for the user's other processes, which count against it too.
@@ -13,7 +20,30 @@ pub fn guest_threads() -> u32 {
     let soft = |resource| limits[resource as usize][0];
     let tasks = soft(libc::RLIMIT_NPROC).min(cgroup("pids", "pids.max").unwrap_or(u64::MAX));
     let most = tasks.min(soft(libc::RLIMIT_SIGPENDING) / TIMERS_PER_THREAD);
-    u32::try_from(most - most / 4).unwrap_or(u32::MAX)
+    // Those are this process's alone, and the rest are for the guest's own regions.
+    let mapped = most_mappings() / 8 * 7 / MAPPINGS_PER_THREAD;
+    u32::try_from(mapped.min(most - most / 4)).unwrap_or(u32::MAX)
+}
+
+/// How many of the guest's regions can be accessible beside so many of its threads. Each may take a
+/// mapping, and so may the gap after it.
+pub fn guest_regions(threads: usize) -> usize {
+    let taken = OTHER_MAPPINGS + threads as u64 * MAPPINGS_PER_THREAD;
+    (most_mappings().saturating_sub(taken) / 2).max(OTHER_MAPPINGS / 8) as usize
+}
+
+fn most_mappings() -> u64 {
+    static MOST: LazyLock<u64> = LazyLock::new(|| {
+        let text = fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
+        text.trim().parse().unwrap_or(65530)
+    });
+    *MOST
+}
+
+/// Whether so many addresses can be made writable, though they will hardly be used. Neither
+/// `ulimit -d` nor strict overcommit allows that.
+pub fn can_reserve(bytes: u64) -> bool {
+    Mapped::new(bytes, libc::PROT_READ | libc::PROT_WRITE).is_ok()
 }
 
 /// The tightest limit of one controller on our cgroup. Version 1 keeps it in `old_file`.

@@ -93,6 +93,8 @@ pub struct NodeReport {
     pub most_threads: u32,
     /// Whether the host can run code that touches split pages.
     pub can_split_pages: bool,
+    /// Whether it allows the vast writable mappings that those and our allocator need.
+    pub can_reserve: bool,
     pub cpu_model: CpuModel,
 }
 

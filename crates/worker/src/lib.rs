@@ -85,6 +85,9 @@ impl Handler for Deaf {
     fn on_lost(&self, _: NodeId, _: Loss) {}
 }
 
+/// More than the allocator and the shadows of split pages reserve together.
+const VAST_BYTES: u64 = 9 << 40;
+
 fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
     sys::self_test()?;
     let window = Box::leak(Box::new(Window::reserve()?));
@@ -98,6 +101,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
             .ok_or("cannot read /proc/meminfo")?,
         most_threads: sys::limits::guest_threads(),
         can_split_pages: sys::SplitPages::are_possible(),
+        can_reserve: sys::limits::can_reserve(VAST_BYTES),
         cpu_model: sys::cpu::detect(),
     };
 

@@ -25,6 +25,8 @@ const SLICE: Duration = Duration::from_millis(20);
 const SHORTEST_RUN: Duration = Duration::from_micros(100);
 /// A thread that has just been woken has often just taken a lock.
 const JUST_WOKEN: Duration = Duration::from_millis(1);
+/// However long the fair queue is, and however many replies come, it has a turn for each in this time.
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
 /// Why a thread wants a core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -248,7 +250,9 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             self.promote(0);
         }
         // Or a stream of replies could starve the thread that they are all waiting for.
-        let is_starving = !self.fair.is_empty() && now.since(self.fair_turn) >= SLICE;
+        let between_turns = LONGEST_ROUND.checked_div(self.fair.len() as u32);
+        let is_starving =
+            between_turns.is_some_and(|it| now.since(self.fair_turn) >= it.min(SLICE));
         if !is_starving && !self.replied.is_empty() {
             // To move a thread costs more than to run it until its next miss.
             let stays = self.replied.iter().position(|(_, past)| past.last_core == core);

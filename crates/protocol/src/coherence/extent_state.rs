@@ -123,12 +123,30 @@ impl<C> ExtentState<C> {
     }
 
     pub fn drop_spares<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
-        let in_use = self.asked() | self.pins.iter().map(|pin| pin.pages).collect();
+        let in_use = self.in_use();
         let spare = pages & (self.has.held - self.has.owned - in_use);
         self.invalidate(cx, spare);
         let unpopulateded = pages & (self.has.clean - in_use);
         self.drop_frames(cx, unpopulateded);
         spare | unpopulateded
+    }
+
+    pub fn drop_unwritten<H: Host<Content = C>>(
+        &mut self,
+        cx: &mut Context<H>,
+        pages: PageSet,
+        as_mapped: impl FnOnce(&C) -> PageSet,
+    ) -> PageSet {
+        let pages = (pages & self.has.dirty() & self.has.framed()) - self.in_use();
+        // Protect before looking, or a store could land in a page that is about to be dropped.
+        self.stop_writes(cx, pages);
+        let unwritten = self.content(cx, pages).map_or(pages, |(_, it)| pages & as_mapped(&it));
+        self.drop_frames(cx, unwritten);
+        unwritten
+    }
+
+    fn in_use(&self) -> PageSet {
+        self.asked() | self.pins.iter().map(|pin| pin.pages).collect()
     }
 
     /// Puts content in held pages, using frames that the caller has reserved.

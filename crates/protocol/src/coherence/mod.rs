@@ -206,6 +206,18 @@ impl<C> Shard<C> {
         self.with_extent(host, extent, |state, cx| state.drop_spares(cx, pages))
     }
 
+    /// Of the `pages` that have no other copy and that nobody here is using, makes those unpopulated
+    /// again that `as_mapped` finds to be just what their mapping would fill them with. Returns those.
+    pub fn drop_unwritten(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        extent: Extent,
+        pages: PageSet,
+        as_mapped: impl FnOnce(&C) -> PageSet,
+    ) -> PageSet {
+        self.with_extent(host, extent, |state, cx| state.drop_unwritten(cx, pages, as_mapped))
+    }
+
     pub fn receive(
         &mut self,
         host: &mut impl Host<Content = C>,

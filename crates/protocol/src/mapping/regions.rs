@@ -21,6 +21,10 @@ impl Regions {
         self.0.remove(range(span));
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn at(&self, addr: Addr) -> Option<Region> {
         self.0.get_key_value(&addr).map(region)
     }

@@ -52,7 +52,7 @@ pub fn evict(link: &'static Link, memory: &'static Memory, stats: &Stats, mailbo
                 let mib = (link.plan.cluster.memory_bytes, frames.marks.budget * PAGE_SIZE);
                 link.fail(format!(
                     "out of memory: the program needs more than the cluster's {} MiB ({} MiB on \
-                     this node); add nodes or raise --memory-per-node",
+                     this node); add nodes or raise --memory-per-node, or try --no-allocator",
                     mib.0 >> 20,
                     mib.1 >> 20,
                 ));

@@ -1,9 +1,11 @@
 //! The evictor's way round the node's extents. [`tessellate_policy::Worth`] explains the laps.
 
 use tessellate_policy::Lap;
-use tessellate_types::{Extent, PageSet};
+use tessellate_protocol::coherence::Shard;
+use tessellate_types::{Backing, Extent, PageSet};
 
-use crate::memory::Memory;
+use crate::memory::{Driver, Memory};
+use crate::messages::Content;
 
 #[derive(Clone, Copy)]
 pub enum Choice {
@@ -71,9 +73,36 @@ impl Iterator for Victims<'_> {
         drop(shard);
         let dropped =
             self.memory.step(extent, |shard, host| shard.drop_spares(host, extent, victims));
+        let dropped = dropped | drop_zeroes(self.memory, extent, victims & has.dirty());
         self.memory.shard(extent).on_evicted(extent, dropped);
-        Some(Victim { extent, dropped, dirty: victims & has.dirty() })
+        Some(Victim { extent, dropped, dirty: (victims & has.dirty()) - dropped })
     }
+}
+
+/// A page of anonymous memory is filled as writable even for a load, or on a guess. If it is still
+/// all zeroes, its mapping can supply it again. Returns those that went.
+fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> PageSet {
+    let (rights, mut dropped) = (&memory.cached_mappings, PageSet::EMPTY);
+    pages &= rights.pages(extent, |region| region.mapping.backing == Backing::Zeroes);
+    while let Some(slot) = pages.slots().next()
+        && let Some(region) = rights.region(extent.page(slot).addr())
+    {
+        let (region, these) = (region.clip(extent.span()), pages & extent.pages_in(region.span));
+        pages -= these;
+        let drop = |shard: &mut Shard<Content>, host: &mut Driver| {
+            // A first look, so that pages in real use keep the right to be written.
+            let here = these & shard.holdings(extent).framed();
+            let zeroes = here - Content::copy(memory.window, extent, here).stored();
+            shard.drop_unwritten(host, extent, zeroes, |content| zeroes - content.stored())
+        };
+        if region.mapping.backing == Backing::Zeroes {
+            let step = |shard: &mut _, host: &mut Driver| {
+                rights.while_mapped(region, || drop(shard, host))
+            };
+            dropped |= memory.step(extent, step).unwrap_or_default();
+        }
+    }
+    dropped
 }
 
 /// The extents with resident pages, by their last fault.

@@ -87,7 +87,14 @@ impl HostThreads {
         let spare = self.spares.lock().pop();
         match spare {
             Some(spare) => spare.send(arrival).expect("a spare host waits for ever"),
-            None => self.services.link.spawn("guest", move || self.host(arrival)),
+            None => {
+                let rights = &self.services.faults.memory.cached_mappings;
+                rights.count_threads(1);
+                self.services.link.spawn("guest", move || {
+                    self.host(arrival);
+                    rights.count_threads(-1);
+                });
+            }
         }
     }
 

@@ -2,10 +2,12 @@
 
 use antidote::RwLock;
 use tessellate_protocol::mapping::Regions;
-use tessellate_sys::Window;
+use tessellate_sys::{Window, limits};
 use tessellate_types::{
     Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
 };
+
+use crate::link::Link;
 
 /// The rights that this node has cached, and the host protections that enforce them.
 ///
@@ -13,6 +15,7 @@ use tessellate_types::{
 ///
 /// Its lock comes after a shard's.
 pub struct CachedMappings {
+    link: &'static Link,
     window: &'static Window,
     /// Taken before `state`. It is apart so that work which holds it can still look at the rights.
     revocations: RwLock<()>,
@@ -24,11 +27,14 @@ struct State {
     regions: Regions,
     /// Private memory is kept read-only, so that the first store to each page traps.
     watching_stores: bool,
+    /// Host threads, which need some of the same mappings.
+    threads: usize,
 }
 
 impl CachedMappings {
-    pub fn new(window: &'static Window) -> CachedMappings {
+    pub fn new(link: &'static Link, window: &'static Window) -> CachedMappings {
         CachedMappings {
+            link,
             window,
             revocations: RwLock::new(()),
             state: RwLock::new(State::default()),
@@ -63,6 +69,7 @@ impl CachedMappings {
             return;
         }
         let mut state = self.state.write();
+        self.leave_room(&mut state);
         if state.watching_stores && region.mapping.sharing == Sharing::Private {
             prot = Prot(prot.0 & !Prot::WRITE.0 | Prot::READ.0);
         }
@@ -76,6 +83,20 @@ impl CachedMappings {
         let (mut state, span) = (self.state.write(), span.intersect(USER_SPACE));
         state.regions.remove(span);
         self.set_prot(&mut state, span, Prot::NONE);
+    }
+
+    /// Comes before a host thread is made, and after one has ended.
+    pub fn count_threads(&self, change: isize) {
+        let mut state = self.state.write();
+        state.threads = state.threads.saturating_add_signed(change);
+        self.leave_room(&mut state);
+    }
+
+    /// The worker's own calls for mappings must never be the ones to fail.
+    fn leave_room(&self, state: &mut State) {
+        if state.regions.count() >= limits::guest_regions(state.threads) {
+            self.forget_all(state);
+        }
     }
 
     pub fn watch_stores(&self, watching: bool) {
@@ -94,9 +115,16 @@ impl CachedMappings {
 
     /// If the host has run out of mappings, starts again from nothing and returns false.
     fn set_prot(&self, state: &mut State, span: Span, prot: Prot) -> bool {
-        let Err(error) = self.window.set_prot(span, prot) else { return true };
-        let can_free = state.regions.within(USER_SPACE).next().is_some();
-        assert!(can_free || prot == Prot::NONE, "{error}");
+        if self.window.set_prot(span, prot).is_ok() {
+            return true;
+        }
+        if state.regions.count() == 0 && prot != Prot::NONE {
+            self.link.fail(format!(
+                "cannot map {} MiB for the program: raise `ulimit -d` or vm.max_map_count, \
+                 or set vm.overcommit_memory to 0",
+                span.len() >> 20
+            ));
+        }
         self.forget_all(state);
         false
     }

@@ -96,7 +96,7 @@ impl Memory {
         };
         Memory {
             window,
-            cached_mappings: CachedMappings::new(window),
+            cached_mappings: CachedMappings::new(link, window),
             frames: Frames::new(plan.memory_budget_bytes / PAGE_SIZE),
             unsettled: Unsettled::new(plan.shortcuts.huge_pages && window.has_huge_pages()),
             link,

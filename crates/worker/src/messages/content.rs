@@ -38,7 +38,7 @@ impl Content {
         self.stored
     }
 
-    /// The pages must be present, and nobody able to write them.
+    /// The pages must be present. If anybody can write them, the copy is only a hint.
     pub fn copy(window: &Window, extent: Extent, pages: PageSet) -> Content {
         let mut stored = PageSet::EMPTY;
         let mut bytes = Buffer::of_len(pages.count() as usize * PAGE);

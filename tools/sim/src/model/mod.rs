@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 pub use event::{Disturbance, Driver, Event, Note, ThreadId};
 pub use memo::Memo;
 use node::{ModelHost, Node};
-use page::Content;
+use page::{Content, first_content};
 use program::Op;
 use restart::Loader;
 pub use round::Fate;
@@ -231,9 +231,20 @@ impl Step<'_> {
 
     fn drop_spares(&mut self, node: NodeId, extent: Extent, pages: PageSet) {
         let had = self.nodes[node.index()].shard.holdings(extent);
+        let rights = &self.nodes[node.index()].memory.rights;
+        let first = |slot| {
+            let page: Page = extent.page(slot);
+            Some((slot, first_content(rights.at(page.addr())?.clip(page.span()).mapping)))
+        };
+        let mapped: Content = pages.slots().filter_map(first).collect();
+        let as_mapped = |content: &Content| {
+            let same = content.iter().filter(|page| mapped.contains(page));
+            same.map(|&(slot, _)| PageSet::single(slot)).collect()
+        };
         let dropped = self.call(node, &[extent], |shard, host| {
             shard.expect_only_reads(host, extent, pages);
             shard.drop_spares(host, extent, pages)
+                | shard.drop_unwritten(host, extent, pages, as_mapped)
         });
         self.driver.note_if(dropped.overlaps(had.owned), Mark::CleanPageUnpopulated);
         self.driver.note_if(!dropped.is_empty(), Mark::SpareDropped);

@@ -30,6 +30,12 @@ pub fn gather(
     let plan = make(recipe, &addresses, &reports, job.mesh.now(), former, job.is_traced())?;
     if former.is_none() {
         warn_of_overreach(recipe, &addresses, &reports);
+        if let Some((_, address)) = reports.iter().zip(&addresses).find(|it| !it.0.can_reserve) {
+            tell_user(format_args!(
+                "warning: {address} has a `ulimit -d` or strict overcommit, so the job runs without \
+                 our allocator and split pages, and may be slower"
+            ));
+        }
     }
     Ok((plan, reports.into_iter().map(|report| report.cpu_model).collect()))
 }
@@ -74,8 +80,9 @@ fn make(
         Consistency::Native => report.cores,
         Consistency::Sequential => 1,
     };
+    let can_reserve = reports.iter().all(|report| report.can_reserve);
     let present = Cluster {
-        has_allocator: recipe.shortcuts.allocator,
+        has_allocator: recipe.shortcuts.allocator && can_reserve,
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         most_threads: reports.iter().map(|report| report.most_threads).fold(u32::MAX, u32::min),
@@ -93,7 +100,8 @@ fn make(
     let capacities: Vec<_> = reports.iter().zip(&budgets).map(capacity).collect();
 
     let mut shortcuts = recipe.shortcuts;
-    shortcuts.split_pages &= reports.len() > 1 && reports.iter().all(|it| it.can_split_pages);
+    shortcuts.split_pages &=
+        reports.len() > 1 && can_reserve && reports.iter().all(|it| it.can_split_pages);
 
     Ok(Plan {
         nodes: reports.len() as u16,

@@ -19,9 +19,12 @@ use tessellate_types::{Addr, Prot, Registers, Span, USER_SPACE, VectorState};
 
 use crate::link::Link;
 use crate::mailbox::Mailbox;
+use crate::memory::Memory;
 
 /// Nothing interrupts a run, so a signal or a checkpoint may wait this long for each thread.
 const TIME_SLICE: Duration = Duration::from_millis(4);
+/// Silence is counted in these, so that a pause of the worker itself is only one.
+const LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub enum Order {
@@ -56,14 +59,60 @@ pub struct Ran {
     pub cpu_time: Duration,
 }
 
+/// One direction of a socket, which waits for as long as no checkpoint does.
+struct Patient {
+    stream: UnixStream,
+    /// Only at the worker's end, where the stream has time-outs.
+    node: Option<(&'static Link, &'static Memory)>,
+}
+
+impl Patient {
+    fn persist<T>(&mut self, mut step: impl FnMut(&UnixStream) -> io::Result<T>) -> io::Result<T> {
+        let mut waited = Duration::ZERO;
+        loop {
+            match (step(&self.stream), self.node) {
+                (Err(error), Some((link, memory))) if error.kind() == io::ErrorKind::WouldBlock => {
+                    waited = if memory.is_draining() { waited + LOOK } else { Duration::ZERO };
+                    if waited >= link.mesh.limits().patience {
+                        share_its_fate();
+                    }
+                }
+                (outcome, _) => return outcome,
+            }
+        }
+    }
+}
+
+impl Read for Patient {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.persist(|mut stream| stream.read(into))
+    }
+}
+
+impl Write for Patient {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.persist(|mut stream| stream.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 struct Socket {
-    from: BufReader<UnixStream>,
-    to: BufWriter<UnixStream>,
+    from: BufReader<Patient>,
+    to: BufWriter<Patient>,
 }
 
 impl Socket {
-    fn new(stream: UnixStream) -> io::Result<Socket> {
-        Ok(Socket { from: BufReader::new(stream.try_clone()?), to: BufWriter::new(stream) })
+    fn new(
+        stream: UnixStream,
+        node: Option<(&'static Link, &'static Memory)>,
+    ) -> io::Result<Socket> {
+        stream.set_read_timeout(node.map(|_| LOOK))?;
+        stream.set_write_timeout(node.map(|_| LOOK))?;
+        let from = BufReader::new(Patient { stream: stream.try_clone()?, node });
+        Ok(Socket { from, to: BufWriter::new(Patient { stream, node }) })
     }
 
     /// It may not go before the next [`Socket::receive`].
@@ -89,12 +138,13 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn start(link: &Link) -> Runner {
+    pub fn start(link: &'static Link, memory: &'static Memory) -> Runner {
         let start = || -> io::Result<Runner> {
             let (ours, theirs) = UnixStream::pair()?;
             let mut command = Command::new("/proc/self/exe");
             command.arg("forked-child").stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-            let mut runner = Runner { socket: Socket::new(ours)?, process: command.spawn()? };
+            let socket = Socket::new(ours, Some((link, memory)))?;
+            let mut runner = Runner { socket, process: command.spawn()? };
             drop(command);
             runner.socket.send(&link.plan.cluster)?;
             runner.socket.receive::<Result<(), String>>()?.map_err(io::Error::other)?;
@@ -113,7 +163,8 @@ impl Runner {
     }
 }
 
-/// The runner has been killed, and stores with it. To the job, that is the loss of this node.
+/// The runner has been killed, or is paused while a checkpoint holds all threads for its sake. It has
+/// stores that nobody else has, so to the job that is the loss of this node.
 fn share_its_fate() -> ! {
     process::exit(1)
 }
@@ -130,7 +181,7 @@ pub fn serve_child() -> io::Result<()> {
     sys::interrupt::accept(false);
     sys::outsiders::ignore(&sys::outsiders::SIGNALS);
     sys::reserve_inherited()?;
-    let mut socket = Socket::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
+    let mut socket = Socket::new(io::stdin().as_fd().try_clone_to_owned()?.into(), None)?;
     let core = Core::new(&socket.receive()?);
     socket.send(&core.as_ref().map(drop))?;
     socket.to.flush()?;

@@ -33,7 +33,8 @@ impl Space {
         let layout: Layout = ask_origin(guest, id, ProcessCall::LoadLayout(id));
         let mut areas = Areas::default();
         layout.areas.into_iter().for_each(|area| areas.insert(area));
-        let cache = Cache::new(guest.mailbox.block_on(|| Runner::start(guest.link)));
+        let memory = guest.services.faults.memory;
+        let cache = Cache::new(guest.mailbox.block_on(|| Runner::start(guest.link, memory)));
         Space { id, areas, heap: layout.heap, cpu_time: layout.cpu_time, pauses: 0, cache }
     }
 
