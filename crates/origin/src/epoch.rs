@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -104,6 +105,12 @@ impl Events for NoProgram {
 }
 
 impl Origin {
+    /// Whether the guest is waiting to start a child, until a [`Cut`] is saved or dropped.
+    pub fn holds_up_a_child(&self) -> bool {
+        let rollback = self.0.files.rollback.as_ref();
+        rollback.is_some_and(|it| it.tracker.held_up.load(Ordering::Relaxed) > 0)
+    }
+
     /// Starts an epoch, the first one too, from the last committed image or else from the start.
     ///
     /// Any earlier origin of this host must have retired; those of other launchers are fenced off.

@@ -22,7 +22,8 @@ mod saved;
 mod syncing;
 
 use std::os::fd::AsFd;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub struct Tracker {
     syncs: RwLock<()>,
     /// Whether the guest has been told of one since the last cut.
     has_lost_write: AtomicBool,
+    /// How many children are waiting for that.
+    pub held_up: AtomicUsize,
     failure: OnceLock<String>,
     events: Arc<dyn Events>,
 }
@@ -187,7 +190,9 @@ impl Tracker {
         let mut ledger = self.ledger.lock();
         while ledger.is_saving {
             cancel.check()?;
+            self.held_up.fetch_add(1, Relaxed);
             self.save_ended.wait_for(&mut ledger, Duration::from_millis(10));
+            self.held_up.fetch_sub(1, Relaxed);
         }
         Ok(())
     }

@@ -131,6 +131,14 @@ impl Client {
         RemoteWriter::begin(self, self.segment(checkpoint, author), stores)
     }
 
+    /// Whether its daemon takes a connection, whatever the state of its disk.
+    pub fn can_reach(&self, store: &str) -> bool {
+        (0..ATTEMPTS)
+            .map(|_| self.dial(store))
+            .find(|it| !matches!(it, Err(Cause::Dropped)))
+            .is_some_and(|it| it.is_ok())
+    }
+
     fn call<T: DeserializeOwned>(&self, store: &str, request: &Request) -> Result<T, Error> {
         let attempt = || ask(&mut self.dial(store)?, request);
         persist(|| attempt().map_err(|cause| cause.at(store)))

@@ -1,6 +1,9 @@
 //! Finds a sound copy of a block.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -45,7 +48,31 @@ pub struct Reader {
     catalog: Catalog,
     own: Option<(String, Directory)>,
     peers: Mutex<HashMap<String, Peer>>,
+    idle_threads: Mutex<Vec<DiskThread>>,
     damaged: Mutex<BTreeSet<(Segment, String)>>,
+}
+
+/// Reads this machine's own store. A read that sticks cannot be given up, but its thread can.
+struct DiskThread {
+    asked: mpsc::Sender<Block>,
+    answers: mpsc::Receiver<Answer<Vec<u8>>>,
+}
+
+impl DiskThread {
+    fn start(path: PathBuf) -> Answer<DiskThread> {
+        let ((asked, blocks), (answer, answers)) = (mpsc::channel::<Block>(), mpsc::channel());
+        let directory = Directory(path);
+        let read = move |it: Block| Ok(directory.read(it.segment, it.offset, it.len)?);
+        let serve = move || blocks.into_iter().try_for_each(|it| answer.send(read(it)).ok());
+        let started = thread::Builder::new().name("store-read".into()).spawn(serve);
+        started.map_err(|error| Cause::Unreachable(format!("cannot start a thread: {error}")))?;
+        Ok(DiskThread { asked, answers })
+    }
+
+    fn read(&self, block: Block, patience: Duration) -> Option<Answer<Vec<u8>>> {
+        self.asked.send(block).ok()?;
+        self.answers.recv_timeout(patience).ok()
+    }
 }
 
 #[derive(Default)]
@@ -65,7 +92,8 @@ impl Reader {
         catalog: Catalog,
         own: Option<(String, Directory)>,
     ) -> Reader {
-        Reader { client, catalog, own, peers: Mutex::default(), damaged: Mutex::default() }
+        let (peers, idle_threads, damaged) = Default::default();
+        Reader { client, catalog, own, peers, idle_threads, damaged }
     }
 
     /// The very bytes that were appended, or an error that says what became of each copy.
@@ -103,8 +131,8 @@ impl Reader {
             let failed_at = self.with_peer(store, |peer| peer.failed_at);
             let is_suspect = failed_at.is_some_and(|time| time.elapsed() < SUSPICION);
             (
-                self.directory_of(store).is_none(),
                 is_suspect,
+                self.directory_of(store).is_none(),
                 self.catalog.outsiders.contains(*store),
             )
         });
@@ -117,7 +145,11 @@ impl Reader {
 
     fn fetch(&self, store: &str, block: &Block) -> Answer<Vec<u8>> {
         if let Some(directory) = self.directory_of(store) {
-            return Ok(directory.read(block.segment, block.offset, block.len)?);
+            let idle = self.idle_threads.lock().pop();
+            let thread = idle.map_or_else(|| DiskThread::start(directory.0.clone()), Ok)?;
+            let read = thread.read(*block, self.client.patience).ok_or(Cause::Silent)?;
+            self.idle_threads.lock().push(thread);
+            return read;
         }
         let mut idle = self.with_peer(store, |peer| peer.idle.pop());
         for _ in 0..ATTEMPTS {

@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result};
 use tessellate_linux::Cluster;
+use tessellate_net::Loss;
 use tessellate_origin::NotNow;
+use tessellate_store::{Cause, Error as StoreError};
 use tessellate_types::{Checkpoint, Epoch, NodeId, Segment};
 use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 
-use super::job::{Event, Job, Post};
+use super::job::{Event, Job, Post, Trouble};
 use crate::Pace;
 use crate::board::{Answer, Board, Order, Wish};
 use crate::commit::{Lost, Scribe, is_refusal};
@@ -54,6 +56,8 @@ pub struct Rounds {
     base: Option<Checkpoint>,
     /// How long threads that are held for a change of members wait for a disk that stands still.
     patience: Duration,
+    /// The same, for a child that is to start.
+    child_patience: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -94,6 +98,7 @@ impl Rounds {
             attempt,
             base: None,
             patience: DISK_PATIENCE,
+            child_patience: DISK_PATIENCE,
         }
     }
 
@@ -197,9 +202,11 @@ impl Rounds {
 
     /// Replaces the copies that have been damaged or deleted since the last commit.
     fn inspect(&mut self) {
-        // A store that does not answer is reported otherwise, and may only be paused.
-        if self.scribe.committed() == Checkpoint(0) || self.scribe.check_machines().is_err() {
+        if self.scribe.committed() == Checkpoint(0) {
             return;
+        }
+        if let Err(error) = self.scribe.check_machines() {
+            return self.leave_out_if_shut(&error);
         }
         if self.scribe.mend().is_err() && self.job.is_current() {
             // A commit makes whatever copies it lacks, or says why it cannot.
@@ -238,7 +245,25 @@ impl Rounds {
         let text = format!("{what}: {error:#}");
         self.job.warn(&text);
         order.inspect(|order| self.board.answer(order, Err(text)));
+        self.leave_out_if_shut(&error);
         Ok(())
+    }
+
+    /// A node whose open connections work is never found silent. But if it takes no new ones, no
+    /// checkpoint can be made with it, and the other machines are better off without it.
+    fn leave_out_if_shut(&self, error: &Error) {
+        let Some(StoreError::At { store, cause }) = error.downcast_ref() else { return };
+        let Scribe { members, client, .. } = &self.scribe;
+        let Some(place) = members.iter().position(|it| it.address == *store) else { return };
+        let next = &members[(place + 1) % members.len()].address;
+        if matches!(cause, Cause::Silent | Cause::Dropped | Cause::Unreachable(_))
+            && members.len() > 2
+            && !client.can_reach(store)
+            && client.can_reach(next)
+        {
+            let loss = Loss::Deserted("it takes no new connections".into());
+            self.job.report(Event::Trouble(NodeId(place as u16), Trouble::Lost(loss, None)));
+        }
     }
 
     /// Waits for an order, or until a checkpoint is due.

@@ -1,11 +1,12 @@
 //! One checkpoint: begin, stop, settle, cut, save and commit.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use tessellate_origin::Cut;
+use tessellate_origin::{Cut, OriginImage, Sink};
 use tessellate_types::{JobTime, NodeId};
 use tessellate_wire::{DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step};
 
@@ -118,8 +119,7 @@ impl Rounds {
     fn save(&mut self, snapshot: Snapshot, stall: &Stall) -> Result<Manifest> {
         let Snapshot { origin, time, images } = snapshot;
         stall.on_progress();
-        let files =
-            self.scribe.store_bulk(self.attempt, |sink| origin.save(&mut Watched(sink, stall)));
+        let files = self.save_files(origin, stall);
         stall.on_wait_for_nodes();
         // Even if that failed: one round must end before the next begins.
         let parts = gather(&self.job, || Ok(Some(self.parts.recv().map_err(|_| Over)?)))?;
@@ -144,6 +144,20 @@ impl Rounds {
         self.job.if_current(|| self.job.origin().committed(&manifest.origin));
         self.job.report(Event::Committed);
         Ok(manifest)
+    }
+
+    /// A child that is to start waits for this, and all of its parent's threads with it.
+    fn save_files(&mut self, origin: Cut, stall: &Stall) -> Result<OriginImage> {
+        let has_given_up = Cell::new(false);
+        let gives_up = |waited| {
+            has_given_up.set(waited >= self.child_patience && self.job.origin().holds_up_a_child());
+            has_given_up.get()
+        };
+        let save = |sink: &mut dyn Sink| origin.save(&mut Watched(sink, stall));
+        let saved = self.scribe.store_bulk_unless(self.attempt, &gives_up, save);
+        // Or on a disk that is only slow, a program that often forks would never have a checkpoint.
+        self.child_patience *= if has_given_up.get() { 2 } else { 1 };
+        saved
     }
 
     fn check_room(&self, wish: &Wish, manifest: &Manifest) -> Result<()> {

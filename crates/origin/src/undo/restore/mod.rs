@@ -372,6 +372,7 @@ impl<'a> Plan<'a> {
             save_ended: Default::default(),
             syncs: Default::default(),
             has_lost_write: Default::default(),
+            held_up: Default::default(),
             failure: Default::default(),
             events,
         });
