@@ -1,0 +1,12 @@
+# A paused runner hung the job
+
+**Showed.** The process that runs a forked child was stopped. The next checkpoint held all threads, and waited for it for ever.
+
+**Cause.** The worker's calls to a runner had no time limit.
+
+**Fix.** A runner that is silent for the job's patience while a checkpoint waits counts as lost, as a paused node does. At other times only
+the child waits.
+
+**Test.** `tests/bugs/cases/stopped-runner-hangs-the-job`.
+
+**Cost.** The job then goes back to its checkpoint, since the runner has stores that nobody else has.
