@@ -22,6 +22,7 @@ mod table;
 mod tests;
 mod thread;
 mod time;
+mod vsyscall;
 
 pub use adopted::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU};
 pub use errno::Errno;

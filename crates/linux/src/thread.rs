@@ -8,7 +8,7 @@ use crate::context::{Context, Stop, SysResult, query};
 use crate::process::{self, StandIn};
 use crate::restart::{Progress, Unfinished};
 use crate::signal::{self, ThreadSignals};
-use crate::{Errno, Machine, loader};
+use crate::{Errno, Machine, loader, vsyscall};
 
 /// All that the kernel would know about one thread, bar its vector registers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Thread {
     pub(crate) robust_list: Option<Addr>,
     /// Its program began on Linux itself, and so expects `rseq` to work.
     pub(crate) has_seen_rseq: bool,
+    /// The origin's answer, kept so that `getcpu` need not ask each time.
+    #[serde(skip)]
+    pub(crate) affinity: Option<Vec<u8>>,
     pub(crate) unfinished: Option<Unfinished>,
     /// Present while the thread plays a child that has not yet called `execve`.
     pub(crate) child: Option<Box<StandIn>>,
@@ -92,6 +95,7 @@ impl Thread {
             is_one_of_few: true,
             robust_list: None,
             has_seen_rseq: false,
+            affinity: None,
             unfinished: None,
             child: None,
         }
@@ -117,7 +121,10 @@ impl Thread {
 
     /// An instruction did something that Linux answers with a signal.
     pub fn on_exception(&mut self, machine: &mut dyn Machine, exception: Exception) -> Flow {
-        self.enter(machine, |cx| signal::deliver_fault(cx, exception))
+        self.enter(machine, |cx| match vsyscall::answer(cx, exception) {
+            true => Ok(()),
+            false => signal::deliver_fault(cx, exception),
+        })
     }
 
     /// A poke, not yet taken, arrived while the thread was running its own code.

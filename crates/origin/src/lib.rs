@@ -286,6 +286,24 @@ impl Job {
         call: Call,
         cancel: Option<&Cancel>,
     ) -> Served {
+        let (loans, hears) = (&self.files.loans, files::hears_from_outside(&call));
+        if hears && cancel.is_none() && loans.has_read_ahead() {
+            return Served::WouldWait(call);
+        }
+        let served = self.carry_out(asker, caller, call, cancel);
+        if hears && cancel.is_some() {
+            loans.recall_stale();
+        }
+        served
+    }
+
+    fn carry_out(
+        self: &Arc<Job>,
+        asker: Asker,
+        caller: Caller,
+        call: Call,
+        cancel: Option<&Cancel>,
+    ) -> Served {
         let call = match call {
             Call::File(call) => return self.files.serve(self, asker, caller, call, None, cancel),
             Call::FileAgain(groundwork, call) => {

@@ -38,6 +38,10 @@ pub enum ProcessCall {
     },
     /// Answers the bytes of the calling thread's old name.
     SwapName(Option<Vec<u8>>),
+    /// Answers the bytes of the thread's old mask of cores, of which there are none until it is set.
+    SwapAffinity(Tid, Option<Vec<u8>>),
+    /// Blocks until that thread can no longer go by an old mask.
+    AwaitAffinity(Tid),
     /// Answers the old value.
     SwapSetting(Setting, Option<i32>),
     /// Answers this many bytes.
@@ -265,6 +269,8 @@ pub enum Errand {
     Separate,
     /// A timer on a CPU clock may have expired.
     ReadClocks,
+    /// Another thread has set its mask of cores.
+    ForgetAffinity,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -71,8 +71,8 @@ crate::table::syscall_table! {
 
     full sched_yield => schedule::sched_yield;
     full getcpu => schedule::getcpu, "The cluster's cores are numbered as one machine's, with one NUMA node.";
-    partial sched_getaffinity => schedule::getaffinity, "Always all the cluster's cores.";
-    partial sched_setaffinity => schedule::setaffinity, "Checked and then ignored: the runtime places threads.";
+    partial sched_getaffinity => schedule::getaffinity, "All the cluster's cores, until it is set.";
+    partial sched_setaffinity => schedule::setaffinity, "`getcpu` and `sched_getaffinity` answer as if it were obeyed, but the runtime places threads. So threads that are pinned to one core may run at the same time.";
     partial sched_getscheduler => schedule::getscheduler, "Always `SCHED_OTHER`.";
     partial sched_setscheduler => schedule::setscheduler, "Ignored. Real-time policies give `EPERM`.";
     full sched_getparam => schedule::getparam;

@@ -1,12 +1,16 @@
 //! Scheduling. Every thread may run on every core of the cluster, at one priority; a request for
 //! anything else is a hint about speed, and is answered as an unprivileged user's would be.
+//! But a thread that is confined to some cores is told that it is on one of them, since programs
+//! take that number for its index.
 
 use std::ops::RangeInclusive;
 
 use tessellate_types::{Addr, Tid};
 
 use crate::Errno;
-use crate::context::{Context, SysResult};
+use crate::calls::ProcessCall;
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
 
 /// `getpriority` returns 20 minus the niceness.
 const NORMAL_PRIORITY: u64 = 20;
@@ -17,7 +21,14 @@ pub fn sched_yield(cx: &mut Context) -> SysResult {
 }
 
 pub fn getcpu(cx: &mut Context, cpu_at: Option<Addr>, numa_node_at: Option<Addr>) -> SysResult {
-    cx.machine.write_optional(cpu_at, &cx.machine.current_cpu())?;
+    if cx.thread.affinity.is_none() {
+        cx.thread.affinity = Some(cx.query(ProcessCall::SwapAffinity(Tid(0), None))?);
+    }
+    let (mask, actual) = (cx.thread.affinity.as_deref().unwrap_or(&[]), cx.machine.current_cpu());
+    let has = |core: &u32| mask[*core as usize / 8] & 1 << (core % 8) != 0;
+    let allowed: Vec<u32> = (0..8 * mask.len() as u32).filter(has).collect();
+    let cpu = if allowed.is_empty() { actual } else { allowed[actual as usize % allowed.len()] };
+    cx.machine.write_optional(cpu_at, &cpu)?;
     cx.machine.write_optional(numa_node_at, &0_u32)?;
     Ok(0)
 }
@@ -30,8 +41,9 @@ fn all_cores(cx: &Context) -> Vec<u8> {
     mask
 }
 
-pub fn getaffinity(cx: &mut Context, _thread: Tid, room: u32, to: Addr) -> SysResult {
-    let mask = all_cores(cx);
+pub fn getaffinity(cx: &mut Context, thread: Tid, room: u32, to: Addr) -> SysResult {
+    let set: Vec<u8> = cx.query(ProcessCall::SwapAffinity(thread, None))?;
+    let mask = if set.is_empty() { all_cores(cx) } else { set };
     if (room as usize) < mask.len() || !room.is_multiple_of(8) {
         return Err(Errno::EINVAL.into());
     }
@@ -39,11 +51,18 @@ pub fn getaffinity(cx: &mut Context, _thread: Tid, room: u32, to: Addr) -> SysRe
     Ok(mask.len() as u64)
 }
 
-pub fn setaffinity(cx: &mut Context, _thread: Tid, len: u32, from: Addr) -> SysResult {
+pub fn setaffinity(cx: &mut Context, thread: Tid, len: u32, from: Addr) -> SysResult {
     let all = all_cores(cx);
-    let wanted = cx.machine.read_bytes(from, all.len().min(len as usize))?;
-    let names_a_core = wanted.iter().zip(all).any(|(wanted, present)| wanted & present != 0);
-    if names_a_core { Ok(0) } else { Err(Errno::EINVAL.into()) }
+    let mut wanted = cx.machine.read_bytes(from, all.len().min(len as usize))?;
+    wanted.resize(all.len(), 0);
+    let mask: Vec<u8> = wanted.iter().zip(all).map(|(wanted, present)| wanted & present).collect();
+    if mask.iter().all(|&cores| cores == 0) {
+        return Err(Errno::EINVAL.into());
+    }
+    cx.query::<Vec<u8>>(ProcessCall::SwapAffinity(thread, Some(mask)))?;
+    cx.thread.affinity = None;
+    let known = cx.query_blocking::<()>(ProcessCall::AwaitAffinity(thread));
+    known.map(|()| 0).or(Err(Stop::Interrupted(Restart::Always)))
 }
 
 pub fn getscheduler(_: &mut Context) -> SysResult {

@@ -31,6 +31,7 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
             cx.query(ProcessCall::Take(allowed)).map_err(|_| Stop::Exit)?;
         cx.thread.signals.maybe_pending = left;
         cx.thread.is_stopped = errand == Some(Errand::Stop);
+        cx.thread.affinity.take_if(|_| errand.is_some());
         match errand {
             Some(Errand::Separate) => return separate(cx),
             Some(Errand::ReadClocks) => {
@@ -38,6 +39,7 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
                 // The poke may have been for a signal too.
                 cx.thread.signals.recheck();
             }
+            Some(Errand::ForgetAffinity) => cx.thread.signals.recheck(),
             Some(Errand::Stop) | None => {}
         }
         if let Some((info, action)) = signal {

@@ -60,6 +60,8 @@ impl Table {
             Process::new(parent.thread, actions, limits.clone(), Role::Played { deadline });
         process.is_dumpable = *is_dumpable;
         process.names.insert(parent.thread, name);
+        let mask = self.process(parent.process).affinities.get(&parent.thread);
+        process.affinities.extend(mask.map(|mask| (parent.thread, mask.clone())));
         self.processes.insert(id, process);
         let child = Child {
             parent: Some(parent.process),

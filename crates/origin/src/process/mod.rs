@@ -4,6 +4,7 @@
 //! descriptor tables' included, is called while it is held, bar the launcher's [`crate::Events`]
 //! and the winding up of loans.
 
+mod affinity;
 mod children;
 mod exec;
 mod family;
@@ -52,6 +53,7 @@ pub(crate) fn may_block(call: &ProcessCall) -> bool {
         call,
         ExitProcess(_)
             | AwaitReceiver(..)
+            | AwaitAffinity(_)
             | BeginTurn
             | Fork { .. }
             | Spawn { .. }
@@ -77,6 +79,9 @@ pub(crate) fn serve(
             }
             reply(old)
         }
+        ProcessCall::AwaitAffinity(target) => job
+            .wait_until(cancel, |table| table.knows_affinity(caller, target).then_some(()))?
+            .into(),
         ProcessCall::BeginTurn => {
             job.wait_until(cancel, |table| table.begin_turn(caller.thread))?.into()
         }
@@ -155,6 +160,7 @@ fn serve_from_table(
         }
         Describe => host::describe(table, caller, job.usage()).into(),
         SwapName(new) => table.process(own).swap_name(caller.thread, new.as_deref()).into(),
+        SwapAffinity(target, new) => table.swap_affinity(caller, target, new).into(),
         SwapSetting(setting, new) => table.process(own).swap_setting(setting, new).into(),
         SwapAction { signal, new, blocked } => {
             table.process(own).swap_action(signal, new, blocked).into()

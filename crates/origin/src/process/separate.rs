@@ -51,6 +51,8 @@ impl Table {
         let name = process.names.remove(&caller.thread).unwrap_or_default();
         process.threads.insert(tid, pending);
         process.names.insert(tid, name);
+        let mask = process.affinities.remove(&caller.thread);
+        process.affinities.extend(mask.map(|mask| (tid, mask)));
         process.errands.clear();
         // Its parent must have all of that time in which to act.
         process.timers.values_mut().for_each(|timer| timer.restart(now));

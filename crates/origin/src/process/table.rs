@@ -67,6 +67,8 @@ pub struct Process {
     /// Each thread, with the signals that are pending for it alone.
     pub threads: BTreeMap<Tid, Queue>,
     pub names: BTreeMap<Tid, Vec<u8>>,
+    /// The cores that threads have been confined to. Only `getcpu` heeds them.
+    pub affinities: BTreeMap<Tid, Vec<u8>>,
     pub pending: Queue,
     /// Signals from outside that a rollback has undone, and when the last of them was posted.
     pub repeats: VecDeque<Repeat>,
@@ -118,6 +120,7 @@ impl Process {
             main,
             threads: BTreeMap::from([(main, Queue::default())]),
             names: BTreeMap::new(),
+            affinities: BTreeMap::new(),
             pending: Queue::default(),
             repeats: VecDeque::new(),
             last_repeat: JobTime::default(),
@@ -233,6 +236,9 @@ impl Table {
         process.threads.insert(tid, Queue::default());
         let name = process.swap_name(creator.thread, None);
         process.names.insert(tid, name);
+        process
+            .affinities
+            .extend(process.affinities.get(&creator.thread).map(|it| (tid, it.clone())));
         let threads = process.threads.len();
         // A child's threads are not dealt round the nodes.
         self.threads_made += u64::from(creator.process == self.job);
@@ -261,6 +267,7 @@ impl Table {
         process.threads.remove(&thread).expect("a thread exits once");
         process.stopped_threads.remove(&thread);
         process.errands.remove(&thread);
+        process.affinities.remove(&thread);
         let (was_last, was_main) = (process.threads.is_empty(), thread == process.main);
         // The process goes on being known by its main thread's name.
         if !was_main {

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 pub use habit::Habit;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{FileCall, Subject};
+use tessellate_linux::calls::{Call, FileCall, ProcessCall, Subject};
 use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
 use tessellate_types::NodeId;
 
@@ -119,6 +119,25 @@ impl Loans {
     fn send(&self, node: NodeId, descriptor: Descriptor, message: ToBorrower) {
         self.post.get().expect("something was lent")(node, descriptor, message);
     }
+}
+
+/// Whether the answer may tell the job what another process has done.
+pub fn hears_from_outside(call: &Call) -> bool {
+    use FileCall::*;
+    let call = match call {
+        Call::File(call) => call,
+        Call::FileAgain(_, call) => call,
+        Call::Process(call) => {
+            use ProcessCall::*;
+            return matches!(call, Take(_) | Accept(_) | Pending | Send(..));
+        }
+    };
+    let gets_bytes = matches!(call, Read { .. } | Copy { .. } | Socket(..) | Device { .. });
+    let waits = matches!(call, Poll { .. } | EpollWait { .. });
+    let finds_name = matches!(call, Open { .. } | Change(_) | List { .. } | ReadLink(_));
+    let looks = matches!(call, Status(_) | Access { .. } | Attribute { .. })
+        || matches!(call, Seek { whence: libc::SEEK_END, .. });
+    gets_bytes || waits || finds_name || looks
 }
 
 impl Inode {

@@ -8,14 +8,14 @@ use parking_lot::MutexGuard;
 use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, fstatvfs, tell};
 use rustix::process::{Resource, getrlimit};
 use tessellate_linux::calls::{CHUNK, Fd, FileCall, FileReply, Position};
-use tessellate_protocol::loan::{Descriptor, Pledge, Terms};
+use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
 use tessellate_types::NodeId;
 
 use super::habit::Use;
 use super::{Lent, Loans};
 use crate::Asker;
 use crate::files::request::Request;
-use crate::files::{Description, Files, Kind};
+use crate::files::{Description, Files, Kind, is_settled};
 
 /// Bounds a node's buffers, at two chunks each.
 const MOST_LOANS_PER_NODE: usize = 32;
@@ -25,7 +25,8 @@ const LEAST_TO_READ: u64 = 16 << 10;
 const LARGEST_NEAR_CALL: u64 = 16 << 10;
 /// On a fuller disk every write waits for its result, so that `ENOSPC` reaches the program.
 const LEAST_ROOM: u64 = 1 << 30;
-/// How long another process's change to bytes that were read ahead can go unnoticed.
+/// How long another process's change to bytes that were read ahead can go unnoticed, if the job
+/// makes no call that could tell it of the change.
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
 const NULL_DEVICE: u32 = 3;
 
@@ -37,6 +38,12 @@ impl Stamp {
     fn of(status: &Stat) -> Stamp {
         Stamp(status.st_size, status.st_ctime, status.st_ctime_nsec)
     }
+}
+
+/// Whether another process has changed what was read ahead.
+fn is_stale(loan: &Loan<Lent>) -> bool {
+    let Lent { file, stamp, .. } = &loan.file;
+    !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
 }
 
 /// A descriptor, and what a call found and left, if a loan could have served it.
@@ -135,7 +142,8 @@ impl Request<'_> {
         }
         let offset = tell(file).ok()?;
         let next = if let Use::ReadTo(end) = purpose { end } else { offset };
-        let is_worthwhile = next.saturating_add(LEAST_TO_READ) <= status.st_size as u64;
+        let is_worthwhile =
+            next.saturating_add(LEAST_TO_READ) <= status.st_size as u64 && is_settled(status);
         let is_private = mapped.shared(file.kind).is_none();
         (is_regular && is_worthwhile && is_private && !flags.contains(OFlags::WRONLY))
             .then_some(Terms::Reading { offset, next })
@@ -160,14 +168,25 @@ impl Files {
 }
 
 impl Loans {
+    pub fn has_read_ahead(&self) -> bool {
+        self.state.lock().lender.loans().iter().any(|loan| !loan.pledge.writes)
+    }
+
+    /// The job is about to hear from outside, perhaps that a file is ready. Waits until nothing is
+    /// left that was read ahead from a file before it changed, or the epoch ends.
+    pub fn recall_stale(self: &Arc<Loans>) {
+        let state = self.state.lock();
+        let stale = state.lender.loans().iter().filter(|loan| is_stale(loan));
+        let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
+        drop(state);
+        stale.into_iter().for_each(|inode| drop(self.embargo(Scope::Change(inode))));
+    }
+
     /// Recalls what was read ahead from files that other processes have changed since.
     fn watch(&self) {
         let mut state = self.state.lock();
         while !state.lender.loans().is_empty() {
-            state.lender.recall(|loan| {
-                let Lent { file, stamp, .. } = &loan.file;
-                !loan.pledge.writes && fstat(file).map(|it| Stamp::of(&it)) != Ok(*stamp)
-            });
+            state.lender.recall(is_stale);
             self.flush(&mut state);
             MutexGuard::unlocked(&mut state, || thread::sleep(WATCH_PERIOD));
         }

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use rustix::fs::{Stat, fstat, stat};
 use serde::{Deserialize, Serialize};
 
-use crate::files::Inode;
+use crate::files::{Inode, is_settled};
 use crate::undo::saved::Location;
 
 /// Enough for programs and libraries, whose times differ between machines. Hashing all of a large
@@ -39,6 +39,8 @@ pub enum Usage {
 pub struct Version {
     stamp: Stamp,
     hash: Option<[u8; 32]>,
+    /// The hash was made so soon after a change that another could leave the stamp as it is.
+    is_provisional: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -92,25 +94,33 @@ impl Input {
 
     /// Takes the other's hash, if it is of the same version.
     pub fn learn(&mut self, other: &Input) {
-        if (self.version.stamp, self.inode) == (other.version.stamp, other.inode) {
-            self.version.hash = self.version.hash.or(other.version.hash);
+        let is_same = (self.version.stamp, self.inode) == (other.version.stamp, other.inode);
+        if is_same && self.version.wants_hash() && other.version.hash.is_some() {
+            self.version = other.version;
         }
     }
 
-    /// Does nothing if the file has changed since.
-    pub fn add_hash(&mut self, location: &Location) {
-        let Version { stamp, hash: known } = self.version;
-        let is_same = |status: rustix::io::Result<Stat>| status.is_ok_and(|it| self.is(&it));
-        if known.is_none() && stamp.len <= LARGEST_HASHED && is_same(stat(&**location)) {
-            let Ok(file) = File::open(&**location) else { return };
-            self.version.hash = hash(&file).ok().filter(|_| is_same(fstat(&file)));
-        }
+    /// Does nothing if the stamp has changed since. If only the content has, returns how it was.
+    pub fn add_hash(&mut self, location: &Location) -> Option<Version> {
+        let before = self.version;
+        let if_same = |status: rustix::io::Result<Stat>| status.ok().filter(|it| self.is(it));
+        let status = before.wants_hash().then(|| if_same(stat(&**location)))??;
+        let is_provisional = !is_settled(&status);
+        let file = File::open(&**location).ok()?;
+        let hash = hash(&file).ok()?;
+        if_same(fstat(&file))?;
+        self.version = Version { hash: Some(hash), is_provisional, ..before };
+        before.hash.is_some_and(|known| known != hash).then_some(before)
     }
 }
 
 impl Version {
     pub fn of(status: &Stat) -> Version {
-        Version { stamp: Stamp::of(status), hash: None }
+        Version { stamp: Stamp::of(status), hash: None, is_provisional: false }
+    }
+
+    fn wants_hash(&self) -> bool {
+        (self.hash.is_none() || self.is_provisional) && self.stamp.len <= LARGEST_HASHED
     }
 
     /// `may_be_sealed` if the job itself may have taken away the right to read it.
@@ -124,7 +134,7 @@ impl Version {
         let has_same_stamp = Stamp::of(&status) == self.stamp;
         let is_same = match self.hash {
             _ if status.st_size as u64 != self.stamp.len => false,
-            _ if trusts_times && has_same_stamp => true,
+            _ if trusts_times && has_same_stamp && !self.is_provisional => true,
             Some(known) => match File::open(&**location).and_then(|file| hash(&file)) {
                 Ok(found) => found == known,
                 Err(it) if it.kind() == ErrorKind::PermissionDenied && may_be_sealed => {

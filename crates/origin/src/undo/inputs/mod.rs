@@ -178,7 +178,11 @@ impl Inputs {
         live: impl Fn() -> Live,
     ) {
         for (location, input) in &mut self.files {
-            input.add_hash(location);
+            let former = input.add_hash(location);
+            if former.is_some() && !input.may_be_childs && input.usage != Usage::Held {
+                self.former_files.entry(location.clone()).or_insert(former);
+                live().former_files.entry(location.clone()).or_insert(former);
+            }
             live().files.get_mut(location).into_iter().for_each(|known| known.learn(input));
         }
     }

@@ -1,0 +1,17 @@
+//! When a file's size and times can stand for its content.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::fs::Stat;
+
+/// Two changes this close together may leave a file the same time: by the kernel's slowest tick, and
+/// where times count whole seconds, or pairs of them.
+const FINE_TICK: Duration = Duration::from_millis(20);
+const COARSE_TICK: Duration = Duration::from_millis(2020);
+
+/// Whether any change from now on will alter its times.
+pub fn is_settled(status: &Stat) -> bool {
+    let tick = if status.st_ctime_nsec == 0 { COARSE_TICK } else { FINE_TICK };
+    let changed = Duration::new(status.st_ctime.max(0) as u64, status.st_ctime_nsec as u32);
+    UNIX_EPOCH.elapsed().is_ok_and(|now| now > changed + tick)
+}
