@@ -94,6 +94,8 @@ fn execve_also_waits_for_a_thread_that_is_made_meanwhile() {
     for doomed in [MAIN, late] {
         assert!(table.complete_exec(other.thread).is_none() && table.has_pending(doomed.thread));
         assert_eq!(table.take(doomed, SigSet::EMPTY).unwrap_err(), Errno::ESRCH);
+        assert!(table.complete_exec(other.thread).is_none(), "it has yet to leave its locks");
+        table.end_exit(JOB);
     }
     assert!(table.complete_exec(other.thread).is_some());
     assert_eq!(table.process(JOB).find_thread(JOB, JOB), Some(other.thread));
