@@ -9,3 +9,4 @@ large `munmap` had no bound either.
 
 **Test.** `tests/bugs/cases/gathering-a-wide-heap-panics`. That takes a minute. `a_message_that_is_too_large_for_a_frame_keeps_its_place`,
 in `crates/net`, is quicker.
+The case now moves its writers by hand. It first relied on placement to keep them spread, which a slow or busy host did not.

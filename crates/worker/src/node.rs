@@ -14,7 +14,7 @@ use crate::directory::Directory;
 use crate::discard::Discarder;
 use crate::eviction::evict;
 use crate::guest::{HostThreads, Services};
-use crate::huge::{HugeFrames, make_huge_pages};
+use crate::huge::{HugeFrames, free_page_tables, make_huge_pages};
 use crate::lease::Lease;
 use crate::link::{Link, Queries, Relay};
 use crate::mailbox::Mailboxes;
@@ -153,6 +153,7 @@ impl Node {
 
         link.plan.is_traced.then(|| link.spawn("trace", tracing::start(&link.mesh)));
         link.spawn("huge-pages", || make_huge_pages(link, memory, huge));
+        link.spawn("page-tables", || free_page_tables(memory));
         link.spawn("evictor", || evict(link, memory, stats, mailboxes.open()));
         if link.plan.shortcuts.split_pages {
             link.spawn("splitter", || splitter.serve(mailboxes.open(), || placer.is_spread()));

@@ -175,18 +175,33 @@ impl Authority {
     fn replace(
         &mut self,
         asker: Asker,
-        span: Span,
+        mut span: Span,
         mapping: Option<Mapping>,
         effects: &mut Vec<Effect>,
     ) -> Reply {
+        if mapping.is_none() {
+            span = self.with_vacant_edges(span);
+        }
         // Neither mapped nor vacant, until the old content is gone.
         self.regions.remove(span);
         self.vacant.remove(range(span));
-        let discard = parts(&self.exposed, span);
+        let to_edges = |part: Span| whole_extents(part).intersect(span);
+        let discard: RangeSet<Addr> =
+            parts(&self.exposed, span).into_iter().map(to_edges).map(range).collect();
+        let discard = parts(&discard, span);
         self.exposed.remove(range(span));
 
         self.changes.push(Change { asker, span, then: mapping.map_or(Then::Vacate, Then::Map) });
         Reply::Begun { revocations: self.revoke(asker, span, effects), discard }
+    }
+
+    /// A first touch wins a whole extent, mapped or not, and a record of that lasts until all of it
+    /// has been discarded.
+    fn with_vacant_edges(&self, unmapped: Span) -> Span {
+        let below = unmapped.start.0.checked_sub(1).and_then(|it| self.vacant.get(&Addr(it)));
+        let start = below.map_or(unmapped.start, |gap| gap.start);
+        let end = self.vacant.get(&unmapped.end).map_or(unmapped.end, |gap| gap.end);
+        whole_extents(unmapped).intersect(Span { start, end })
     }
 
     fn protect(
@@ -237,6 +252,11 @@ fn subject(request: Request) -> Span {
             Span::at(Addr::NULL, 0)
         }
     }
+}
+
+fn whole_extents(Span { start, end }: Span) -> Span {
+    let start = Addr(start.0 / Extent::SIZE * Extent::SIZE);
+    Span { start, end: Addr(end.0.next_multiple_of(Extent::SIZE)) }
 }
 
 /// The parts of `within` that are in `set`.

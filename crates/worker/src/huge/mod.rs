@@ -1,13 +1,16 @@
 //! Memory gets huge frames when it is [`fresh`], and once it has [`settled`]. Where the program's
 //! [`advice`] asks for them, they also stay whole while writes are [`tracked`].
+//! Page [`tables`] are freed by the same blocks.
 
 mod advice;
 mod fresh;
 mod settled;
+mod tables;
 mod tracked;
 
 pub use fresh::HugeFrames;
 pub use settled::make_huge_pages;
+pub use tables::free_page_tables;
 use tessellate_sys::HUGE_PAGE_SIZE;
 use tessellate_types::{Addr, Extent, PageSet, Span};
 

@@ -1,12 +1,14 @@
 //! Which addresses this node's threads may touch, apart from which pages are here.
 
 use antidote::RwLock;
+use rustc_hash::FxHashSet;
 use tessellate_protocol::mapping::Regions;
 use tessellate_sys::{Window, limits};
 use tessellate_types::{
     Access, Addr, Extent, Page, PageSet, Prot, Region, Sharing, Span, USER_SPACE,
 };
 
+use super::block_of;
 use crate::link::Link;
 
 /// The rights that this node has cached, and the host protections that enforce them.
@@ -27,6 +29,8 @@ struct State {
     regions: Regions,
     /// Private memory is kept read-only, so that the first store to each page traps.
     watching_stores: bool,
+    /// Where rights have been given up, by the blocks that one page table covers.
+    revoked: FxHashSet<Addr>,
     /// Host threads, which need some of the same mappings.
     threads: usize,
 }
@@ -81,8 +85,19 @@ impl CachedMappings {
     pub fn revoke(&self, span: Span) {
         let _revoking = self.revocations.write();
         let (mut state, span) = (self.state.write(), span.intersect(USER_SPACE));
-        state.regions.remove(span);
+        let State { regions, revoked, .. } = &mut *state;
+        // Only the ends, since the tables in between were well used, and will be again.
+        let ends = regions.within(span).flat_map(|it| [it.span.start, it.span.end - 1]);
+        revoked.extend(ends.map(|addr| block_of(addr).start));
+        regions.remove(span);
         self.set_prot(&mut state, span, Prot::NONE);
+    }
+
+    /// Of the blocks where rights have been given up since the last call, those that have none now.
+    pub fn take_abandoned(&self) -> Vec<Span> {
+        let revoked = std::mem::take(&mut self.state.write().revoked);
+        let is_abandoned = |block: &Span| self.state.read().regions.within(*block).next().is_none();
+        revoked.into_iter().map(block_of).filter(is_abandoned).collect()
     }
 
     /// Comes before a host thread is made, and after one has ended.
