@@ -6,11 +6,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tessellate_record::{Error, Version};
-use tessellate_store::Store;
+use tessellate_store::{Store, seal};
 
 use crate::control::{self, JobDir, last_status};
 use crate::pool::{self, Pool};
-use crate::record::{self, JobRecord, OtherFormat, Register, seal};
+use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
 use crate::{STOPPED, Site, commit, earlier, warn_user};
 

@@ -175,7 +175,7 @@ fn salvage(resumption: &Resumption, site: &Site, job: Option<JobId>) -> Result<J
     let nodes = resumption.nodes.as_ref().context("say where the nodes are")?;
     let mut pool = Pool::start(nodes, resumption.key.as_ref(), site, true)?;
     pool.serve_former_stores(|_| !matches!(nodes, Nodes::Hosts { .. }))?;
-    commit::salvage(&pool, job)
+    commit::salvage(&pool, job, site.trust_copy)
 }
 
 fn find_vacant(register: &Register) -> Result<(Version, JobRecord)> {

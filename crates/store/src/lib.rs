@@ -21,6 +21,7 @@ mod error;
 pub mod fuzz;
 mod request;
 mod scrub;
+pub mod seal;
 mod server;
 
 pub use client::{Catalog, Client, Home, Reader, RemoteWriter, Routine, Writer, at_each};

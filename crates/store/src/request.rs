@@ -77,6 +77,8 @@ pub struct Inventory {
     /// As if it were new, if it is damaged.
     pub ledger: Ledger,
     pub is_ledger_damaged: bool,
+    /// It has come back from a backup since its last mark.
+    pub is_copy: bool,
     /// With the size of each.
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.

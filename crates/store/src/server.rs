@@ -173,6 +173,7 @@ impl Store {
             machine: self.machine.clone(),
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
+            is_copy: self.directory.job(job).is_copy(),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
         })

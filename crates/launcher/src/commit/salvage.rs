@@ -21,19 +21,23 @@ struct Search<'a> {
     tried: BTreeSet<Name>,
     /// Those that did not answer, or hold no mark.
     missing: Vec<Name>,
+    /// Those that are back from a backup. They may have forgotten a later mark, as an empty one has.
+    copies: Vec<Name>,
+    trusts_copies: bool,
 }
 
 /// `job` may be left out if the stores have only one.
-pub fn salvage(pool: &Pool, job: Option<JobId>) -> Result<JobRecord> {
+pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<JobRecord> {
     let job = job.map_or_else(|| only_job(pool), Ok)?;
     let client = Client::new(pool.credentials.clone(), job, Epoch(0));
-    let (addresses, catalog, tried, missing) = Default::default();
-    let mut search = Search { pool, client, addresses, catalog, tried, missing };
+    let (addresses, catalog, tried, missing, copies) = Default::default();
+    let mut search =
+        Search { pool, client, addresses, catalog, tried, missing, copies, trusts_copies };
     search.look_for(&pool.names());
     let (mut salvage, mut newest) =
         (Salvage::new(search.addresses.keys().cloned().collect()), None);
     loop {
-        match salvage.step().map_err(|refusal| explain(refusal, &search.missing))? {
+        match salvage.step().map_err(|refusal| explain(refusal, &search))? {
             SalvageStep::Ask(stores, fence) => {
                 let stores = Vec::from_iter(stores);
                 let ledgers = search.ask(&stores, fence);
@@ -66,6 +70,9 @@ impl Search<'_> {
             if answer.as_ref().is_none_or(|inventory| inventory.ledger.mark.is_none()) {
                 self.missing.push(name.clone());
             }
+            if answer.as_ref().is_some_and(|inventory| inventory.is_copy && !self.trusts_copies) {
+                self.copies.push(name.clone());
+            }
             self.addresses.extend(answer.map(|inventory| (inventory.identity, address)));
             self.tried.insert(name);
         }
@@ -78,7 +85,9 @@ impl Search<'_> {
             let address = self.addresses.get(store)?;
             let before = fence.map(|_| self.client.fence(address)).transpose().ok()?;
             let inventory = self.client.list(address).ok().filter(|it| it.identity == store)?;
-            Some((before.unwrap_or(inventory.ledger), address, inventory))
+            let mut ledger = before.unwrap_or(inventory.ledger);
+            ledger.mark = ledger.mark.filter(|_| !inventory.is_copy || self.trusts_copies);
+            Some((ledger, address, inventory))
         });
         answers.iter().flatten().for_each(|(_, address, it)| self.catalog.add(address, it));
         answers.into_iter().map(|answer| Some(answer?.0)).collect()
@@ -101,10 +110,15 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     }
 }
 
-fn explain(refusal: Unsalvageable, missing: &[Name]) -> Error {
+fn explain(refusal: Unsalvageable, Search { missing, copies, .. }: &Search) -> Error {
     let doubt = "cannot rule out a newer checkpoint without a majority of the job's nodes";
     match refusal {
         Unsalvageable::Finished => anyhow!("the job has finished"),
+        _ if !copies.is_empty() => anyhow!(
+            "{doubt}, and the store of {} is a copy, as if from a backup: bring the others up; or, \
+             if it was made after the job last ran, add --trust-copy",
+            copies.join(", ")
+        ),
         Unsalvageable::NoMark => anyhow!("the nodes hold no checkpoint of the job"),
         Unsalvageable::NoMajority if missing.is_empty() => anyhow!("{doubt}: try again"),
         Unsalvageable::NoMajority => {

@@ -11,10 +11,10 @@ use std::thread;
 
 use anyhow::{Error, Result, anyhow};
 use parking_lot::Mutex;
-use tessellate_store::{Client, Routine};
+use tessellate_store::{Client, Routine, seal};
 use tessellate_types::Epoch;
 
-use crate::record::{BEAT, Keeper, seal};
+use crate::record::{BEAT, Keeper};
 use crate::state_files::{Entry, StateFiles};
 use crate::{pool, warn_user};
 

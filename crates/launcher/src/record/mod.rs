@@ -2,7 +2,6 @@
 
 mod holder;
 mod keeper;
-pub mod seal;
 mod stamp;
 mod takeover;
 
@@ -114,11 +113,7 @@ pub fn is_in(job_dir: &Path) -> bool {
 }
 
 pub fn clear(job_dir: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(job_dir)?.flatten() {
-        if entry.file_name().to_str().is_some_and(seal::is_ours) {
-            fs::remove_file(entry.path())?;
-        }
-    }
+    tessellate_store::seal::remove(job_dir)?;
     if job_dir.join(SUBDIRECTORY).is_dir() {
         Directory::new(&job_dir.join(SUBDIRECTORY))?.clear()?;
     }

@@ -12,7 +12,7 @@ use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
 use tessellate_types::{Epoch, JobId, Segment};
 
 use super::{Directory, format, names};
-use crate::Cause;
+use crate::{Cause, seal};
 
 const LEDGER: &str = "ledger";
 const LOCK: &str = "lock";
@@ -50,7 +50,18 @@ impl JobShelf<'_> {
 
     pub fn mark(&self, mark: Mark) -> Result<(), Cause> {
         let _lock = self.lock()?;
-        self.step(self.ledger()?, |ledger| ledger.record(mark))
+        let before = self.ledger()?;
+        self.step(before, |ledger| ledger.record(mark))?;
+        if before.mark < Some(mark) {
+            // If this fails, the last seal still tells a copy from the original.
+            let _ = seal::renew(&self.path);
+        }
+        Ok(())
+    }
+
+    /// Whether it has come back from a backup since its last mark, and so may have forgotten others.
+    pub fn is_copy(&self) -> bool {
+        seal::is_broken(&self.path)
     }
 
     pub fn witness(&self, epoch: Epoch, revision: u64) -> Result<(), Cause> {
@@ -71,7 +82,9 @@ impl JobShelf<'_> {
         }
         let lock = self.lock()?;
         let ledger = self.load()?.unwrap_or_default();
-        self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)
+        self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)?;
+        let _ = seal::remove(&self.path);
+        Ok(())
     }
 
     /// Whether [`JobShelf::publish`] would succeed now. A copy may replace a damaged one.

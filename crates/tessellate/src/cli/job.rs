@@ -244,7 +244,7 @@ pub struct ResumeArguments {
     /// The undo log is lost: go on, although files have appeared since the last checkpoint
     #[arg(long)]
     pub keep_new_files: bool,
-    /// The job's directory is a copy, and the job's files have not changed since it was made
+    /// The job's directory, or a store, is a copy, and the job's files have not changed since it was made
     #[arg(long)]
     pub trust_copy: bool,
     /// Write statistics as JSON at exit

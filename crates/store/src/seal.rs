@@ -1,7 +1,7 @@
-//! Tells a job's directory from a copy of it, with no witness and no clock.
+//! Tells a directory from a copy of it, with no witness and no clock.
 //!
 //! The seal is a file that holds its own inode number and time of birth, which no copy keeps. It is
-//! made anew every few seconds, so that a restore which skips unchanged files replaces it too.
+//! made anew as the directory moves on, so that a restore which skips unchanged files replaces it too.
 
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
@@ -12,19 +12,19 @@ use std::time::UNIX_EPOCH;
 const NAME: &str = "seal";
 const DRAFT: &str = "seal.draft-";
 
-pub fn renew(job_dir: &Path) -> io::Result<()> {
-    let mut draft = tempfile::Builder::new().prefix(DRAFT).tempfile_in(job_dir)?;
+pub fn renew(directory: &Path) -> io::Result<()> {
+    let mut draft = tempfile::Builder::new().prefix(DRAFT).tempfile_in(directory)?;
     let (inode, born) = identity(&draft.as_file().metadata()?);
     write!(draft, "{inode} {born}")?;
     draft.as_file().sync_all()?;
-    draft.persist(job_dir.join(NAME))?;
+    draft.persist(directory.join(NAME))?;
     Ok(())
 }
 
-pub fn is_broken(job_dir: &Path) -> bool {
+pub fn is_broken(directory: &Path) -> bool {
     let look = || {
         // Through one descriptor, since a launcher that was only paused may be renewing it.
-        let file = fs::File::open(job_dir.join(NAME)).ok()?;
+        let file = fs::File::open(directory.join(NAME)).ok()?;
         let (inode, born) = identity(&file.metadata().ok()?);
         let text = io::read_to_string(file).ok()?;
         let (sealed_inode, sealed_born) = text.split_once(' ')?;
@@ -35,8 +35,13 @@ pub fn is_broken(job_dir: &Path) -> bool {
     look().unwrap_or(false)
 }
 
-pub fn is_ours(name: &str) -> bool {
-    name == NAME || name.starts_with(DRAFT)
+pub fn remove(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)?.flatten() {
+        if entry.file_name().to_str().is_some_and(|name| name == NAME || name.starts_with(DRAFT)) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// The time is zero where it is not known.
