@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tessellate_origin::{Host, Settings};
+use tessellate_origin::{Host, Settings, Trust};
 use tessellate_types::OWN_FAILURE;
 
 use crate::board::Board;
@@ -58,8 +58,9 @@ impl Outlets {
         let credentials = pool.credentials.clone();
         let control = self.job_dir.map(|it| it.serve(board.clone(), credentials)).transpose()?;
         let outcome = open(&mut pool).and_then(|opened| {
+            let trust = commit::trust_in_directory(keeper);
             commit::report_outside(keeper);
-            let host = host(site, keeper)?;
+            let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
             if let Some(host) = host.as_ref().filter(|_| site.is_rerun && standing.saved.is_none())
             {
@@ -94,7 +95,7 @@ impl Outlets {
     }
 }
 
-fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
+fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
     let JobRecord { job, recipe, .. } = keeper.record();
     let settings = Settings {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
@@ -104,6 +105,7 @@ fn host(site: &Site, keeper: &Keeper) -> Result<Option<Host>> {
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,
+        trust: if site.keep_new_files { Trust::Vouched } else { trust },
         is_standby: site.is_standby,
         arguments: recipe.args.iter().skip(1).cloned().collect(),
     };

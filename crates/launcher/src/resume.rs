@@ -77,7 +77,8 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
         Source::Record => find_vacant(&register)?,
         Source::Standby => stand_by(&mut register, site, &mut has_waited)?,
         Source::Copies(job) => {
-            ensure!(register.read()?.is_none(), "there is a record here: use a new directory");
+            let found = record::look(&register)?.0;
+            ensure!(found == Version::NONE, "there is a record here: use a new directory");
             (Version::NONE, salvage(resumption, site, job)?)
         }
     };

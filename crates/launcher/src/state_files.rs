@@ -37,6 +37,10 @@ impl StateFiles {
         tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
     }
 
+    pub fn directory(&self) -> &Path {
+        &self.0
+    }
+
     pub fn unfinished(&self) -> Vec<Entry> {
         let files = fs::read_dir(self.0.join("jobs")).into_iter().flatten().flatten();
         let job = |it: fs::DirEntry| u64::from_str_radix(it.file_name().to_str()?, 16).ok();

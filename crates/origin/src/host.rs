@@ -40,10 +40,22 @@ pub struct Settings {
     /// The job is resumed because its command was run again. So whatever is at the far end of its
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
+    pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
     /// Those of the job's command. They may name inputs that only its children open.
     pub arguments: Vec<OsString>,
+}
+
+/// Why the job's directory is taken to be up to date.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Trust {
+    /// The user says that it is, and that the job's files are as it knows them.
+    Vouched,
+    /// Something that no snapshot would take back with it says so.
+    #[default]
+    Witnessed,
+    Unwitnessed,
 }
 
 /// A launcher has one for all its epochs. A handle; clones share it.

@@ -35,7 +35,7 @@ pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use files::BorrowedRoom;
-pub use host::{Host, Settings};
+pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};
 pub use outputs::Outputs;
 use parking_lot::{Condvar, Mutex, RwLock};

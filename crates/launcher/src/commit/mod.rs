@@ -16,4 +16,4 @@ pub use opening::{Opened, begin, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Lost, Scribe, is_refusal};
-pub use witness::report_outside;
+pub use witness::{report_outside, trust_in_directory};

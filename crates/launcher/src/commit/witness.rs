@@ -6,11 +6,14 @@
 //! [`StateFiles`] are told too. And since every witness can lag or be lost, a directory whose [`seal`]
 //! shows it to be a copy is used only on the user's word.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Once};
 use std::thread;
 
 use anyhow::{Error, Result, anyhow};
 use parking_lot::Mutex;
+use tessellate_origin::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_types::Epoch;
 
@@ -49,6 +52,23 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
         )));
     }
     Ok(())
+}
+
+/// One snapshot may have taken the directory back along with all who would know better. Ask before
+/// this launcher reports anything.
+pub fn trust_in_directory(keeper: &Keeper) -> Trust {
+    let record = keeper.record();
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    let is_witness = |files: StateFiles| {
+        files.revision(record.job) > 0
+            && device(files.directory()) != keeper.job_dir.as_deref().and_then(device)
+    };
+    let holds_stores = record.stores.iter().any(|name| pool::is_local(name));
+    match holds_stores && !StateFiles::of_user().is_ok_and(is_witness) {
+        _ if keeper.trusts_copy => Trust::Vouched,
+        true => Trust::Unwitnessed,
+        false => Trust::Witnessed,
+    }
 }
 
 /// Reports the record's present revision. One store that hears it is enough, so it cannot fail.

@@ -9,6 +9,7 @@ use tessellate_linux::Errno;
 
 use super::resolve::Name;
 use super::{Description, Files};
+use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
 use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names};
@@ -47,6 +48,16 @@ impl Files {
         }
     }
 
+    /// See [`Tracker::will_build_on`](crate::undo::Tracker::will_build_on).
+    pub fn will_build_on(&self, file: &Description) -> Result<(), Errno> {
+        match &self.rollback {
+            Some(Rollback { host, tracker }) if !is_given(host, file) => {
+                tracker.will_build_on(file)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The program may read these, and close them, before any cut sees them.
     pub fn note_given_inputs(&self) {
         let Some(Rollback { host, tracker }) = &self.rollback else { return };
@@ -71,6 +82,10 @@ impl Files {
     }
 }
 
+fn is_given(host: &Host, file: &Description) -> bool {
+    host.given.slots().values().any(|slot| slot.inode == file.inode)
+}
+
 fn guess(Rollback { host, tracker }: &Rollback, path: &Path, is_for_child: bool) {
     if NEVER_GUESSED.iter().any(|it| path.starts_with(it)) {
         return;
@@ -78,7 +93,7 @@ fn guess(Rollback { host, tracker }: &Rollback, path: &Path, is_for_child: bool)
     // Closing a descriptor of this kind releases none of the guest's locks.
     let marked = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let Some(file) = marked.and_then(|it| Description::new(it).ok()) else { return };
-    if !host.given.slots().values().any(|slot| slot.inode == file.inode) {
+    if !is_given(host, &file) {
         tracker.add_links(links_along(path));
         tracker.add_input(&file, Location::of(&file), Usage::Named, is_for_child);
     }

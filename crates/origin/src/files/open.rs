@@ -56,6 +56,9 @@ impl Request<'_> {
                 if !how.contains(OFlags::WRONLY) {
                     self.files.has_reached(&name, &file);
                 }
+                if how.intersects(OFlags::ACCMODE) && !how.contains(OFlags::TRUNC) {
+                    self.files.will_build_on(&file)?;
+                }
                 self.files.has_opened(&file)?;
                 file
             }

@@ -100,6 +100,7 @@ impl Tracker {
                 files: described,
                 parents: BTreeMap::new(),
                 inputs,
+                absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),
                 mounts: Default::default(),
             },

@@ -8,6 +8,7 @@ use anyhow::Result;
 use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat};
 use tessellate_types::Segment;
 
+use super::absences::Absences;
 use super::appends::Tail;
 use super::attributes::Attributes;
 use super::fence::Fence;
@@ -37,6 +38,7 @@ pub struct Ledger {
     /// Earlier epochs' records know these by their keys, which must last as long as the records.
     pub restored: Vec<Arc<Tracked>>,
     pub inputs: Inputs,
+    pub absences: Absences,
     pub translation: Arc<Translation>,
     pub child_ran: bool,
     /// Another process has written for the job, and a power failure could lose that.
@@ -67,6 +69,7 @@ impl Ledger {
             named: BTreeMap::new(),
             restored: Vec::new(),
             inputs: Inputs::default(),
+            absences: Absences::default(),
             translation: Arc::default(),
             child_ran: false,
             has_unknown_writes: false,

@@ -6,6 +6,7 @@
 //!
 //! Lock order: the ledger, then one file's state.
 
+mod absences;
 mod appends;
 mod attributes;
 mod cut;

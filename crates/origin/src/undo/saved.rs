@@ -13,6 +13,7 @@ use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_types::Block;
 
+use super::absences::Absences;
 use super::attributes::Attributes;
 use super::identity::{Mounts, Time, Translation};
 use super::inputs::Inputs;
@@ -174,6 +175,7 @@ pub struct SavedFiles {
     /// The directories above those names, each with its owner.
     pub parents: BTreeMap<Location, u32>,
     pub inputs: Inputs,
+    pub absences: Absences,
     pub translation: Arc<Translation>,
     pub mounts: Mounts,
 }

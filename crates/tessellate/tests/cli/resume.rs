@@ -126,6 +126,10 @@ fn another_builds_job_is_resumed_unless_its_format_differs() {
     relabel_record(&job_dir, 99, &other);
     assert_refused(&tessellate(["resume", &job_dir]), 125, &["format 99", &other]);
     assert_refused(&tessellate(run), 125, &["format 99", &other]);
+    for command in ["remove", "resume --standby", "jobs --remove-older-than 0s"] {
+        let words = Vec::from_iter(command.split(' ').chain([&*job_dir]));
+        assert_refused(&tessellate(words), 125, &["format 99", &other]);
+    }
 
     relabel_record(&job_dir, CHECKPOINT_FORMAT as u8, &other);
     bank.resume("");

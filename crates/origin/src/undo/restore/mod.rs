@@ -23,6 +23,7 @@ use self::content::{Staged, Way};
 use self::scratch::Scratch;
 pub use self::scratch::is_left_by_restore;
 use self::survey::Survivor;
+use super::absences::Absences;
 use super::appends::{self, Appends, Tail};
 use super::attributes::Attributes;
 use super::file::{Held, State, Tracked};
@@ -35,7 +36,7 @@ use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
 use super::{Fence, Tracker};
 use crate::files::Description;
 use crate::image::Source;
-use crate::{Events, Host};
+use crate::{Events, Host, Trust};
 
 pub struct Plan<'a> {
     host: &'a Host,
@@ -286,6 +287,7 @@ impl<'a> Plan<'a> {
             let inputs = self.image.into_iter().flat_map(|image| image.inputs.names());
             tessellate_sys::revalidate_paths(self.names.keys().chain(inputs).map(|it| &**it));
         }
+        let absences = self.absences(last.as_deref())?;
         self.is_recovery = last.is_some();
         self.is_alone = self.is_recovery || !self.child_ran && self.is_only_launcher()?;
         self.check_parents(&*events)?;
@@ -301,6 +303,7 @@ impl<'a> Plan<'a> {
         };
         drop(last);
         let mut restored = self.track(staged, events)?;
+        restored.tracker.ledger.lock().absences = absences;
         if let Some(image) = self.image {
             // The times that the job changed must be back first, and no others: those tell of edits.
             for (key, (file, way, _)) in &restored.files {
@@ -317,6 +320,18 @@ impl<'a> Plan<'a> {
         }
         log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;
         Ok(restored)
+    }
+
+    fn absences(&self, last: Option<&Tracker>) -> Result<Absences> {
+        Ok(match (last, self.image, self.host.settings.trust) {
+            (Some(last), ..) => last.ledger.lock().absences.clone(),
+            (_, None, _) | (.., Trust::Vouched) => Absences::default(),
+            // A child's files are not undone, and could not be told from a forgotten run's.
+            (_, Some(image), Trust::Unwitnessed) if !self.child_ran => {
+                Absences::until_now(image, self.fence)?
+            }
+            (_, Some(image), _) => image.absences.clone(),
+        })
     }
 
     /// Each file keeps its key, so that the records of the epochs before stay true.

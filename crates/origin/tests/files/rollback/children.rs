@@ -63,3 +63,18 @@ fn a_child_that_may_run_again_finds_things_as_they_were() {
     job.kill_launcher();
     assert_eq!(io::read_to_string(reader).unwrap(), "once");
 }
+
+#[test]
+fn the_same_command_minds_what_a_child_read_and_not_what_it_wrote() {
+    let mut job = Job::start(Vec::new());
+    ["reads", "sorted", "log"].iter().for_each(|name| fs::write(job.at(name), "old").unwrap());
+    for round in 0..2 {
+        run(&job, &format!("sort -o sorted reads; echo {round} >>log; echo {round} >>made"));
+        job.number(FileCall::Close(job.open("made", libc::O_RDONLY).unwrap())).unwrap();
+        job.checkpoint();
+    }
+    job.settings.is_rerun = true;
+    job.resume(Vec::new()).unwrap();
+    fs::write(job.at("reads"), "corrected").unwrap();
+    assert_fails(job.resume(Vec::new()), "reads has changed");
+}

@@ -161,3 +161,58 @@ fn going_back_past_a_read_from_a_terminal_halts() {
     assert_eq!(job.bytes(read(terminal, 1)), b"x", "it is echoed");
     assert_fails(job.recover(), "has read from a terminal");
 }
+
+fn change(job: &Job, change: Change) {
+    job.number(FileCall::Change(change)).unwrap();
+}
+
+fn read_and_close(job: &Job, name: &str) {
+    job.number(FileCall::Close(job.open(name, libc::O_RDONLY).unwrap())).unwrap();
+}
+
+#[test]
+fn the_same_command_is_held_to_what_was_first_read() {
+    let mut job = Job::start(Vec::new());
+    for name in ["edited", "swapped", "touched", "deleted"] {
+        job.number(FileCall::Close(job.create(name, b"ACGT"))).unwrap();
+    }
+    job.checkpoint();
+    fs::write(job.at("edited"), "longer").unwrap();
+    // The job's own change to it must not hide that one.
+    change(&job, Change::Link { existing: named("edited"), path: path("staged") });
+    let time = job.outside("swapped").metadata().unwrap().modified().unwrap();
+    fs::write(job.at("other"), "TGCA").unwrap();
+    job.outside("other").set_modified(time).unwrap();
+    fs::rename(job.at("other"), job.at("swapped")).unwrap();
+    job.outside("touched").set_modified(std::time::UNIX_EPOCH).unwrap();
+    fs::remove_file(job.at("deleted")).unwrap();
+    job.checkpoint();
+    job.resume(Vec::new()).unwrap();
+    job.checkpoint();
+    job.settings.is_rerun = true;
+    let [edited, swapped] = ["edited", "swapped"].map(|name| job.at(name).display().to_string());
+    let line = format!("were: {edited} has changed, {swapped} has changed since");
+    assert_fails(job.resume(Vec::new()), &line);
+}
+
+#[test]
+fn what_the_job_did_to_its_inputs_does_not_stop_the_same_command() {
+    let mut job = Job::start(Vec::new());
+    for name in ["moved", "replaced", "rewritten", "a", "b"] {
+        job.number(FileCall::Close(job.create(name, name.as_bytes()))).unwrap();
+    }
+    std::os::unix::fs::symlink("a", job.at("latest")).unwrap();
+    std::os::unix::fs::symlink("b", job.at("next")).unwrap();
+    read_and_close(&job, "latest");
+    job.checkpoint();
+    for (from, to) in [("moved", "replaced"), ("next", "latest")] {
+        change(&job, Change::Rename { from: path(from), to: path(to), flags: 0 });
+        read_and_close(&job, to);
+    }
+    job.put(job.open("rewritten", libc::O_RDWR | libc::O_TRUNC).unwrap(), b"new");
+    read_and_close(&job, "rewritten");
+    job.make("moved", b"again");
+    job.checkpoint();
+    job.settings.is_rerun = true;
+    job.resume(Vec::new()).unwrap();
+}
