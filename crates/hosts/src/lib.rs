@@ -68,6 +68,8 @@ pub struct Venue {
     pub memory_bytes: Option<u64>,
     /// A directory on each one's own disk for checkpoints, instead of the job's directory.
     pub store: Option<OsString>,
+    /// Those that the job has left, whose own disks may still hold something of it.
+    pub former_hosts: Vec<Host>,
 }
 
 impl Venue {

@@ -11,7 +11,7 @@ use crate::board::{Board, Order, Wish};
 use crate::clock::JobClock;
 use crate::commit::{self, Opened};
 use crate::control::Control;
-use crate::epoch::{self, End, Job, Mishap};
+use crate::epoch::{self, End, Job, Mishap, TooLittleMemory};
 use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, StopRule, is_forced};
@@ -114,6 +114,10 @@ impl Driver {
                 None => error,
             })?;
         }
+    }
+
+    pub fn has_run(&self) -> bool {
+        !self.proven.is_empty()
     }
 
     pub fn can_recover(&self) -> bool {
@@ -221,9 +225,13 @@ impl Driver {
 
     /// Blames whoever ended the epoch. Fails if another epoch would do no better.
     fn bear_failure(&mut self, error: Error, members: &[Member]) -> Result<()> {
+        let has_run = self.false_starts == 0 && self.has_run();
         self.fruitless_epochs += 1;
         self.false_starts += 1;
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
+        if error.is::<TooLittleMemory>() && self.pool.overlook_strikes() {
+            return Ok(());
+        }
         let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {
             return self.turn_newcomers_away(error, members);
         };
@@ -237,6 +245,9 @@ impl Driver {
         match mishap.accuser {
             Some(accuser) => self.pool.note_quarrel(&members[accuser.index()].name, name),
             None => self.pool.blame(name),
+        }
+        if has_run {
+            self.pool.note_ability(name);
         }
         self.outage.get_or_insert((mishap.to_string(), self.stopped_at));
         Ok(())

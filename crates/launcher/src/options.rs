@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tessellate_hosts::Venue;
+use tessellate_hosts::{Host, Venue};
 use tessellate_net::{Credentials, Limits, SlowLink};
 use tessellate_types::{FanOut, Span};
 use tessellate_wire::{Consistency, Placement, Shortcuts};
@@ -92,6 +92,9 @@ impl Nodes {
     pub(crate) fn with_store_of(mut self, former: &Nodes) -> Nodes {
         if let (Nodes::Hired(venue), Nodes::Hired(former)) = (&mut self, former) {
             venue.store = venue.store.take().or(former.store.clone());
+            let is_gone = |old: &&Host| venue.hosts.iter().all(|host| host.name != old.name);
+            let gone = former.hosts.iter().chain(&former.former_hosts).filter(is_gone);
+            venue.former_hosts = gone.filter(|_| venue.store.is_some()).cloned().collect();
         }
         self
     }
@@ -117,6 +120,8 @@ pub struct Site {
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
     pub is_standby: bool,
+    /// The hosts are those of the job's record, so some may have been lost or switched off.
+    pub may_lack_hosts: bool,
     pub adoptee: Option<crate::Adoptee>,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
@@ -139,6 +144,7 @@ impl Site {
             output_is_log: false,
             is_rerun: false,
             is_standby: false,
+            may_lack_hosts: false,
             adoptee: None,
             credentials,
         }

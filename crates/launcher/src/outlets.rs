@@ -13,7 +13,7 @@ use crate::commit::{self, Opened};
 use crate::control::{JobDir, State};
 use crate::driver::Driver;
 use crate::pool::Pool;
-use crate::record::{self, JobRecord, Keeper};
+use crate::record::{self, Deposed, JobRecord, Keeper};
 use crate::resume::Unrestorable;
 use crate::signals::{self, StopRule, Stopped};
 use crate::stats::StatsFile;
@@ -44,12 +44,13 @@ impl Outlets {
         })
     }
 
-    /// Drives the job from the epoch that `open` begins.
+    /// Drives the job from the epoch that `open` begins. `former` is the record as it was taken over.
     pub fn lead(
         mut self,
         site: &Site,
         keeper: &Arc<Keeper>,
         mut pool: Pool,
+        former: Option<&JobRecord>,
         open: impl FnOnce(&mut Pool) -> Result<Opened>,
     ) -> Result<u8> {
         record::leave_pointer(site)?;
@@ -71,7 +72,13 @@ impl Outlets {
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
             let mut driver = Driver::new(pool, board.clone(), host, control.clone(), stop_rule);
             driver.adoptee = site.adoptee.clone();
-            driver.drive(opened)
+            driver.drive(opened).inspect_err(|error| {
+                if let Some(former) = former.filter(|_| !driver.has_run() && !error.is::<Deposed>())
+                    && let Err(error) = commit::give_back(keeper, &mut driver.pool, former)
+                {
+                    warn_user(&format!("the job now needs half of these nodes too: {error:#}"));
+                }
+            })
         });
 
         let state = State::after(outcome.as_ref().err());

@@ -98,17 +98,15 @@ fn forget_elsewhere(record: &JobRecord, site: &Site) {
     if stores.is_empty() || record.recipe.checkpoint_every.is_none() {
         return;
     }
+    let site = &Site { may_lack_hosts: true, ..site.clone() };
     let left = match Pool::start(&record.recipe.nodes, record.recipe.key.as_ref(), site, true) {
         Ok(pool) if commit::is_outdated(&pool, record) => {
             return warn_user(&format!("the job has run since from another directory, so {LEFT}"));
         }
-        Ok(pool) => commit::forget(&pool, record, stores),
+        Ok(mut pool) => commit::forget(&mut pool, record, stores),
         Err(_) => stores,
     };
-    if !left.is_empty() {
-        let names = Vec::from_iter(left.into_iter().cloned()).join(", ");
-        warn_user(&format!("cannot reach {names}: remove {:016x} from each --store", record.job.0));
-    }
+    commit::warn_of_leftovers(record, left);
 }
 
 /// The directory may be one that the user keeps other things in. The record goes last, so that

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tessellate_record::Version;
@@ -45,6 +45,8 @@ struct Claim {
     keeper: Arc<Keeper>,
     pool: Box<Pool>,
     predecessor: Predecessor,
+    former: Box<JobRecord>,
+    made_at: Instant,
 }
 
 /// The checkpoint cannot be gone back to, as things are.
@@ -64,6 +66,13 @@ pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
             }
             // Another standby was quicker.
             Err(error) if error.is::<Deposed>() && matches!(resumption.source, Source::Standby) => {
+            }
+            Err(error)
+                if error.is::<tessellate_record::Error>()
+                    && matches!(resumption.source, Source::Standby) =>
+            {
+                tell_user(format_args!("warning: {error:#}"));
+                sleep(record::BEAT);
             }
             Err(error) => return Err(error),
         }
@@ -90,6 +99,7 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
         }
         return Ok(Takeover::TooLate(status));
     }
+    let former = record.clone();
     let recipe = &mut record.recipe;
     ensure!(recipe.checkpoint_every.is_some(), "the job was run without checkpoints");
     ensure!(
@@ -99,7 +109,8 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     recipe.key = resumption.key.clone().or(recipe.key.take());
     recipe.memory_per_node = resumption.memory_per_node.or(recipe.memory_per_node);
     let nodes = resumption.nodes.clone().unwrap_or(recipe.nodes.clone());
-    Claim::make(register, (version, record), nodes, site).map(Takeover::Won)
+    let site = &Site { may_lack_hosts: resumption.nodes.is_none(), ..site.clone() };
+    Claim::make(register, (version, former), record, nodes, site).map(Takeover::Won)
 }
 
 /// Goes on with the job that this same command left, on the nodes that it has now. Without a
@@ -112,6 +123,7 @@ pub(crate) fn rerun(
     site: &Site,
 ) -> Result<u8> {
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
+    let former = record.clone();
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
     if let Some(saved) = record.standing.saved {
@@ -126,7 +138,8 @@ pub(crate) fn rerun(
         tell_user(format_args!("starting afresh, since the job in {job_dir} has no checkpoint"));
     }
     let site = &Site { is_rerun: true, ..site.clone() };
-    let outcome = Claim::make(register, (version, record), now.nodes, site)?.lead(outlets, site);
+    let outcome =
+        Claim::make(register, (version, former), record, now.nodes, site)?.lead(outlets, site);
     outcome.map_err(|error| match error.is::<Unrestorable>() {
         true => anyhow!("{error:#}; to start afresh, run `tessellate remove {job_dir}`"),
         false => error,
@@ -136,15 +149,13 @@ pub(crate) fn rerun(
 impl Claim {
     fn make(
         register: Register,
-        (version, mut record): (Version, JobRecord),
+        (version, former): (Version, JobRecord),
+        mut record: JobRecord,
         nodes: Nodes,
         site: &Site,
     ) -> Result<Claim> {
-        // A hired daemon that answers is a new one, and knows nothing of the old workers.
-        let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
-        let is_gone = record.holder.is_none() || record.is_abandoned() && !were_hired;
-        // A record's copy may name a launcher that has had successors.
-        let is_gone = is_gone && version != Version::NONE;
+        let (predecessor, former) = (Predecessor::of(&former, version), former.into());
+        record.may_have_rival = predecessor.may_live();
         let recipe = &mut record.recipe;
         recipe.nodes = nodes.with_store_of(&recipe.nodes);
         let directory = Path::new(&recipe.working_directory);
@@ -156,17 +167,20 @@ impl Claim {
         // In one swap with the claim, so that no late swap of the old epoch can follow it.
         record.standing = record.standing.successor();
         let keeper = Keeper::claim(Some(register), version, record, site)?;
-        Ok(Claim { keeper, pool: pool.into(), predecessor: Predecessor::new(is_gone) })
+        Ok(Claim { keeper, pool: pool.into(), predecessor, former, made_at: Instant::now() })
     }
 
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
-        let Claim { keeper, pool, predecessor } = self;
-        outlets.lead(site, &keeper, *pool, |pool| {
+        let Claim { keeper, pool, predecessor, former, made_at } = self;
+        outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
             let opened = commit::reopen(&keeper, pool);
             let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
             ensure!(!is_over, "the job has already finished, but could not record its status");
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
-            predecessor.wait_out(opened.are_all_within_reach);
+            predecessor.wait_out(made_at, opened.are_all_within_reach);
+            if predecessor.may_live() {
+                keeper.update(|record| record.may_have_rival = false)?;
+            }
             Ok(opened)
         })
     }

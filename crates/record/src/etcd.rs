@@ -2,8 +2,13 @@
 //!
 //! A request that gets no answer is sent to the next endpoint. Repeating a swap is safe, as only
 //! one attempt can find the expected version; and once one is answered, no other can succeed.
+//!
+//! etcd keeps every value that a key has had. So the record's bulk is cut out and put under a second
+//! key, in the same transaction, and only when it changes. One checksum covers both.
 
+use std::ops::Range;
 use std::str::FromStr;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,6 +19,8 @@ use ureq::Agent;
 
 use crate::{Certificates, Entry, Error, Record, Version, seal};
 
+/// Begins a value whose bulk has been cut out. Where that was follows, and then the rest.
+const CUT: &[u8] = b"TESSCUT\x01";
 const DEFAULT_PORT: u16 = 2379;
 /// An election takes a second or two, and a request made just before it is never answered.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
@@ -26,6 +33,9 @@ pub struct Etcd {
     endpoints: Vec<String>,
     /// In base 64.
     key: String,
+    bulk_key: String,
+    /// The last version that we wrote, and the hash of its bulk.
+    written: Mutex<Option<(Version, blake3::Hash)>>,
     /// How long to go on trying the endpoints in turn.
     pub patience: Duration,
     /// The endpoint to try first.
@@ -71,6 +81,8 @@ impl Etcd {
         Ok(Etcd {
             endpoints: hosts.split(',').map(endpoint).collect(),
             key: BASE64.encode(key),
+            bulk_key: BASE64.encode(format!("{key}\0bulk")),
+            written: Mutex::default(),
             patience: Duration::from_secs(10),
             favourite: AtomicUsize::new(0),
             agent: settings.timeout_global(Some(ATTEMPT_PATIENCE)).build().into(),
@@ -125,24 +137,59 @@ impl Etcd {
 
 impl Record for Etcd {
     fn read(&self) -> Result<Option<Entry>, Error> {
-        self.get(0)?.map(|found| seal::open(found.version, &found.sealed)).transpose()
+        let both =
+            [&self.key, &self.bulk_key].map(|key| json!({ "request_range": { "key": key } }));
+        let (answer, _) = self.call("txn", &json!({ "success": both }))?;
+        let [found, bulk] = [0, 1].map(|it| found_in(&answer["responses"][it]["response_range"]));
+        let Some(found) = found? else { return Ok(None) };
+        let bulk = bulk?.map(|it| it.sealed).unwrap_or_default();
+        let whole = put_together(&found.sealed, &bulk).ok_or(Error::Damaged)?;
+        seal::open(found.version, &whole).map(Some)
     }
 
     fn swap(&self, expected: Version, bytes: &[u8]) -> Result<Version, Error> {
+        self.swap_around(expected, bytes, 0..0)
+    }
+
+    fn swap_around(
+        &self,
+        expected: Version,
+        bytes: &[u8],
+        bulk: Range<usize>,
+    ) -> Result<Version, Error> {
         let (key, version) = (&self.key, expected.next());
-        let sealed = seal::seal(version, bytes);
+        let mut sealed = seal::seal(version, bytes);
+        let put = |key, value: &[u8]| json!({ "request_put": { "key": key, "value": BASE64.encode(value) } });
+        let (hash, mut puts) = (blake3::hash(&bytes[bulk.clone()]), Vec::new());
+        if !bulk.is_empty() {
+            let start = sealed.len() - bytes.len() + bulk.start;
+            let (before, after) = (&sealed[..start], &sealed[start + bulk.len()..]);
+            sealed = [CUT, &(start as u64).to_le_bytes(), before, after].concat();
+            if *self.written.lock().expect("a panic aborts") != Some((expected, hash)) {
+                puts.push(put(&self.bulk_key, &bytes[bulk]));
+            }
+        }
+        puts.push(put(key, &sealed));
         let transaction = json!({
             "compare": [{ "key": key, "target": "VERSION", "result": "EQUAL", "version": expected.0 }],
-            "success": [{ "request_put": { "key": key, "value": BASE64.encode(&sealed) } }],
+            "success": puts,
             "failure": [{ "request_range": { "key": key } }],
         });
         let (answer, was_repeated) = self.call("txn", &transaction)?;
         let now = found_in(&answer["responses"][0]["response_range"])?;
         if answer["succeeded"] == true || (was_repeated && self.holds(version, &sealed, now)?) {
+            *self.written.lock().expect("a panic aborts") = Some((version, hash));
             return Ok(version);
         }
         Err(Error::Conflict)
     }
+}
+
+fn put_together(value: &[u8], bulk: &[u8]) -> Option<Vec<u8>> {
+    let Some(cut) = value.strip_prefix(CUT) else { return Some(value.into()) };
+    let (start, rest) = cut.split_first_chunk()?;
+    let (before, after) = rest.split_at_checked(u64::from_le_bytes(*start) as usize)?;
+    Some([before, bulk, after].concat())
 }
 
 /// The gateway leaves out whatever is empty, and writes 64-bit numbers as strings.

@@ -9,6 +9,7 @@ mod etcd;
 mod seal;
 
 use std::io;
+use std::ops::Range;
 
 pub use certificates::Certificates;
 pub use directory::Directory;
@@ -43,6 +44,16 @@ pub trait Record: Send + Sync {
     /// After [`Error::Conflict`] the bytes were not written and never will be. After any other
     /// error they may have been, or may yet be.
     fn swap(&self, expected: Version, bytes: &[u8]) -> Result<Version, Error>;
+
+    /// The same, where the `bulk` of the bytes is seldom other than in the version before.
+    fn swap_around(
+        &self,
+        expected: Version,
+        bytes: &[u8],
+        _bulk: Range<usize>,
+    ) -> Result<Version, Error> {
+        self.swap(expected, bytes)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

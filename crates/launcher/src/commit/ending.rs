@@ -14,7 +14,7 @@ use super::{Ending, Opened, Stage, Stored};
 use crate::pool::{self, Name, Pool};
 use crate::record::{Deposed, JobRecord, Keeper};
 use crate::resume::Unrestorable;
-use crate::tell_user;
+use crate::{Nodes, tell_user, warn_user};
 
 /// Cleaning a store is worth only a short wait.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -94,7 +94,12 @@ fn close(keeper: &Keeper, pool: &mut Pool, is_recorded: bool) -> Result<()> {
     if record.recipe.checkpoint_every.is_none() {
         // Nobody could go on with it.
     } else if is_recorded {
-        forget(pool, &record, record.stores.iter().filter(|it| !pool::is_local(it)).collect());
+        let left =
+            forget(pool, &record, record.stores.iter().filter(|it| !pool::is_local(it)).collect());
+        // A standing node that is down has been reported as lost.
+        if matches!(record.recipe.nodes, Nodes::Hired(_)) {
+            warn_of_leftovers(&record, left);
+        }
     } else {
         shut_successors_out(pool, &record)?;
     }
@@ -123,9 +128,17 @@ fn shut_successors_out(pool: &Pool, record: &JobRecord) -> Result<()> {
 }
 
 /// Empties these stores of the job for good. Returns those that did not answer.
-pub fn forget<'a>(pool: &Pool, record: &JobRecord, stores: Vec<&'a Name>) -> Vec<&'a Name> {
+pub fn forget<'a>(pool: &mut Pool, record: &JobRecord, stores: Vec<&'a Name>) -> Vec<&'a Name> {
+    pool.recall_former_hosts();
     let answers = ask_briefly::<()>(pool, record, stores.iter().copied(), Routine::Forget);
     stores.into_iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|it| it.0).collect()
+}
+
+pub fn warn_of_leftovers(record: &JobRecord, left: Vec<&Name>) {
+    if !left.is_empty() {
+        let names = Vec::from_iter(left.into_iter().cloned()).join(", ");
+        warn_user(&format!("cannot reach {names}: remove {:016x} from each --store", record.job.0));
+    }
 }
 
 /// Whether some store knows that the job is over, though its record may not.

@@ -10,10 +10,13 @@ mod scribe;
 mod witness;
 
 pub use bulk::Stored;
-pub use ending::{check_outputs, conclude, conclude_for_another, forget, is_closed, is_outdated};
+pub use ending::{
+    check_outputs, conclude, conclude_for_another, forget, is_closed, is_outdated,
+    warn_of_leftovers,
+};
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
-pub use opening::{Opened, begin, reopen};
+pub use opening::{Opened, begin, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
-pub use scribe::{Lost, Scribe, is_refusal};
+pub use scribe::{Lost, Scribe, is_dropped_connection, is_refusal};
 pub use witness::{report_outside, trust_in_directory};

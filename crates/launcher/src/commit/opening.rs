@@ -55,6 +55,9 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
             let culprit = pool.names().into_iter().find(|name| pool.locate(name).address == *store);
             culprit.inspect(|name| pool.blame(name));
         }
+        if !error.is::<Deposed>() && attempt < ATTEMPTS as usize && pool.stand_in_for_absent() {
+            continue;
+        }
         let may_pass = !pool.silent.is_empty() || error.is::<tessellate_record::Error>();
         let is_worth_waiting = may_pass && started.elapsed() < OUTAGE_PATIENCE;
         // Waiting uses up none: a machine that comes back refuses calls until its daemon is up.
@@ -67,7 +70,28 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
     unreachable!("the attempts never run out")
 }
 
+/// For a launcher that gives up before any thread has run. The nodes that it came with may be given
+/// back, so the job must not depend on them, but on those of `former` again.
+pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> Result<()> {
+    let stores = former.standing.stores();
+    if former.standing.saved.is_some() && !keeper.record().standing.stores().is_subset(&stores) {
+        open(keeper, pool, 0, Some(&stores))?.scribe.mend()?;
+        keeper.update(|record| record.recipe = former.recipe.clone())?;
+    }
+    Ok(())
+}
+
 pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<Opened> {
+    open(keeper, pool, attempt, None)
+}
+
+/// Its members are those of `stores` that answer, or else the pool's choice.
+fn open(
+    keeper: &Arc<Keeper>,
+    pool: &mut Pool,
+    attempt: usize,
+    stores: Option<&BTreeSet<String>>,
+) -> Result<Opened> {
     let record = keeper.update(|record| {
         record.standing = record.standing.successor();
         record.stores.extend(pool.names());
@@ -80,8 +104,17 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
         witness::check(keeper, witnessed.max().unwrap_or(0))?;
     }
     ensure!(present.values().all(|(_, it)| it.ledger.admit(client.epoch).is_ok()), Deposed);
-    let members = pool.choose(|name| present.contains_key(name));
-    let members: Vec<_> = members.iter().map(|member| present[&member.name].0.clone()).collect();
+    let answered = || present.values().map(|(member, _)| member);
+    let members: Vec<_> = match stores {
+        Some(stores) => answered().filter(|it| stores.contains(&it.store)).cloned().collect(),
+        None => {
+            let by_itself = answered().filter(|it| it.address == pool.locate(&it.name).address);
+            let up = BTreeSet::from_iter(by_itself.map(|member| &member.name));
+            let chosen = pool.choose(|name| up.contains(name));
+            chosen.iter().map(|member| present[&member.name].0.clone()).collect()
+        }
+    };
+    ensure!(stores.is_none_or(|all| all.len() == members.len()), "a former node is out of reach");
     ensure!(!members.is_empty(), "no node is left");
 
     let mut catalog = Catalog::default();
@@ -100,7 +133,8 @@ pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Resu
         bail!("both copies of {lost} are gone, or out of reach");
     }
 
-    let answered: BTreeSet<_> = present.values().map(|(it, _)| it.store.clone()).collect();
+    let answered = answered().filter(|it| pool.stand_in(&it.name).is_none());
+    let answered: BTreeSet<_> = answered.map(|it| it.store.clone()).collect();
     let are_all_within_reach = record.standing.stores().is_subset(&answered);
     let formers = present.values().map(|(it, _)| it.clone());
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();

@@ -71,15 +71,21 @@ pub fn roll_call(
         let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
         let usual = client.limits.stretch(PATIENCE);
         client.patience = if is_doubtful && is_first_attempt { HASTE } else { usual };
-        let address = pool.locate(&name).address;
-        mend_ledger(&client, &address, client.list(&address)?)
+        let ask = |address: String| {
+            mend_ledger(&client, &address, client.list(&address)?).map(|it| (address, it))
+        };
+        ask(pool.locate(&name).address)
+            .or_else(|error| pool.stand_in(&name).map_or(Err(error), ask))
     });
     pool.silent.clear();
+    let absent = names.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
+    pool.absent = absent.map(|(&name, _)| name.clone()).collect();
     let (mut present, mut identities) = (BTreeMap::new(), BTreeSet::new());
     for (name, answer) in names.into_iter().cloned().zip(answers) {
         match answer {
-            Ok(inventory) if identities.insert(inventory.identity.clone()) => {
-                let member = Member { store: inventory.identity.clone(), ..pool.locate(&name) };
+            Ok((address, inventory)) if identities.insert(inventory.identity.clone()) => {
+                let member =
+                    Member { name: name.clone(), address, store: inventory.identity.clone() };
                 present.insert(name, (member, inventory));
             }
             Err(error) if is_silence(&error) => drop(pool.silent.insert(name)),

@@ -1,13 +1,14 @@
 //! Takes a [`Leader`]'s steps. Every call blocks, for as long as a store may be silent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Error, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
 use tessellate_store::{
-    self as store, Catalog, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
+    self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
 };
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
@@ -281,6 +282,18 @@ impl Scribe {
 
 fn addresses(stores: &[Member]) -> Vec<&str> {
     stores.iter().map(|store| &*store.address).collect()
+}
+
+pub fn is_dropped_connection(error: &Error) -> bool {
+    error.chain().any(|cause| {
+        // The origin's sink wraps it.
+        let wrapped = cause.downcast_ref().and_then(io::Error::get_ref);
+        let of_store = cause.downcast_ref().or_else(|| wrapped?.downcast_ref());
+        matches!(
+            of_store,
+            Some(store::Error::At { cause: Cause::Dropped | Cause::Unreachable(_), .. })
+        )
+    })
 }
 
 /// Whether a store has said that a newer epoch has begun.

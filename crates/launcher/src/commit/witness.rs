@@ -17,7 +17,7 @@ use tessellate_origin::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_types::Epoch;
 
-use crate::record::{BEAT, Keeper};
+use crate::record::{BEAT, Deposed, Keeper};
 use crate::state_files::{Entry, StateFiles};
 use crate::{pool, warn_user};
 
@@ -74,13 +74,19 @@ pub fn trust_in_directory(keeper: &Keeper) -> Trust {
 /// Reports the record's present revision. One store that hears it is enough, so it cannot fail.
 pub fn report(client: &Client, keeper: &Keeper, stores: &[impl AsRef<str>]) {
     if let Some(revision) = keeper.settled_revision() {
-        report_outside(keeper);
+        note_outside(keeper, Some(revision));
         client.everywhere::<()>(stores, Routine::Witness(revision));
     }
 }
 
 /// For a trusted launcher. It renews the seal and the job's state file, or retires that at the end.
 pub fn report_outside(keeper: &Keeper) {
+    let is_over = keeper.record().exit_status.is_some();
+    note_outside(keeper, (!is_over).then(|| keeper.settled_revision()).flatten());
+}
+
+/// The state file must never be ahead of the job's directory, so it is told only what is `settled`.
+fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     static WARNING: Once = Once::new();
     // Or a late report could bring the file back.
     static IN_TURN: Mutex<()> = Mutex::new(());
@@ -88,14 +94,16 @@ pub fn report_outside(keeper: &Keeper) {
     let Some(job_dir) = keeper.job_dir.clone() else { return };
     let holds_stores = record.recipe.checkpoint_every.is_some()
         && record.stores.iter().any(|name| pool::is_local(name));
-    let revision = if holds_stores { record.revision } else { 0 };
     let written = match record.exit_status {
         Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job)),
         None => {
             // If this fails, the last seal still tells a copy from the original.
             let _ = seal::renew(&job_dir);
-            let entry = Entry { job: record.job, revision, job_dir };
-            StateFiles::of_user().and_then(|files| files.write(&entry))
+            StateFiles::of_user().and_then(|files| {
+                let revision = || settled.unwrap_or_else(|| files.revision(record.job));
+                let revision = if holds_stores { revision() } else { 0 };
+                files.write(&Entry { job: record.job, revision, job_dir })
+            })
         }
     };
     if let Some(error) = written.err().filter(|_| holds_stores) {
@@ -117,8 +125,7 @@ pub fn keep_reporting(
 ) -> Result<()> {
     thread::Builder::new().name("witness".into()).spawn(move || {
         // A revision of its own each time, so that none waits a whole beat to be reported.
-        while goes_on() {
-            let _ = keeper.update(|_| ());
+        while goes_on() && !keeper.update(|_| ()).is_err_and(|error| error.is::<Deposed>()) {
             report(&client, &keeper, &stores);
             thread::sleep(BEAT);
         }

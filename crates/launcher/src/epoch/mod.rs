@@ -56,6 +56,15 @@ pub struct Mishap {
     text: String,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or memory"
+)]
+pub struct TooLittleMemory {
+    needed: u64,
+    room: u64,
+}
+
 impl Mishap {
     fn of(node: NodeId, text: String) -> Mishap {
         Mishap { node, accuser: None, is_panic: false, text }

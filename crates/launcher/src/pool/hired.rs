@@ -3,7 +3,7 @@
 //! A store in the job's directory belongs to no machine. It is named as a local node's is, and a
 //! later launcher has it served by whichever machine it has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -21,6 +21,8 @@ pub struct Hired {
     /// Those that answered, each with its own store's name.
     hosts: Vec<(Name, Host)>,
     addresses: BTreeMap<Name, String>,
+    /// Second daemons, for stores in the job's directory whose own have stopped answering.
+    stand_ins: BTreeMap<Name, String>,
     job_dir: Option<PathBuf>,
 }
 
@@ -36,18 +38,17 @@ impl Hired {
         let job_dir = site.job_dir.clone().filter(|_| needs_stores);
         let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
             (None, Some(job_dir)) => (local::name_of(number), shared(job_dir, number)),
-            (Some(disk), Some(_)) => {
-                (format!("host-{}", host.name), Shelf::own(disk.as_ref(), host))
-            }
-            (_, None) => (format!("host-{}", host.name), Shelf::None),
+            (Some(disk), Some(_)) => (name_of(host), Shelf::own(disk.as_ref(), host)),
+            (_, None) => (name_of(host), Shelf::None),
         };
         let (names, shelves): (Vec<_>, Vec<_>) = venue.hosts.iter().enumerate().map(place).unzip();
         let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves)))?;
 
-        let mut hired = Hired { crew, hosts: Vec::new(), addresses: BTreeMap::new(), job_dir };
+        let (hosts, addresses, stand_ins) = Default::default();
+        let mut hired = Hired { crew, hosts, addresses, stand_ins, job_dir };
         // An allocation still lists the nodes that it has lost.
-        let can_do_without =
-            matches!(venue.access, Access::Srun) && answers.iter().any(Result::is_ok);
+        let can_do_without = (site.may_lack_hosts || matches!(venue.access, Access::Srun))
+            && answers.iter().any(Result::is_ok);
         let mut started = Vec::new();
         for ((host, name), answer) in venue.hosts.iter().zip(names).zip(answers) {
             match answer {
@@ -74,13 +75,43 @@ impl Hired {
         let Some(job_dir) = &self.job_dir else { return Ok(()) };
         let mut names = local::stores_in(job_dir)?;
         names.retain(|name| is_wanted(name) && !self.addresses.contains_key(name));
-        let shelves = names.iter().map(|name| Shelf::Shared(job_dir.join(name).into()));
-        let hosts = self.hosts.iter().map(|(_, host)| host).cycle();
-        let answers = self.crew.hire(&Vec::from_iter(hosts.zip(shelves)))?;
-        // The roll call will show whether enough have answered.
-        let served = names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it.ok()?)));
+        let served = self.serve(names, &BTreeSet::new())?;
         self.addresses.extend(served);
         Ok(())
+    }
+
+    /// Has the hosts that are left serve the stores of the `absent`, if those are in the job's directory.
+    pub fn stand_in_for(&mut self, absent: &BTreeSet<Name>) -> Result<bool> {
+        let names =
+            absent.iter().filter(|name| is_local(name) && self.addresses.contains_key(*name));
+        let served = self.serve(names.cloned().collect(), absent)?;
+        let has_helped = !served.is_empty();
+        self.stand_ins.extend(served);
+        Ok(has_helped)
+    }
+
+    pub fn stand_in(&self, name: &Name) -> Option<String> {
+        self.stand_ins.get(name).cloned()
+    }
+
+    /// Starts daemons on the hosts that the job has left, so that their stores can be emptied. Slurm
+    /// would not let us.
+    pub fn recall_former_hosts(&mut self, venue: &Venue) -> Result<()> {
+        let (Some(disk), Access::Ssh(_)) = (&venue.store, &venue.access) else { return Ok(()) };
+        let posts = venue.former_hosts.iter().map(|host| (host, Shelf::own(disk.as_ref(), host)));
+        let answers = self.crew.hire(&Vec::from_iter(posts))?;
+        self.addresses.extend(served(venue.former_hosts.iter().map(name_of), answers));
+        Ok(())
+    }
+
+    /// The roll call will show whether enough have answered.
+    fn serve(&mut self, names: Vec<Name>, absent: &BTreeSet<Name>) -> Result<Vec<(Name, String)>> {
+        let Some(job_dir) = &self.job_dir else { return Ok(Vec::new()) };
+        let shelves = names.iter().map(|name| Shelf::Shared(job_dir.join(name).into()));
+        let is_up = |name: &Name| !absent.contains(name) && !self.stand_ins.contains_key(name);
+        let hosts = self.hosts.iter().filter(|(name, _)| is_up(name)).map(|(_, host)| host).cycle();
+        let answers = self.crew.hire(&Vec::from_iter(hosts.zip(shelves)))?;
+        Ok(served(names.into_iter(), answers))
     }
 
     pub fn names(&self) -> impl Iterator<Item = &Name> {
@@ -116,6 +147,17 @@ impl Hired {
         }
         Ok(())
     }
+}
+
+fn served(
+    names: impl Iterator<Item = Name>,
+    answers: Vec<Result<String, Failure>>,
+) -> Vec<(Name, String)> {
+    names.zip(answers).filter_map(|(name, answer)| Some((name, answer.ok()?))).collect()
+}
+
+fn name_of(host: &Host) -> Name {
+    format!("host-{}", host.name)
 }
 
 fn shared(job_dir: &Path, number: usize) -> Shelf {

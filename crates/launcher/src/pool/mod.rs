@@ -21,6 +21,7 @@ pub use local::{is_local, stores_in};
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
+const STRIKES_OF_LAST_RESORT: u32 = 10;
 
 /// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
 pub type Name = String;
@@ -43,7 +44,13 @@ pub struct Pool {
     wanted: usize,
     /// These were silent when last asked, and are not waited for long.
     pub silent: BTreeSet<Name>,
+    /// These did not answer the last roll call.
+    pub absent: BTreeSet<Name>,
     strikes: BTreeMap<Name, u32>,
+    /// These ran threads in the epoch that they last ended.
+    able: BTreeSet<Name>,
+    /// The others have too little memory, so strikes count for nothing.
+    needs_all: bool,
     /// Pairs that could not reach each other: the accuser, and the accused.
     quarrels: BTreeSet<(Name, Name)>,
 }
@@ -73,7 +80,7 @@ impl Pool {
                 ([&addresses[..], spares].concat(), addresses.len())
             }
         };
-        let (silent, strikes, quarrels) = Default::default();
+        let (silent, absent, strikes, able, quarrels) = Default::default();
         let nodes = nodes.clone();
         Ok(Pool {
             credentials,
@@ -83,7 +90,10 @@ impl Pool {
             candidates,
             wanted,
             silent,
+            absent,
             strikes,
+            able,
+            needs_all: false,
             quarrels,
         })
     }
@@ -93,6 +103,24 @@ impl Pool {
         match &mut self.hired {
             Some(hired) => hired.serve_the_rest(is_wanted),
             None => self.locals.serve_the_rest(is_wanted),
+        }
+    }
+
+    /// Says whether a store that was absent can now be reached in another way.
+    pub fn stand_in_for_absent(&mut self) -> bool {
+        let absent = std::mem::take(&mut self.absent);
+        self.hired.as_mut().is_some_and(|hired| hired.stand_in_for(&absent).unwrap_or(false))
+    }
+
+    /// The address of a second daemon for this node's store. It runs no worker.
+    pub fn stand_in(&self, name: &Name) -> Option<String> {
+        self.hired.as_ref()?.stand_in(name)
+    }
+
+    /// For when the job is over. Whoever then asks them finds out whether it worked.
+    pub fn recall_former_hosts(&mut self) {
+        if let (Some(hired), Nodes::Hired(venue)) = (&mut self.hired, &self.nodes) {
+            let _ = hired.recall_former_hosts(venue);
         }
     }
 
@@ -153,9 +181,15 @@ impl Pool {
     pub fn choose(&mut self, is_up: impl Fn(&Name) -> bool) -> Vec<Member> {
         // If either is down, that explains the quarrel.
         self.quarrels.retain(|(accuser, accused)| is_up(accuser) && is_up(accused));
-        let is_trusted = |name: &Name| self.strikes.get(name).is_none_or(|&it| it < STRIKES);
+        let strikes = |name: &Name| self.strikes.get(name).copied().unwrap_or(0);
         let mut usable: Vec<_> = self.candidates.iter().filter(|name| is_up(name)).collect();
-        if usable.iter().any(|name| is_trusted(name)) {
+        // One node alone could take no checkpoint.
+        let is_short = usable.iter().filter(|name| strikes(name) < STRIKES).count() < 2;
+        let is_trusted = |name: &Name| match is_short && self.able.contains(name) {
+            true => strikes(name) < STRIKES_OF_LAST_RESORT,
+            false => strikes(name) < STRIKES,
+        };
+        if !self.needs_all && usable.iter().any(|name| is_trusted(name)) {
             usable.retain(|name| is_trusted(name));
         }
         let chosen = at_peace(usable, &self.quarrels);
@@ -168,6 +202,18 @@ impl Pool {
 
     pub fn blame(&mut self, name: &Name) {
         *self.strikes.entry(name.clone()).or_default() += 1;
+        self.able.remove(name);
+    }
+
+    /// It has just been blamed, but its threads had been running.
+    pub fn note_ability(&mut self, name: &Name) {
+        self.able.insert(name.clone());
+    }
+
+    /// Says whether that may bring any node back.
+    pub fn overlook_strikes(&mut self) -> bool {
+        self.strikes.values().any(|&it| it >= STRIKES)
+            && !std::mem::replace(&mut self.needs_all, true)
     }
 
     pub fn note_quarrel(&mut self, accuser: &Name, accused: &Name) {
@@ -177,6 +223,7 @@ impl Pool {
     /// For when the job has made progress.
     pub fn forgive(&mut self) {
         self.strikes.clear();
+        self.needs_all = false;
     }
 
     /// No spare takes its place.

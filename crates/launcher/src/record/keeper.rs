@@ -16,7 +16,7 @@ use tessellate_sys::uptime;
 use tessellate_wire::LEASE;
 
 use super::stamp::Stamp;
-use super::{Holder, JobRecord, Register, Standing, decode, encode};
+use super::{Holder, JobRecord, Register, Standing, decode, encode, recipe_within};
 use crate::Site;
 
 /// How often the record is rewritten, to show a standby that we live.
@@ -56,7 +56,7 @@ impl Keeper {
         let (holder, is_contested) = (Holder::this(), register.is_some());
         record.holder = Some(holder.clone());
         let keeper = Arc::new(Keeper {
-            stamp: Stamp::of(site, record.job),
+            stamp: Stamp::of(site, &record),
             job_dir: site.job_dir.clone(),
             trusts_copy: site.trust_copy,
             register,
@@ -136,7 +136,8 @@ impl Keeper {
         record.revision += u64::from(self.is_trusted());
         while let Some(register) = &self.register {
             let asked_at = uptime();
-            match register.swap(*version, &encode(&record)) {
+            let bytes = encode(&record);
+            match register.swap_around(*version, &bytes, recipe_within(&bytes, &record.recipe)) {
                 Ok(next) => {
                     *version = next;
                     self.renew(asked_at);

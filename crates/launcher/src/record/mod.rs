@@ -7,6 +7,7 @@ mod takeover;
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
@@ -50,6 +51,8 @@ pub struct JobRecord {
     pub revision: u64,
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
+    /// Set until the holder has waited out a launcher that may have been alive when it took over.
+    pub may_have_rival: bool,
     /// What the program had written when it ended.
     pub outputs: Outputs,
 }
@@ -124,6 +127,13 @@ pub fn clear(job_dir: &Path) -> io::Result<()> {
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(&(CHECKPOINT_FORMAT, VERSION, value))
         .expect("every saved type can be serialized")
+}
+
+/// Where the recipe is in an encoded record. It is most of that, and seldom changes.
+fn recipe_within(bytes: &[u8], recipe: &Recipe) -> Range<usize> {
+    let part = postcard::to_stdvec(recipe).expect("every saved type can be serialized");
+    let start = bytes.windows(part.len()).position(|it| it == part).expect("it is in the record");
+    start..start + part.len()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

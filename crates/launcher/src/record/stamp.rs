@@ -7,31 +7,41 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Result, ensure};
-use tessellate_types::JobId;
 
 use super::JobRecord;
 use crate::Site;
 use crate::control::JobDir;
 
+const PREFIX: &str = "revision-";
+
 pub struct Stamp {
-    path: PathBuf,
+    directory: PathBuf,
+    /// Each launcher has a file of its own, so one that wakes late cannot replace its successor's.
+    name: String,
     may_be_lost: bool,
 }
 
 impl Stamp {
-    pub fn of(site: &Site, job: JobId) -> Option<Stamp> {
+    pub fn of(site: &Site, record: &JobRecord) -> Option<Stamp> {
         let job_dir = site.job_dir.as_deref().filter(|_| super::location(site).is_some())?;
-        let path = JobDir::undo_directory(job_dir, job).join("revision");
-        Some(Stamp { path, may_be_lost: site.keep_new_files })
+        let directory = JobDir::undo_directory(job_dir, record.job);
+        let name = format!("{PREFIX}{}", record.standing.epoch.0);
+        Some(Stamp { directory, name, may_be_lost: site.keep_new_files })
     }
 
     pub fn write(&self, revision: u64) -> io::Result<()> {
-        super::write_whole(&self.path, &revision.to_string())
+        super::write_whole(&self.directory.join(&self.name), &revision.to_string())
+    }
+
+    fn highest(&self) -> Option<u64> {
+        let files = fs::read_dir(&self.directory).ok()?.flatten();
+        let stamps = files.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX));
+        stamps.filter_map(|it| fs::read_to_string(it.path()).ok()?.parse().ok()).max()
     }
 
     /// `witnessed` is the highest revision that any store has heard of.
     pub fn check(&self, record: &JobRecord, witnessed: u64) -> Result<()> {
-        let is_good = match fs::read_to_string(&self.path).ok().and_then(|it| it.parse().ok()) {
+        let is_good = match self.highest() {
             Some(revision) => witnessed <= revision,
             // A checkpoint can tell which files have appeared since. The start cannot.
             None => witnessed == 0 || record.standing.saved.is_some() || self.may_be_lost,

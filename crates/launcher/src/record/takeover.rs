@@ -5,31 +5,49 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessellate_record::{Entry, Error, Version};
+use tessellate_wire::LEASE;
 
 use super::keeper::{BEAT, TERM};
 use super::{JobRecord, Register, decode, holds_no_job};
+use crate::Nodes;
 
 /// A launcher whose record stays the same for this long is taken for dead.
 const SILENCE: Duration = BEAT.saturating_mul(3);
 const POLL: Duration = Duration::from_millis(200);
+/// A worker's clock may run slower than ours.
+const DRIFT: Duration = Duration::from_millis(100);
+/// A read that takes this long shows that the record was out of reach, perhaps for its launcher too.
+const OUTAGE: Duration = Duration::from_secs(1);
 
-/// The launcher from which the record has just been taken.
+/// The launcher from which the record is being taken.
 pub struct Predecessor {
-    is_known_dead: bool,
-    leases_end: Instant,
+    /// When it was known that neither it nor any before it could grant another lease.
+    dead_by: Option<Instant>,
+    /// Whether a daemon that answers would have ended its worker. A hired one is new, and has not.
+    has_same_daemons: bool,
 }
 
 impl Predecessor {
-    pub fn new(is_known_dead: bool) -> Predecessor {
-        Predecessor { is_known_dead, leases_end: Instant::now() + TERM }
+    pub fn of(record: &JobRecord, version: Version) -> Predecessor {
+        // A record's copy may name a launcher that has had successors.
+        let is_dead = version != Version::NONE && record.is_abandoned() && !record.may_have_rival;
+        let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
+        let has_same_daemons = record.holder.is_none() || !were_hired;
+        Predecessor { dead_by: is_dead.then(Instant::now), has_same_daemons }
     }
 
-    /// Returns once neither it nor its threads can be running. A daemon that is within reach has
-    /// ended a dead launcher's worker by itself.
-    pub fn wait_out(&self, are_all_within_reach: bool) {
-        if !(self.is_known_dead && are_all_within_reach) {
-            thread::sleep(self.leases_end.saturating_duration_since(Instant::now()));
-        }
+    pub fn may_live(&self) -> bool {
+        self.dead_by.is_none()
+    }
+
+    /// Returns once neither it nor its threads can be running.
+    pub fn wait_out(&self, claimed_at: Instant, are_all_within_reach: bool) {
+        let leases_end = match self.dead_by {
+            Some(_) if self.has_same_daemons && are_all_within_reach => return,
+            Some(dead_by) => dead_by + LEASE + DRIFT,
+            None => claimed_at + TERM,
+        };
+        thread::sleep(leases_end.saturating_duration_since(Instant::now()));
     }
 }
 
@@ -67,10 +85,18 @@ pub fn await_vacancy(
     register: &Register,
     (version, record): (Version, JobRecord),
 ) -> Result<Option<(Version, JobRecord)>> {
-    let since = Instant::now();
+    let (mut since, mut was_slow) = (Instant::now(), false);
     while !record.is_abandoned() && record.exit_status.is_none() && since.elapsed() < SILENCE {
+        let began = Instant::now();
         thread::sleep(POLL);
-        match read(register)?.context("the job's record is gone")? {
+        let found = read(register)?.context("the job's record is gone")?;
+        // A record that is always slow must not put the takeover off for ever.
+        let is_slow = began.elapsed() > POLL + OUTAGE;
+        if is_slow && !was_slow {
+            since = Instant::now();
+        }
+        was_slow = is_slow;
+        match found {
             (now, _) if now == version => {}
             (now, record) => return Ok(record.is_abandoned().then_some((now, record))),
         }

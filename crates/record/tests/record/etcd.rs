@@ -23,6 +23,21 @@ fn only_the_expected_version_is_replaced() {
 }
 
 #[test]
+fn the_bulk_is_read_as_the_last_writer_had_it() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
+    let cluster = EtcdCluster::start(1);
+    let writers = [(); 2].map(|()| open(&cluster.endpoints, "job"));
+    let turns = [(0, "1aa1"), (0, "2aa2"), (1, "3bb3"), (0, "4aa4"), (0, "5cc5"), (0, "6cc6")];
+    for (version, (writer, text)) in (0..).zip(turns) {
+        writers[writer].swap_around(Version(version), text.as_bytes(), 1..3).unwrap();
+        assert!(writers[1 - writer].swap_around(Version(version), b"late", 1..3).is_err());
+        assert_eq!(writers[1].read().unwrap().unwrap().bytes, text.as_bytes());
+    }
+}
+
+#[test]
 fn over_tls_each_side_must_prove_who_it_is() {
     if lacks(&["etcd", "openssl"]) {
         return;

@@ -23,7 +23,7 @@ use tessellate_wire::{DISK_PATIENCE, Progress, SavedPages};
 use super::job::{Event, Job, Post, Trouble};
 use crate::Pace;
 use crate::board::{Answer, Board, Order, Wish};
-use crate::commit::{Lost, Scribe, is_refusal};
+use crate::commit::{Lost, Scribe, is_dropped_connection, is_refusal};
 use crate::pace::Timing;
 use crate::record::Deposed;
 
@@ -31,6 +31,8 @@ use crate::record::Deposed;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long it may stay so before the user is told.
 const DELAY_PATIENCE: Duration = Duration::from_secs(30);
+/// What the launcher was writing to a store is not kept, so the whole checkpoint is taken again.
+const RETRIES_AFTER_DROPS: u32 = 3;
 /// The least time between checkpoints that the origin asks for.
 const SOON: Duration = Duration::from_secs(1);
 /// A store's failure is most often the first sign of a lost node, which is reported otherwise.
@@ -165,6 +167,12 @@ impl Rounds {
             if outcome.as_ref().is_err_and(Error::is::<Lost>) {
                 self.build_on_nothing();
                 outcome = self.take(order.as_ref());
+            }
+            for _ in 0..RETRIES_AFTER_DROPS {
+                if outcome.as_ref().is_err_and(is_dropped_connection) {
+                    self.rest(RETRY_PAUSE)?;
+                    outcome = self.take(order.as_ref());
+                }
             }
             while outcome.as_ref().is_err_and(Error::is::<Delayed>)
                 && started.elapsed() < DELAY_PATIENCE

@@ -164,6 +164,8 @@ impl Rounds {
         if let Wish::Drain(name) = wish {
             let others = self.scribe.members.iter().zip(&self.budgets);
             let room: u64 = others.filter(|(it, _)| it.name != *name).map(|(_, bytes)| bytes).sum();
+            // A node keeps some room for the pages that are on their way.
+            let room = room - room / 16;
             ensure!(manifest.resident_bytes() <= room, "the other nodes have too little memory");
         }
         Ok(())

@@ -21,11 +21,11 @@ use tessellate_types::{Epoch, NodeId, Segment, Tid};
 use tessellate_wire::{Load, Order, Plan, Step, ToWorker};
 
 use self::deal::{Hand, deal};
-use super::Mishap;
 use super::job::{Event, Job};
 use super::origin::events::OriginEvents;
 use super::rounds::Rounds;
 use super::supervisor::Supervisor;
+use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
 use crate::commit::{Opened, SavedNode, Stored};
 use crate::driver::Driver;
@@ -83,10 +83,7 @@ fn restore(
     let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
-        ensure!(
-            needed <= room,
-            "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or memory"
-        );
+        ensure!(needed <= room, TooLittleMemory { needed, room });
     }
     plan::announce(&plan, job, supervisor)?;
 
