@@ -52,6 +52,10 @@ impl Origin {
     pub fn sync_outputs(&self, is_recorded: bool) -> Result<Outputs> {
         let files = &self.0.files;
         files.sync_mapped()?;
+        if is_recorded {
+            // A log that cannot be written is no reason to halt.
+            let _ = disk::sync(std::io::stderr());
+        }
         let Some(tracker) = files.tracker() else {
             is_recorded.then(|| disk::sync_unknown_writes(std::iter::empty())).transpose()?;
             return Ok(Outputs::default());

@@ -101,3 +101,20 @@ impl Files {
 fn lacks_room<T>(outcome: &Outcome<T>) -> bool {
     matches!(outcome, Err(Stop::Failed(errno)) if is_full(errno.0))
 }
+
+#[test]
+fn a_call_that_finds_no_room_is_made_again_only_while_some_may_return() {
+    let (room, calls) = (Room::default(), std::cell::Cell::new(0));
+    let full = || Err::<(), _>(Stop::Failed(tessellate_linux::Errno(libc::EDQUOT)));
+    assert!(room.wait_for(full).is_err());
+    let mut borrowed = Some(room.borrow());
+    let fourth_succeeds = || {
+        calls.set(calls.get() + 1);
+        borrowed.take_if(|_| calls.get() == 2);
+        if calls.get() < 4 { full() } else { Ok(()) }
+    };
+    assert!(room.wait_for(fourth_succeeds).is_ok());
+    let _borrowed = room.borrow();
+    room.close();
+    assert!(room.wait_for(full).is_err());
+}

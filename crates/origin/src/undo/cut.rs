@@ -222,7 +222,7 @@ pub fn parents<'a>(
 
 impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
-        self.tracker.prepare_to_sync(self.changed.iter().map(|(file, _)| file))?;
+        self.tracker.sync_if_many(self.changed.iter().map(|(file, _)| file))?;
         while let Some((file, blocks)) = self.changed.last() {
             let saved = self.image.files.get_mut(&file.key).expect("it was described");
             let opened = {

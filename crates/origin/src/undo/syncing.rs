@@ -57,16 +57,18 @@ impl Tracker {
         self.check()
     }
 
-    pub(super) fn prepare_to_sync<'a>(
+    /// Says whether it did. It tells of no error in any one of them.
+    pub(super) fn sync_if_many<'a>(
         &self,
         files: impl ExactSizeIterator<Item = &'a Arc<Tracked>>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         if files.len() <= MOST_SYNCED_SINGLY {
-            return Ok(());
+            return Ok(false);
         }
         let directory =
             |file: &Arc<Tracked>| Some(file.state.lock().names.last()?.parent()?.into());
         disk::sync_file_systems(BTreeSet::from_iter(files.filter_map(directory)).into_iter())
+            .map(|()| true)
     }
 
     /// No image holds what a child wrote, or what an adopted process had written and closed.
@@ -94,11 +96,10 @@ impl Tracker {
         let child_ran = ledger.child_ran;
         drop(ledger);
 
-        // The checkpoint that has the others synced them.
-        let is_unsynced = |file: &&Arc<Tracked>| child_ran || !file.state.lock().is_settled();
-        let unsynced = Vec::from_iter(written.iter().filter(is_unsynced));
-        self.prepare_to_sync(unsynced.iter().copied())?;
-        unsynced.into_iter().try_for_each(|file| self.sync_content(file))?;
+        // A checkpoint has synced the content of those that are settled, but perhaps not their modes.
+        let are_synced = self.sync_if_many(written.iter())? && !child_ran;
+        let mut doubtful = written.iter().filter(|it| !are_synced || !it.state.lock().is_settled());
+        doubtful.try_for_each(|file| self.sync_content(file))?;
         self.sync_unknown_writes()?;
         self.fence.sync_directories(&directories).context("syncing the job's directories")?;
         drop(self.syncs.write());

@@ -80,7 +80,7 @@ fn each_fault_is_laid_at_its_own_host() {
     assert_finds(&outcome, &["fault", &stranger.address, "wrong key"]);
     assert_finds(&outcome, &["fault: 127.0.0.1:1", "refused"]);
     assert_finds(&outcome, &["fault", "add nodes or memory"]);
-    assert_finds(&outcome, &["warning", "larger --store"]);
+    assert_finds(&outcome, &["fault", "larger --store"]);
     let mut faults = outcome.stdout.lines().filter(|line| line.starts_with("fault"));
     assert!(!faults.any(|line| line.contains(&sound.address)), "{outcome}");
 }
