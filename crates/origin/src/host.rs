@@ -122,6 +122,11 @@ impl Host {
         let made = ours::make_directory(&directory);
         made.with_context(|| format!("making {}", directory.display()))?;
         let directory = directory.canonicalize()?;
+        if temporary.is_none() {
+            // It may be new, and so may the job's directory and the one above that.
+            let mut parents = directory.ancestors().skip(1).take(3).flat_map(File::open);
+            parents.try_for_each(crate::disk::sync).context("syncing the job's directory")?;
+        }
         let prefix = format!("launcher-{}-", boot_id());
         let (lock, name) =
             tempfile::Builder::new().prefix(&prefix).tempfile_in(&directory)?.keep()?;

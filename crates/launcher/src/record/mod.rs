@@ -51,7 +51,7 @@ pub struct JobRecord {
     pub revision: u64,
     /// `None` until it is first claimed, and once its launcher has stepped down.
     pub holder: Option<Holder>,
-    /// Set until the holder has waited out a launcher that may have been alive when it took over.
+    /// Set until the holder has waited out a launcher whose threads may have been running when it took over.
     pub may_have_rival: bool,
     /// What the program had written when it ended.
     pub outputs: Outputs,

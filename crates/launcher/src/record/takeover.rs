@@ -36,8 +36,9 @@ impl Predecessor {
         Predecessor { dead_by: is_dead.then(Instant::now), has_same_daemons }
     }
 
+    /// Whether it or its threads may be running, for all that the daemons could say.
     pub fn may_live(&self) -> bool {
-        self.dead_by.is_none()
+        self.dead_by.is_none() || !self.has_same_daemons
     }
 
     /// Returns once neither it nor its threads can be running.
