@@ -7,10 +7,10 @@ output.
 of blocks copied aside.
 
 **Fix.** Each changed file is synced before it is saved. An error halts the job, because our sync uses it up and the program's `close` would no longer
-get it. If the program's own sync gets there first, that checkpoint fails. The spools are `disk::Scratch`, which syncs before a read where a file
-system can refuse a write late.
+get it. If the program's own sync gets there first, that checkpoint fails. The spools are synced before they are
+relied on, where a file system can refuse a write late.
 
 **Test.** `tests/bugs/cases/checkpoint-saves-holes-of-failed-writes-on-nfs`.
 
-**Cost.** A checkpoint waits for the changed files to reach the disk. With the job's directory on a network file system, piped input is synced every
-64 KiB.
+**Cost.** A checkpoint waits for the changed files to reach the disk. With the job's directory on a network file system, pipes are synced
+every MiB.

@@ -2,8 +2,8 @@
 
 **Showed.** The server refused part of the spool, and zeroes went down the pipe in its place.
 
-**Cause.** The spool was read back without a sync, which is the only way to hear of that.
+**Cause.** The spool was read back without asking whether its writes had arrived.
 
-**Fix.** It is a `disk::Scratch`, which syncs before a read and fails for good after an error. The bytes are gone, so the job halts.
+**Fix.** Where a file system can refuse a write late, the spool keeps its bytes in memory until a sync has succeeded, and the program waits for room.
 
 **Test.** `tests/bugs/cases/held-output-turns-to-zeroes-on-nfs`.

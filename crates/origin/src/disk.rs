@@ -34,6 +34,10 @@ pub fn sync(file: impl AsFd) -> io::Result<()> {
     }
 }
 
+pub fn refuses_late(file: impl AsFd) -> bool {
+    !fstatfs(file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type))
+}
+
 /// Whether the error says that there was no room.
 pub fn is_full(errno: i32) -> bool {
     [libc::ENOSPC, libc::EDQUOT].contains(&errno)
@@ -92,8 +96,8 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn new(file: File) -> Scratch {
-        let is_prompt = fstatfs(&file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type));
-        Scratch { file, refuses_late: !is_prompt, is_in_doubt: false.into(), failure: None.into() }
+        let refuses_late = refuses_late(&file);
+        Scratch { file, refuses_late, is_in_doubt: false.into(), failure: None.into() }
     }
 
     pub fn write_all_at(&self, bytes: &[u8], at: u64) -> io::Result<()> {

@@ -9,6 +9,8 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::disk;
+
 /// With this many bytes in memory, they must go to the disk before more are added.
 const MOST_IN_MEMORY: usize = 1 << 20;
 
@@ -54,8 +56,10 @@ impl Spool {
 
     fn store(&mut self) -> io::Result<()> {
         self.file.write_all_at(&self.memory, self.memory_start - self.file_start)?;
-        // A network file system tells of a failed write only now.
-        tessellate_sys::descriptor::close(self.file.try_clone()?.into())?;
+        // A close would tell of a failed write too, but NFS would then repeat that at every later one.
+        if disk::refuses_late(&self.file) {
+            disk::sync(&self.file)?;
+        }
         self.memory_start = self.end();
         self.memory.clear();
         Ok(())

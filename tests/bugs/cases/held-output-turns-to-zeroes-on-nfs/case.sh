@@ -1,6 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md, `OutputOnce`: "No byte of piped output is repeated or contradicted."
-# Shows: Piped output is held on a network file system, whose server refuses part of it. Room is made, and the cache is dropped. The job should halt, or send the right bytes.
+# Shows: Piped output is held on a network file system, whose server refuses part of it. Room is made, and the cache is dropped. The job should halt, or wait for room and send the right bytes.
 #   It sends zeroes down the pipe. netfs.c imitates an NFS client.
 # Seen: at 13fc655. Control: it holds with CONTROL=1, where the quota has room.
 # Limit: 120
@@ -18,8 +18,8 @@ within 10 mountpoint "$dir/net" || unsure "cannot mount"
 "$dir/printer" / >right; rm waiting
 start_daemons 2
 mkfifo pipe; cat pipe >got & reader=$!
-TMPDIR=$dir/net "$ts" run --hosts "$hosts" --key "$dir/key" --checkpoint-every 1000h -- "$dir/printer" end >pipe & job=$!
-within 30 test -e waiting || unsure "the job did not start"
+TMPDIR=$dir/net "$ts" run --hosts "$hosts" --key "$dir/key" --checkpoint-every 1000h -- "$dir/printer" end >pipe 2> >(tee err >&2) & job=$!
+within 30 eval 'test -e waiting || grep -q "waits for room" err' || unsure "the job did not start"
 sleep 1
 # To open a file there writes its cache back, and drops it.
 for file in /proc/$job/fd/*; do [[ $(readlink $file) != $dir/net/* ]] || cat $file >/dev/null; done
