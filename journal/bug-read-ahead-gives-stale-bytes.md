@@ -4,10 +4,11 @@
 
 **Cause.** Loans for writing were recalled when the job told another process something, but those for reading were only checked every 20 ms.
 
-**Fix.** Before the origin answers a call that could bring news from outside, such as a read, a poll, a look at a name or a signal, it compares each
-lent file's size and time with those at the loan's start, and waits for the loans that differ to come back. A file is not lent while a further change
-could leave its time the same.
+**Fix.** Before the origin answers a call that could bring news from outside, it waits for loans to come back. After a read of a stream, a poll or a
+signal that is all of those for reading, since a store through a mapping need not alter a file's times. After a look at a name or at another file, it
+is those whose size or time has changed. A file is not lent while a further change could leave its time the same.
 
-**Test.** `tests/bugs/cases/read-ahead-gives-stale-bytes`.
+**Test.** `tests/bugs/cases/read-ahead-gives-stale-bytes`, and `read-ahead-misses-stores-to-a-mapping`.
 
-**Cost.** Each such call costs an `fstat` for each file that is being read ahead, and is then always served on a thread of its own.
+**Cost.** A program that reads a pipe or a socket between its reads of a file gains less from reading ahead. Other such calls cost an `fstat` for each
+lent file. While any is lent, they are all served on threads of their own.

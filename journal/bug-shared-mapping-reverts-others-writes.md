@@ -10,6 +10,6 @@ page that repeats it, a copy for up to 8 MiB of other pages, and beyond that a h
 
 **Test.** `tests/bugs/cases/shared-mapping-reverts-others-writes`, and the tests in `crates/origin/src/files/baselines.rs`.
 
-**Cost.** The launcher and each checkpoint hold up to 8 MiB more, and the launcher about 3% of what has been touched in such mappings. Making a shared
+**Cost.** The launcher and each checkpoint hold up to 8 MiB more, and the launcher about 2% of what has been touched in such mappings. Making a shared
 mapping writable drops its pages. If both sides change a page of which only a hash is left, either version would lose data, so the job halts and names
 the page. A store that leaves a byte as it was read is not seen, so it does not replace what another process has written there since.

@@ -70,6 +70,17 @@ static void a_private_view_keeps_its_stores(void) {
     CHECK(!strcmp(copy, "nxd"));
 }
 
+static void a_writable_view_shows_writes_to_its_other_pages(void) {
+    int other = create_file("copied");
+    OK(ftruncate(other, 3 * PAGE));
+    volatile char *copy = MUST(mmap(NULL, 3 * PAGE, READ_WRITE, MAP_PRIVATE, other, 0));
+    CHECK_EQ(copy[0], 0);
+    copy[2 * PAGE] = 0;
+    for (long page = 0; page < 3; page++) CHECK_EQ(pwrite(other, "w", 1, page * PAGE), 1);
+    CHECK_EQ(copy[0], 'w');
+    CHECK_EQ(copy[2 * PAGE], 0);
+}
+
 static void nothing(void) {}
 
 static void make_threads(void) {
@@ -90,6 +101,7 @@ int main(int count, char **arguments) {
     RUN(old_bytes_can_be_put_back());
     RUN(in_parallel(count_or_replace));
     RUN(a_private_view_keeps_its_stores());
+    RUN(a_writable_view_shows_writes_to_its_other_pages());
     if (!strcmp(arguments[1], "last_thread")) {
         start(store_last);
         syscall(SYS_exit, 0);

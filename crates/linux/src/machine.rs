@@ -103,6 +103,8 @@ pub trait Machine {
     fn protect(&mut self, span: Span, prot: Prot) -> Result<(), Errno>;
     /// Returns the pages to their backing's content, as `MADV_DONTNEED` does.
     fn discard(&mut self, span: Span);
+    /// The same, for those pages of a private mapping of a file that are known to hold no stores.
+    fn discard_unchanged(&mut self, _span: Span) {}
     /// Only a hint, which lasts until something else is mapped there.
     fn want_huge_pages(&mut self, _span: Span, _are_wanted: bool) {}
     /// The mapped parts of `span`, in ascending order.

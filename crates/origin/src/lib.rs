@@ -286,13 +286,13 @@ impl Job {
         call: Call,
         cancel: Option<&Cancel>,
     ) -> Served {
-        let (loans, hears) = (&self.files.loans, files::hears_from_outside(&call));
-        if hears && cancel.is_none() && loans.has_read_ahead() {
+        let (loans, news) = (&self.files.loans, self.files.news_in(caller, &call));
+        if news.is_some() && cancel.is_none() && loans.has_read_ahead() {
             return Served::WouldWait(call);
         }
         let served = self.carry_out(asker, caller, call, cancel);
-        if hears && cancel.is_some() {
-            loans.recall_stale();
+        if let Some(news) = news.filter(|_| cancel.is_some()) {
+            loans.recall_stale(news);
         }
         served
     }

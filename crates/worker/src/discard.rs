@@ -36,6 +36,25 @@ impl Discarder {
         }
     }
 
+    /// Empties the pages that are known to be as their mapping filled them.
+    pub fn drop_clean(&self, mailbox: &Mailbox, span: Span) {
+        let touched = self.maybe_touched(mailbox, &[span]);
+        let runs = touched.chunk_by(|one, next| one.span().end == next.span().start);
+        for run in runs.flat_map(|run| run.chunks(DISCARDS_IN_FLIGHT)) {
+            let piece =
+                Span::at(run[0].span().start, run.len() as u64 * Extent::SIZE).intersect(span);
+            // Twice, since a node may copy a page again before its owner has dropped it.
+            for _ in 0..2 {
+                self.queries.ask(
+                    mailbox.asker(),
+                    Question::DropSpares(piece),
+                    self.link.all().collect(),
+                );
+                unpack!(mailbox.peer_reply(), PeerReply::Ack => ());
+            }
+        }
+    }
+
     /// The extents of `spans`, less some or all of those that nobody has touched. Ascending.
     pub fn maybe_touched(&self, mailbox: &Mailbox, spans: &[Span]) -> Vec<Extent> {
         let (asker, mut left, mut touched) = (mailbox.asker(), 0, Vec::new());

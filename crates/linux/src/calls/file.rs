@@ -235,15 +235,15 @@ pub enum FileReply {
     NeedsSurvey(Box<FileCall>),
 }
 
-/// The part that a call would touch of a file that has mappings which must show its changes.
+/// The part that a call would touch of a file that is mapped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overlap {
     pub file: FileId,
     pub bytes: Range<u64>,
     /// Whether the call changes them.
     pub changes: bool,
-    /// No private mapping of the file has been writable, so those show its changes too.
-    pub reaches_private: bool,
+    /// A private mapping of the file has been writable, so any of them may hold stores.
+    pub was_copied: bool,
 }
 
 /// How the guest's program was started.

@@ -7,7 +7,7 @@
 //!   It sends the pages that have been touched, and the origin writes what has changed in them.
 //! - The origin hands back any call that touches the bytes of such a file, and [`settle`] brings
 //!   the file up to date before that call and the mappings after it. That includes
-//!   private mappings, as long as none of the file's has been writable.
+//!   the pages of private mappings that are known to hold no stores.
 //! - All of that, and every change to such a mapping, is done in [`turn`]. Otherwise a thread could
 //!   save, patch or discard addresses that another has meanwhile unmapped and used again.
 //!
@@ -140,11 +140,13 @@ pub(super) fn settle(
 ) -> Result<FileReply, Errno> {
     let regions = machine.regions(USER_SPACE).into_iter();
     let of_file = Vec::from_iter(regions.filter(|it| it.mapping.file() == Some(overlap.file)));
-    let follows = |&&Region { mapping, .. }: &&Region| {
-        let is_uncopied = overlap.reaches_private && !mapping.prot.covers(Prot::WRITE);
-        mapping.sharing.is_shared() || mapping.sharing == Sharing::Private && is_uncopied
+    let follows = |&Region { mapping, .. }: &Region| {
+        let is_uncopied = !overlap.was_copied && !mapping.prot.covers(Prot::WRITE);
+        mapping.sharing.is_shared() || is_uncopied
     };
-    let views: Vec<View> = of_file.iter().filter(follows).filter_map(|&it| View::any(it)).collect();
+    let own = of_file.iter().copied().filter(|it| it.mapping.sharing != Sharing::Forked);
+    let (views, copies): (Vec<_>, Vec<_>) = own.partition(follows);
+    let views: Vec<View> = views.into_iter().filter_map(View::any).collect();
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
     touched.iter().try_for_each(|view| view.save(machine, caller, false))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
@@ -161,6 +163,10 @@ pub(super) fn settle(
         }
         // Or the origin would miss a store that puts the old bytes back.
         view.save(machine, caller, true)?;
+    }
+    let copies = copies.into_iter().filter(|_| overlap.changes);
+    for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
+        machine.discard_unchanged(view.span.page_aligned());
     }
     // Then its next call need not come back.
     if of_file.is_empty() {

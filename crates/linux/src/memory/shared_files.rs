@@ -7,14 +7,13 @@ use crate::calls::{Description, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
-/// Does `work` on these mappings, in [`files::turn`] if any of them may have to show a change to its file.
+/// Does `work` on these mappings, in [`files::turn`] if any of them has a file.
 pub fn in_turn<T>(
     cx: &mut Context,
     mappings: impl IntoIterator<Item = Mapping>,
     work: impl FnOnce(&mut Context) -> T,
 ) -> T {
-    let may_show = |it: Mapping| it.sharing.is_shared() || !it.prot.covers(Prot::WRITE);
-    in_turn_if(cx, mappings.into_iter().any(|it| it.file().is_some() && may_show(it)), work)
+    in_turn_if(cx, mappings.into_iter().any(|it| it.file().is_some()), work)
 }
 
 pub fn in_turn_if<T>(cx: &mut Context, is_needed: bool, work: impl FnOnce(&mut Context) -> T) -> T {

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use tessellate_types::{FileId, PAGE_SIZE};
 
 pub const PAGE: usize = PAGE_SIZE as usize;
@@ -16,16 +15,16 @@ const MOST_COPIES: usize = 2048;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Baselines {
-    /// By position in the file. A page that was read twice, and changed by another process in
-    /// between, has both, since we cannot know which of them the guest kept.
-    pages: BTreeMap<(FileId, u64), Vec<Content>>,
+    /// By position in the file, and then in order of reading. A page that another process changed
+    /// between two reads has both, since we cannot know which of them the guest kept.
+    pages: BTreeMap<(FileId, u64, u32), Content>,
     copies: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Content {
     Repeated(u8),
-    Copy(ByteBuf),
+    Copy(Box<[u8]>),
     Hash([u8; 16]),
 }
 
@@ -38,7 +37,7 @@ impl Baselines {
     pub fn note_read(&mut self, file: FileId, offset: u64, bytes: &[u8]) {
         for (page, at) in bytes.chunks(PAGE).zip((offset..).step_by(PAGE)) {
             let page = padded(page);
-            if !self.of(file, at).iter().any(|it| it.is(&page)) {
+            if !self.of(file, at).any(|it| it.is(&page)) {
                 self.add(file, at, &page);
             }
         }
@@ -59,7 +58,7 @@ impl Baselines {
         theirs: &[u8],
         is_patched: bool,
     ) -> Result<Vec<Range<usize>>, Conflict> {
-        let known = self.of(file, at);
+        let known = Vec::from_iter(self.of(file, at));
         let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
         if ours == theirs || is_known(ours) {
             return Ok(Vec::new());
@@ -68,7 +67,7 @@ impl Baselines {
             let runs = differences(ours, theirs.iter().copied());
             Vec::from_iter(runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end))
         };
-        match known {
+        match known[..] {
             _ if known.is_empty() || is_known(theirs) => Ok(all()),
             [Content::Repeated(byte)] => Ok(differences(ours, std::iter::repeat(*byte))),
             [Content::Copy(old)] => Ok(differences(ours, old.iter().copied())),
@@ -79,12 +78,12 @@ impl Baselines {
 
     /// For the pages that start among these bytes.
     pub fn forget(&mut self, file: FileId, bytes: Range<u64>) {
-        let gone = self.pages.extract_if((file, bytes.start)..(file, bytes.end), |_, _| true);
-        self.copies -= gone.flat_map(|it| it.1).filter(|it| matches!(it, Content::Copy(_))).count();
+        let gone = self.pages.extract_if((file, bytes.start, 0)..(file, bytes.end, 0), |_, _| true);
+        self.copies -= gone.filter(|(_, it)| matches!(it, Content::Copy(_))).count();
     }
 
-    fn of(&self, file: FileId, at: u64) -> &[Content] {
-        self.pages.get(&(file, at)).map_or(&[], Vec::as_slice)
+    fn of(&self, file: FileId, at: u64) -> impl Iterator<Item = &Content> {
+        self.pages.range((file, at, 0)..(file, at + 1, 0)).map(|(_, content)| content)
     }
 
     fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE]) {
@@ -92,11 +91,12 @@ impl Baselines {
             Content::Repeated(page[0])
         } else if self.copies < MOST_COPIES {
             self.copies += 1;
-            Content::Copy(page.to_vec().into())
+            Content::Copy(page[..].into())
         } else {
             Content::Hash(hash(page))
         };
-        self.pages.entry((file, at)).or_insert_with(|| Vec::with_capacity(1)).push(content);
+        let earlier = self.of(file, at).count() as u32;
+        self.pages.insert((file, at, earlier), content);
     }
 }
 

@@ -43,7 +43,7 @@ pub struct MappedFiles {
     /// Held while a page is read or written too, so that it is in step with the file.
     pub baselines: Mutex<Baselines>,
     pub settling: Mutex<()>,
-    /// Which file each thread is changing, if that began before any mapping that must show it.
+    /// Which file each thread is changing, if that began before any mapping of it.
     changing: Mutex<HashMap<Tid, Inode>>,
     change_ended: Condvar,
 }
@@ -68,7 +68,7 @@ pub struct Mapped {
     pub reader: Arc<Description>,
     pub writer: Option<Arc<Description>>,
     pub was_shared: bool,
-    /// A private mapping has been writable, so its pages may hold stores and cannot be read again.
+    /// A private mapping has been writable, so its pages may hold stores.
     pub was_copied: bool,
 }
 
@@ -192,17 +192,15 @@ impl MappedFiles {
         known.ids.get(&inode).copied().filter(|id| known.files[id].was_shared)
     }
 
-    /// The file's id, if some mapping may have to show a change to it. If none does, none can be
-    /// made until the change ends.
+    /// The file's id, if it may be mapped. If it is not, it cannot become so until the change ends.
     pub fn begin_change(&self, thread: Tid, kind: Kind) -> Option<FileId> {
         let Kind::Regular(inode) = kind else { return None };
-        let (mut changing, known) = (self.changing.lock(), self.known.read());
-        let is_shown = |id: &FileId| known.files[id].was_shared || !known.files[id].was_copied;
-        let shown = known.ids.get(&inode).copied().filter(is_shown);
-        if shown.is_none() {
+        let mut changing = self.changing.lock();
+        let id = self.known.read().ids.get(&inode).copied();
+        if id.is_none() {
             changing.insert(thread, inode);
         }
-        shown
+        id
     }
 
     pub fn end_change(&self, thread: Tid) {
@@ -361,8 +359,8 @@ impl Request<'_> {
         let (mapped, thread) = (&self.files.mapped, self.caller.thread);
         let shared = if changes { mapped.begin_change(thread, kind) } else { mapped.shared(kind) };
         let Some(file) = shared else { return Ok(()) };
-        let reaches_private = mapped.known.read().files.get(&file).is_some_and(|it| !it.was_copied);
-        let overlap = Overlap { file, bytes: bytes()?, changes, reaches_private };
+        let was_copied = mapped.known.read().files.get(&file).is_some_and(|it| it.was_copied);
+        let overlap = Overlap { file, bytes: bytes()?, changes, was_copied };
         if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
     }
 }

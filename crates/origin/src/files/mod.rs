@@ -40,7 +40,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
-pub(crate) use loans::{Embargo, hears_from_outside};
+pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 pub(crate) use resolve::MOST_LINKS;
 pub use room::BorrowedRoom;

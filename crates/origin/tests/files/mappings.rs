@@ -46,7 +46,7 @@ fn a_write_under_a_shared_mapping_waits_until_its_own_bytes_are_settled() {
     let fd = guest.create("data", b"......");
     let file = guest.map(fd, true).unwrap();
     let FileReply::Overlaps(stale, call) = guest.call(write(fd, b"ab")) else { panic!() };
-    assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true, reaches_private: true });
+    assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true, was_copied: false });
 
     guest.number(FileCall::Seek { fd, offset: 3, whence: libc::SEEK_SET }).unwrap();
     let FileReply::Overlaps(fresh, call) = guest.call_again(stale, call) else {

@@ -82,6 +82,11 @@ impl Machine for Guest {
         self.mappings.discard_exposed(span);
     }
 
+    fn discard_unchanged(&mut self, span: Span) {
+        let _stalled = self.mailbox.status.stall();
+        self.services.faults.discarder.drop_clean(&self.mailbox, span);
+    }
+
     fn want_huge_pages(&mut self, span: Span, are_wanted: bool) {
         self.services.faults.huge.advice.set(span, are_wanted);
     }

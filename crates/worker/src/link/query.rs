@@ -97,8 +97,9 @@ fn weight(reply: &PeerReply) -> u32 {
 }
 
 fn merge(one: PeerReply, other: PeerReply) -> PeerReply {
-    use PeerReply::{Mapping, Touched, Usage};
+    use PeerReply::{Ack, Mapping, Touched, Usage};
     match (one, other) {
+        (Ack, Ack) => Ack,
         (Usage(a), Usage(b)) => Usage([a, b].into_iter().sum()),
         (Mapping(Reply::Regions(a)), Mapping(Reply::Regions(b))) => {
             Mapping(Reply::Regions([a, b].concat()))

@@ -90,6 +90,8 @@ pub enum Question {
     /// For `Regions`, or what is `Exposed`.
     Mapping(Request),
     Touched(Span),
+    /// Drop the pages that nobody has stored to, and any copies of others'. Answered by `Ack`.
+    DropSpares(Span),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

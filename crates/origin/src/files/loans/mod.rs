@@ -11,12 +11,12 @@ use std::sync::{Arc, OnceLock};
 pub use habit::Habit;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::{Call, FileCall, ProcessCall, Subject};
+use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Subject};
 use tessellate_protocol::loan::{Descriptor, EmbargoId, Lender, Scope, Terms, ToBorrower};
 use tessellate_types::NodeId;
 
 use super::request::{Outcome, Request, Stop};
-use super::{Description, Inode, Kind};
+use super::{Description, Files, Inode, Kind};
 
 type Post = Box<dyn Fn(NodeId, Descriptor, ToBorrower) + Send + Sync>;
 
@@ -121,23 +121,41 @@ impl Loans {
     }
 }
 
-/// Whether the answer may tell the job what another process has done.
-pub fn hears_from_outside(call: &Call) -> bool {
-    use FileCall::*;
-    let call = match call {
-        Call::File(call) => call,
-        Call::FileAgain(_, call) => call,
-        Call::Process(call) => {
-            use ProcessCall::*;
-            return matches!(call, Take(_) | Accept(_) | Pending | Send(..));
+/// How the answer to a call may tell the job that another process has made a file ready.
+#[derive(Clone, Copy, PartialEq)]
+pub enum News {
+    /// By way of the file system. Such calls are too common to cost loans whose files look the same.
+    Found,
+    /// By a message. Every loan for reading goes, since a store to a mapping may alter no time.
+    Told,
+}
+
+impl Files {
+    pub fn news_in(&self, caller: Caller, call: &Call) -> Option<News> {
+        use FileCall::*;
+        let call = match call {
+            Call::File(call) => call,
+            Call::FileAgain(_, call) => call,
+            Call::Process(call) => {
+                use ProcessCall::*;
+                return matches!(call, Take(_) | Accept(_) | Pending | Send(..))
+                    .then_some(News::Told);
+            }
+        };
+        let file = |fd| self.table(caller.process).ok()?.lock().get(fd).ok();
+        match *call {
+            Read { fd, .. } | Copy { from: (fd, _), .. } if file(fd)?.kind == Kind::Stream => {
+                Some(News::Told)
+            }
+            Socket(..) | Poll { .. } | EpollWait { .. } => Some(News::Told),
+            Read { .. } | Copy { .. } | Device { .. } | Seek { whence: libc::SEEK_END, .. } => {
+                Some(News::Found)
+            }
+            Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Found),
+            Status(_) | Access { .. } | Attribute { .. } => Some(News::Found),
+            _ => None,
         }
-    };
-    let gets_bytes = matches!(call, Read { .. } | Copy { .. } | Socket(..) | Device { .. });
-    let waits = matches!(call, Poll { .. } | EpollWait { .. });
-    let finds_name = matches!(call, Open { .. } | Change(_) | List { .. } | ReadLink(_));
-    let looks = matches!(call, Status(_) | Access { .. } | Attribute { .. })
-        || matches!(call, Seek { whence: libc::SEEK_END, .. });
-    gets_bytes || waits || finds_name || looks
+    }
 }
 
 impl Inode {

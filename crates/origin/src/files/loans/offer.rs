@@ -12,7 +12,7 @@ use tessellate_protocol::loan::{Descriptor, Loan, Pledge, Scope, Terms};
 use tessellate_types::NodeId;
 
 use super::habit::Use;
-use super::{Lent, Loans};
+use super::{Lent, Loans, News};
 use crate::Asker;
 use crate::files::request::Request;
 use crate::files::{Description, Files, Kind, is_settled};
@@ -174,9 +174,10 @@ impl Loans {
 
     /// The job is about to hear from outside, perhaps that a file is ready. Waits until nothing is
     /// left that was read ahead from a file before it changed, or the epoch ends.
-    pub fn recall_stale(self: &Arc<Loans>) {
+    pub fn recall_stale(self: &Arc<Loans>, news: News) {
         let state = self.state.lock();
-        let stale = state.lender.loans().iter().filter(|loan| is_stale(loan));
+        let reading = state.lender.loans().iter().filter(|loan| !loan.pledge.writes);
+        let stale = reading.filter(|loan| news == News::Told || is_stale(loan));
         let stale: Vec<u128> = stale.map(|loan| loan.pledge.inode).collect();
         drop(state);
         stale.into_iter().for_each(|inode| drop(self.embargo(Scope::Change(inode))));
