@@ -79,6 +79,10 @@ impl Layout {
         {
             return Err(format!("it has a special kind of mapping ({})", name()));
         }
+        // Random number generators count on this to notice a fork.
+        if flags.intersects(VmFlags::DC | VmFlags::WF) {
+            return Err(format!("it has memory that a child must not inherit ({})", name()));
+        }
         let sharing =
             match (map.perms.contains(MMPermissions::PRIVATE), flags.contains(VmFlags::SH)) {
                 (true, _) => Sharing::Private,

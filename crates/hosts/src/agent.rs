@@ -37,6 +37,8 @@ enum Request {
     Find(Search),
     /// Each connection has one crew, which ends with it.
     Hire(Terms, Vec<(Host, Shelf)>),
+    /// Not answered.
+    Excuse(String, bool),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +105,10 @@ fn serve(client: &UnixStream) -> Result<()> {
     for request in receive(client) {
         let reply = match request {
             Request::Find(search) => search.here().map(Reply::Found),
+            Request::Excuse(host, is_excused) => {
+                crew.iter().for_each(|crew: &Tethers| crew.excuse(&host, is_excused));
+                continue;
+            }
             Request::Hire(terms, posts) => {
                 let replies = replies.clone();
                 let pass_on = move |signal| drop(send(&replies.lock(), &Reply::Signalled(signal)));
@@ -154,6 +160,11 @@ impl Agent {
     pub fn hire(&self, terms: Terms, posts: Vec<(Host, Shelf)>) -> Result<Answers> {
         let Reply::Hired(answers) = self.ask(&Request::Hire(terms, posts))? else { unreachable!() };
         Ok(answers)
+    }
+
+    pub fn excuse(&self, host: &str, is_excused: bool) {
+        // If it has gone, so have its daemons.
+        let _ = send(&self.socket, &Request::Excuse(host.into(), is_excused));
     }
 
     fn ask(&self, request: &Request) -> Result<Reply> {

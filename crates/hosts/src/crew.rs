@@ -63,7 +63,10 @@ pub enum Failure {
 /// shutting down, which the job can survive.
 #[derive(Default)]
 struct Chorus {
-    living: usize,
+    /// Each with its host's name.
+    living: BTreeMap<usize, String>,
+    /// Hosts that have left the job, and may be shut down.
+    excused: BTreeSet<String>,
     heard: BTreeMap<i32, BTreeSet<usize>>,
 }
 
@@ -86,9 +89,23 @@ impl Crew {
             Keeper::Outside(agent, terms) => agent.hire(terms.clone(), posts),
         }
     }
+
+    /// Says whether a host has left the job, so that its signals are not meant for that.
+    pub fn excuse(&self, host: &str, is_excused: bool) {
+        match &self.0 {
+            Keeper::Here(tethers) => tethers.excuse(host, is_excused),
+            Keeper::Outside(agent, _) => agent.excuse(host, is_excused),
+        }
+    }
 }
 
 impl Tethers {
+    pub fn excuse(&self, host: &str, is_excused: bool) {
+        let excused = &mut self.chorus.lock().excused;
+        excused.remove(host);
+        excused.extend(is_excused.then(|| host.into()));
+    }
+
     pub fn new(terms: Terms, on_signal: Arc<dyn Fn(i32) + Send + Sync>) -> Tethers {
         Tethers { terms, on_signal, tethers: Vec::new(), chorus: Arc::default() }
     }
@@ -131,7 +148,7 @@ impl Tethers {
         };
         let (chorus, number) = (self.chorus.clone(), self.tethers.len());
         let (on_signal, credentials) = (self.on_signal.clone(), self.terms.credentials.clone());
-        chorus.lock().living += 1;
+        chorus.lock().living.insert(number, host.name.clone());
         let (tether, greeting) = Tether::start(command, &orders, credentials, move |news| {
             let agreed = chorus.lock().hear(number, news);
             agreed.map(&*on_signal);
@@ -153,16 +170,23 @@ impl Chorus {
     /// Returns a signal that is meant for the job. `None` stands for a daemon's end.
     fn hear(&mut self, daemon: usize, news: Option<i32>) -> Option<i32> {
         let Some(signal) = news else {
-            self.living -= 1;
+            self.living.remove(&daemon);
             self.heard.values_mut().for_each(|daemons| _ = daemons.remove(&daemon));
             return None;
         };
+        let counts =
+            |daemon: &usize| self.living.get(daemon).is_some_and(|it| !self.excused.contains(it));
+        if !counts(&daemon) {
+            return None;
+        }
         if ![libc::SIGTERM, libc::SIGHUP].contains(&signal) {
             return Some(signal);
         }
+        let all = self.living.keys().filter(|it| counts(it)).count();
         let daemons = self.heard.entry(signal).or_default();
         daemons.insert(daemon);
-        (2 * daemons.len() > self.living).then(|| daemons.clear()).map(|()| signal)
+        daemons.retain(counts);
+        (2 * daemons.len() > all).then(|| daemons.clear()).map(|()| signal)
     }
 }
 
@@ -198,7 +222,8 @@ fn locked_probe(directory: &Path) -> Result<NamedTempFile> {
 mod tests {
     #[test]
     fn sigterm_counts_when_most_living_daemons_have_had_it() {
-        let mut chorus = super::Chorus { living: 4, ..Default::default() };
+        let mut chorus = super::Chorus::default();
+        chorus.living.extend((0..4).map(|daemon| (daemon, format!("n{daemon}"))));
         let news = [(0, Some(15)), (0, Some(15)), (0, None), (1, Some(15))];
         assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 4]);
         assert_eq!(chorus.hear(2, Some(10)), Some(10));

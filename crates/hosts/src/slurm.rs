@@ -6,7 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs};
+use std::time::Duration;
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use tessellate_sys::trace::Held;
@@ -28,6 +29,8 @@ const TASK_OPTIONS: [&str; 12] = [
     "SLURM_STD",
     "SRUN_",
 ];
+
+const GRACE_POLL: Duration = Duration::from_secs(2);
 
 pub fn is_in_allocation() -> bool {
     env::var_os("SLURM_JOB_ID").is_some() && env::var_os("SLURM_JOB_NODELIST").is_some()
@@ -87,6 +90,32 @@ fn fits(pattern: &[u8], name: &[u8], variable: &dyn Fn(&str) -> Option<String>) 
     let zeroes = name.iter().take_while(|&&it| it == b'0').count();
     let rests = (0..=zeroes).filter_map(|it| name[it..].strip_prefix(value.as_ref()?.as_bytes()));
     rests.into_iter().any(|name| fits(after, name, variable))
+}
+
+/// Whether Slurm has chosen to pre-empt this job, and has yet to end it.
+pub fn is_in_grace_time() -> bool {
+    let Some(id) = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation()) else { return false };
+    let mut scontrol = Command::new("scontrol");
+    scontrol.args(["--oneliner", "show", "job"]).arg(&id).env("SLURM_TIME_FORMAT", "%s");
+    let listing = scontrol.stdin(Stdio::null()).output().map(|it| it.stdout).unwrap_or_default();
+    // The last task of an array has the array's own number, which lists them all.
+    let own = format!("JobId={} ", id.display());
+    let listing = String::from_utf8_lossy(&listing);
+    listing.lines().find(|line| line.starts_with(&own)).is_some_and(is_being_preempted)
+}
+
+fn is_being_preempted(job: &str) -> bool {
+    let field = |name| job.split(' ').find_map(|word| word.strip_prefix(name));
+    let time = |name| field(name)?.parse::<u64>().ok();
+    let has_been_chosen = time("PreemptTime=").is_some_and(|it| Some(it) >= time("StartTime="));
+    has_been_chosen && field("JobState=") == Some("RUNNING")
+}
+
+/// Slurm requeues a job that it ends, and not one that ends by itself in its grace time.
+pub fn await_end_of_grace_time() {
+    while is_in_grace_time() {
+        thread::sleep(GRACE_POLL);
+    }
 }
 
 /// `None` outside Slurm.

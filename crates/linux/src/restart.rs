@@ -30,6 +30,10 @@ pub enum Restart {
 pub(crate) struct Progress {
     /// Bytes already transferred. If there are any, a signal handler makes the call return this.
     pub done: u64,
+    /// If `done` counts messages: the bytes of the next one that have gone.
+    pub part: u64,
+    /// The origin may be keeping a file for it.
+    pub is_cut_short: bool,
     pub deadline: Option<JobTime>,
     /// When the time-out of the socket that it waits for ends.
     pub socket_deadline: Option<JobTime>,
@@ -57,8 +61,10 @@ impl Context<'_> {
     /// Settles the interrupted call, if there is one, because a signal handler is about to run.
     pub fn end_unfinished_call(&mut self, handler_asks_restart: bool) {
         let Some(Unfinished { restart, progress }) = self.thread.unfinished.take() else { return };
+        self.give_up_transfer(&progress);
+        let done = progress.done + u64::from(progress.part > 0);
         let result = match restart {
-            _ if progress.done > 0 => Ok(progress.done),
+            _ if done > 0 => Ok(done),
             Restart::Always => return,
             Restart::IfAsked if handler_asks_restart => return,
             _ => self.store_time_left(&progress).and(Err(Errno::EINTR)),

@@ -115,6 +115,8 @@ impl Thread {
                 Err(Stop::Interrupted(restart)) => cx.wind_back(restart),
                 Err(Stop::Exit) => return Err(Stop::Exit),
             }
+            let progress = std::mem::take(&mut cx.progress);
+            cx.give_up_transfer(&progress);
             Ok(())
         })
     }

@@ -42,7 +42,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};
 pub use streams::Undelivered;
-use tessellate_linux::calls::{Call, Caller, ProcessCall, Reply};
+use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_sys::child::{Mark, Sent};
@@ -304,6 +304,11 @@ impl Job {
         call: Call,
         cancel: Option<&Cancel>,
     ) -> Served {
+        if let Call::File(FileCall::Close(fd) | FileCall::Control { fd, .. }) = call
+            && caller.process != self.pid
+        {
+            self.note_sweep(caller.process, fd);
+        }
         let call = match call {
             Call::File(call) => return self.files.serve(self, asker, caller, call, None, cancel),
             Call::FileAgain(groundwork, call) => {

@@ -7,23 +7,44 @@ use libc::*;
 
 use crate::checked;
 
+const MOST_BLOCKED: u64 = 1024;
+
+/// Keeps this process's own files off the numbers that a program usually has. The two have one pid,
+/// so `/proc/PID/fd/N` would lead the program's children to the wrong file. Now it leads nowhere.
+pub fn block_low_numbers() -> io::Result<()> {
+    let [limit, _] = crate::child::limits(0)[RLIMIT_NOFILE as usize];
+    let end = (limit / 16).min(MOST_BLOCKED) as RawFd;
+    let mut blank = blank()?;
+    while blank.as_raw_fd() < end {
+        let next = blank.try_clone()?;
+        std::mem::forget(std::mem::replace(&mut blank, next));
+    }
+    Ok(())
+}
+
+/// A descriptor that cannot be opened again through `/proc`.
+fn blank() -> io::Result<OwnedFd> {
+    // SAFETY: the descriptor is new, so it is ours alone.
+    unsafe { Ok(OwnedFd::from_raw_fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))?)) }
+}
+
 /// Duplicates of the descriptors that this process was started with, by their numbers.
 ///
 /// They are known by not being close-on-exec. Those above the standard three are replaced by
-/// `/dev/null`, so that a pipe closes with its duplicate.
+/// blanks, so that a pipe closes with its duplicate.
 pub fn take_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
     let names = fs::read_dir("/proc/self/fd")?.collect::<Result<Vec<_>, _>>()?;
     let numbers = names.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     // SAFETY: asking for a descriptor's flags changes nothing, whoever owns it.
     let inherited: Vec<RawFd> = numbers.filter(|&fd| unsafe { fcntl(fd, F_GETFD) } == 0).collect();
-    let null = fs::File::open("/dev/null")?;
+    let blank = blank()?;
     let take = |number| {
         // SAFETY: the duplicate is new, so it is ours alone. The original's number stays open, so
         // it cannot come to mean some other file to code that still holds it.
         unsafe {
             let duplicate = OwnedFd::from_raw_fd(checked(fcntl(number, F_DUPFD_CLOEXEC, 3))?);
             if number > STDERR_FILENO
-                && let Err(error) = checked(dup3(null.as_raw_fd(), number, O_CLOEXEC))
+                && let Err(error) = checked(dup3(blank.as_raw_fd(), number, O_CLOEXEC))
             {
                 if error.raw_os_error() != Some(EBADF) {
                     return Err(error);

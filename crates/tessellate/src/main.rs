@@ -22,6 +22,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tessellate_hosts::slurm;
 use tessellate_launcher::{Stopped, tell_user};
 use tessellate_net::{Credentials, Key};
 use tessellate_origin::CannotRun;
@@ -49,6 +50,10 @@ fn main() -> ExitCode {
     tessellate_sys::resolver::avoid_plugins();
     ExitCode::from(execute(command).unwrap_or_else(|error| {
         tell_user(format_args!("{error:#}"));
+        if error.is::<Stopped>() && slurm::is_in_grace_time() {
+            tell_user("waiting for Slurm to end the job, so that it is requeued");
+            slurm::await_end_of_grace_time();
+        }
         status_after(&error)
     }))
 }
@@ -60,6 +65,9 @@ fn status_after(error: &anyhow::Error) -> u8 {
 
 /// Returns the exit status.
 fn execute(command: Command) -> Result<u8> {
+    if matches!(command, Command::Run(_) | Command::Adopt(_) | Command::Resume(_)) {
+        tessellate_sys::descriptor::block_low_numbers()?;
+    }
     // Every worker would gain them again, with the user's code in it.
     ensure!(
         !tessellate_sys::capabilities::come_from_file()?,

@@ -122,6 +122,11 @@ impl Hired {
         self.hosts.iter().find(|it| it.0 == *name).map(|it| &*it.1.name)
     }
 
+    /// A drained host may be shut down, which sends its daemons `SIGTERM`.
+    pub fn excuse(&self, name: &Name, is_excused: bool) {
+        self.host(name).inspect(|host| self.crew.excuse(host, is_excused));
+    }
+
     pub fn address(&self, name: &Name) -> Option<String> {
         self.addresses.get(name).cloned()
     }

@@ -229,6 +229,7 @@ impl Pool {
     /// No spare takes its place.
     pub fn drain(&mut self, name: &Name, members: usize) {
         self.candidates.retain(|candidate| candidate != name);
+        self.hired.iter().for_each(|hired| hired.excuse(name, true));
         self.wanted = members - 1;
     }
 
@@ -247,6 +248,7 @@ impl Pool {
             (host, _) => host.expect("the order was checked").into(),
         };
         self.candidates.retain(|candidate| *candidate != name);
+        self.hired.iter().for_each(|hired| hired.excuse(&name, false));
         self.candidates.insert(members, name.clone());
         self.wanted = self.wanted.max(members + 1);
         self.quarrels.retain(|(one, other)| *one != name && *other != name);

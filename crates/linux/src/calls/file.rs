@@ -100,6 +100,8 @@ pub enum FileCall {
     Read { fd: Fd, at: Position, len: u64 },
     /// The next chunk of this thread's last `Read`. Gets `Data`.
     ReadMore,
+    /// The transfer that was cut short will not go on.
+    GiveUp,
     /// What is `left` of a `Read` that was `Located`, if the node could not get it. Gets `Data`.
     ReadLocated { fd: Fd, at: Position, inode: u64, left: Range<u64> },
     /// Gives back the end of this thread's last `Read`, which did not fit in the guest's memory.
@@ -178,8 +180,44 @@ pub enum Groundwork {
     Settled(Overlap),
     /// Answers [`FileReply::NeedsSurvey`].
     Surveyed(Survey),
-    /// Answers [`FileReply::Paused`].
-    Until(JobTime),
+    /// It goes on with a transfer that was [cut short](FileCall::is_cut_short), and so with that
+    /// one's file. The time answers [`FileReply::Paused`].
+    Resumed(Option<JobTime>),
+}
+
+impl FileCall {
+    /// The descriptor that a transfer may wait for.
+    pub fn transfers_on(&self) -> Option<Fd> {
+        match *self {
+            FileCall::Read { fd, .. } | FileCall::Write { fd, .. } | FileCall::Socket(fd, _) => {
+                Some(fd)
+            }
+            _ => None,
+        }
+    }
+
+    /// Tells from a transfer's reply, or the lack of one, whether its system call may come back.
+    /// The origin then keeps the file for that thread, whatever becomes of its number.
+    pub fn is_cut_short(&self) -> impl Fn(Option<&FileReply>) -> bool + use<> {
+        let (is_transfer, wanted) = (
+            self.transfers_on().is_some(),
+            match self {
+                FileCall::Write { total, .. } => *total,
+                FileCall::Socket(_, SocketCall::Send(it)) => {
+                    it.bytes.len() as u64 + u64::from(!it.is_whole)
+                }
+                _ => 0,
+            },
+        );
+        move |reply| match reply {
+            None | Some(FileReply::Paused(_)) => is_transfer,
+            Some(FileReply::Written { count, more: false } | FileReply::Number(count)) => {
+                *count < wanted
+            }
+            Some(FileReply::Received(message)) => message.more,
+            Some(_) => false,
+        }
+    }
 }
 
 /// A change to a name, or to a file other than by writing to it.

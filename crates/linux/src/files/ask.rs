@@ -6,7 +6,7 @@ use super::mapped;
 use crate::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Reply, Survey};
 use crate::context::{Context, Stop, SysResult};
 use crate::memory::own_regions;
-use crate::restart::Restart;
+use crate::restart::{Progress, Restart};
 use crate::table::Argument;
 use crate::{Errno, Machine};
 
@@ -66,16 +66,31 @@ impl Context<'_> {
     }
 
     pub(super) fn ask_blocking(&mut self, call: FileCall) -> SysResult<FileReply> {
-        let reply = self.call_blocking(match self.progress.socket_deadline {
-            Some(deadline) => Call::FileAgain(Groundwork::Until(deadline), call.into()),
-            None => Call::File(call),
-        })?;
-        match conclude(self.machine, self.thread.caller(), reply)? {
+        let is_cut_short = call.is_cut_short();
+        let reply = self.call_blocking(match self.progress.is_cut_short {
+            true => {
+                Call::FileAgain(Groundwork::Resumed(self.progress.socket_deadline), call.into())
+            }
+            false => Call::File(call),
+        });
+        let reply = reply.map(|reply| conclude(self.machine, self.thread.caller(), reply));
+        self.progress.is_cut_short = match &reply {
+            Ok(reply) => reply.as_ref().is_ok_and(|reply| is_cut_short(Some(reply))),
+            Err(_) => is_cut_short(None),
+        };
+        match reply?? {
             FileReply::Paused(deadline) => {
                 self.progress.socket_deadline = Some(deadline);
                 Err(Stop::Interrupted(Restart::Never))
             }
             reply => Ok(reply),
+        }
+    }
+
+    /// For when a system call has ended.
+    pub(crate) fn give_up_transfer(&mut self, progress: &Progress) {
+        if progress.is_cut_short {
+            let _ = self.ask(FileCall::GiveUp);
         }
     }
 

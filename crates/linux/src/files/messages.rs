@@ -112,10 +112,21 @@ pub fn sendmsg(cx: &mut Context, fd: Fd, header: Addr, flags: i32) -> SysResult 
 pub fn sendmmsg(cx: &mut Context, fd: Fd, array: Addr, count: u32, flags: i32) -> SysResult {
     each_message(cx, array, count, |cx, header| {
         let message = Message::read(cx.machine, header)?;
-        let sent = message
-            .send_some(cx, fd, flags, 0)
-            .inspect_err(|stop| raise_if_broken(cx, stop, flags & MSG_NOSIGNAL == 0))?;
-        Ok((sent, sent == message.buffers.len()))
+        let (_, len_at) = Header::in_array(array, cx.progress.done);
+        loop {
+            let sent = message
+                .send_some(cx, fd, flags, cx.progress.part)
+                .inspect_err(|stop| raise_if_broken(cx, stop, flags & MSG_NOSIGNAL == 0));
+            let part = cx.progress.part;
+            let sent = sent.map(|count| part + count).or_else(|stop| partial_or(part, stop))?;
+            if sent == part || sent == message.buffers.len() {
+                cx.progress.part = 0;
+                return Ok((sent, sent == message.buffers.len()));
+            }
+            cx.progress.part = sent;
+            // A signal handler may make this the last.
+            cx.machine.write_value(len_at, &(sent as u32))?;
+        }
     })
 }
 

@@ -10,9 +10,9 @@ const MADV_COLLAPSE: i32 = 25;
 
 /// Advice that a program cannot tell was ignored.
 #[rustfmt::skip]
-const HINTS: [i32; 18] = [
+const HINTS: [i32; 17] = [
     libc::MADV_NORMAL, libc::MADV_RANDOM, libc::MADV_SEQUENTIAL, libc::MADV_WILLNEED,
-    libc::MADV_DONTFORK, libc::MADV_DOFORK, libc::MADV_KEEPONFORK, libc::MADV_MERGEABLE,
+    libc::MADV_DOFORK, libc::MADV_KEEPONFORK, libc::MADV_MERGEABLE,
     libc::MADV_UNMERGEABLE, libc::MADV_HUGEPAGE, libc::MADV_NOHUGEPAGE, MADV_COLLAPSE,
     libc::MADV_DONTDUMP, libc::MADV_DODUMP, libc::MADV_COLD, libc::MADV_PAGEOUT,
     libc::MADV_POPULATE_READ, libc::MADV_POPULATE_WRITE,
@@ -24,6 +24,7 @@ pub fn madvise(cx: &mut Context, start: Addr, len: u64, advice: i32) -> SysResul
         libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => |_, region| Ok(is_private(region)),
         libc::MADV_FREE => may_free,
         libc::MADV_REMOVE => may_remove,
+        libc::MADV_DONTFORK => return cx.refuse("MADV_DONTFORK", Errno::EINVAL),
         _ if HINTS.contains(&advice) => |_, _| Ok(false),
         _ => return Err(Errno::EINVAL.into()),
     };

@@ -31,7 +31,7 @@ crate::table::syscall_table! {
     declined pkey_free => EINVAL, "As on a CPU without protection keys.";
     declined mseal => ENOSYS, "As before Linux 6.10.";
     full brk => heap::brk;
-    partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_REMOVE` is refused for files.";
+    partial madvise => advice::madvise, "`MADV_FREE` discards at once, and hints other than `MADV_HUGEPAGE` are ignored. `MADV_WIPEONFORK` and guard advice fail as on an older kernel. `MADV_DONTFORK` is refused, and so is `MADV_REMOVE` for files.";
     full msync => advice::msync;
     partial mincore => advice::mincore, "Every mapped page counts as resident.";
     partial mlock => advice::mlock, "Locked pages still move between nodes.";

@@ -22,7 +22,7 @@ crate::table::syscall_table! {
     partial clone => clone::clone, "Threads, `vfork` and `fork`. No namespaces, and no other mix of what is shared. It fails with `EAGAIN` at three quarters of the threads that the most limited node allows, or at about a seventh of its `vm.max_map_count`.";
     partial clone3 => clone::clone3, "As `clone`.";
     partial vfork => clone::vfork, "The child cannot make threads before it calls `execve`.";
-    partial fork => clone::fork, "A child that neither calls `execve` nor ends at once gets a copy of all the program's memory, while the program waits. Its threads share one core, and it is killed when the job ends, with a warning. See [children.md](children.md).";
+    partial fork => clone::fork, "A child that neither calls `execve` nor ends at once gets a copy of all the program's memory, while the program waits. Its threads share one core, and it is killed, with a warning, if it idles after the program's end. See [children.md](children.md).";
     partial execve => exec::execve, "A child becomes an ordinary process of the launching machine. It cannot wait for children that it had before, which is named. The program itself is replaced in place, across the cluster.";
     full exit => exit::exit;
     full exit_group => exit::exit_group;

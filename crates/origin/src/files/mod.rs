@@ -148,10 +148,13 @@ impl Files {
         groundwork: Option<Groundwork>,
         cancel: Option<&Cancel>,
     ) -> Served {
+        let is_resumed = matches!(groundwork, Some(Groundwork::Resumed(_)));
+        let named = || self.table(caller.process).ok()?.lock().get(call.transfers_on()?).ok();
+        let stream = is_resumed.then(|| self.take_kept(caller)).flatten().or_else(named);
         let (settled, survey, deadline) = match groundwork {
             Some(Groundwork::Settled(overlap)) => (Some(overlap), None, None),
             Some(Groundwork::Surveyed(survey)) => (None, Some(survey), None),
-            Some(Groundwork::Until(deadline)) => (None, None, Some(deadline)),
+            Some(Groundwork::Resumed(deadline)) => (None, None, deadline),
             None => (None, None, None),
         };
         // Nobody may move the offset between checking the overlap and making the call.
@@ -169,6 +172,7 @@ impl Files {
             settled,
             survey,
             deadline,
+            stream: stream.filter(|file| file.kind == Kind::Stream),
         };
         let outcome = match call {
             FileCall::Open { .. } | FileCall::Change(_) => {
@@ -180,6 +184,14 @@ impl Files {
             self.mapped.end_change(caller.thread);
         }
         request.embargoes.lock().clear();
+        let may_go_on = matches!(outcome, Ok(_) | Err(Stop::Interrupted | Stop::Paused(_)));
+        if let Some(stream) = &request.stream
+            && may_go_on
+            && call.is_cut_short()(outcome.as_ref().ok())
+            && let Ok(table) = self.table(caller.process)
+        {
+            table.lock().keep_for(caller.thread, stream.clone());
+        }
         let reply = match outcome {
             Ok(reply) => {
                 request.consider_loan(asker, &call, &reply);
@@ -196,6 +208,11 @@ impl Files {
         Served::Done(Ok(Reply::File(reply)))
     }
 
+    /// The file of the caller's unfinished transfer.
+    pub fn take_kept(&self, caller: Caller) -> Option<Arc<Description>> {
+        self.table(caller.process).ok()?.lock().take_kept(caller.thread)
+    }
+
     /// Gives `child` a copy of what `parent` has.
     pub fn fork(&self, parent: Tid, child: Tid) {
         let Ok(table) = self.table(parent) else { return };
@@ -207,6 +224,12 @@ impl Files {
     pub fn exec(&self, process: Tid) {
         let Ok(table) = self.table(process) else { return };
         let closed = table.lock().remove_close_on_exec();
+        drop(closed);
+    }
+
+    pub fn close_every_descriptor(&self, process: Tid) {
+        let Ok(table) = self.table(process) else { return };
+        let closed = table.lock().remove_range(Fd(i32::MIN)..=Fd(i32::MAX));
         drop(closed);
     }
 

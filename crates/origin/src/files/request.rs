@@ -72,6 +72,8 @@ pub struct Request<'a> {
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,
     pub deadline: Option<JobTime>,
+    /// The pipe or socket of a transfer. Its number may no longer lead to it.
+    pub stream: Option<Arc<Description>>,
 }
 
 impl Request<'_> {
@@ -114,6 +116,10 @@ impl Request<'_> {
 
             Read { fd, at, len } => self.read(fd, at, len),
             ReadMore => self.read_more(),
+            GiveUp => {
+                self.files.take_kept(self.caller);
+                Ok(DONE)
+            }
             ReadLocated { fd, at, inode, ref left } => {
                 self.read_located(fd, at, inode, left.clone())
             }
@@ -185,7 +191,8 @@ impl Request<'_> {
 
     /// Its offset and its file's bytes are up to date, and stay here until the call ends.
     pub fn file(&self, fd: Fd) -> Outcome<Arc<Description>> {
-        let file = self.with_table(|table| table.get(fd))?;
+        let file =
+            self.stream.clone().map_or_else(|| self.with_table(|table| table.get(fd)), Ok)?;
         self.will_use(&file)?;
         Ok(file)
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tessellate_linux::Errno;
 use tessellate_linux::calls::Fd;
+use tessellate_types::Tid;
 
 use super::Description;
 
@@ -18,6 +19,7 @@ pub struct Slot {
 /// What is removed is handed back, to be dropped outside the table's lock: closing can be slow.
 #[derive(Clone)]
 pub struct Table {
+    /// Those with negative numbers are out of the guest's sight: see [`Table::keep_for`].
     slots: BTreeMap<Fd, Slot>,
     pub cwd: Arc<Description>,
     pub umask: u32,
@@ -33,15 +35,25 @@ impl Table {
     }
 
     pub fn forked(&self) -> Table {
-        Table { has_posix_locks: false, ..self.clone() }
+        let slots = self.slots.clone().split_off(&Fd(0));
+        Table { slots, has_posix_locks: false, cwd: self.cwd.clone(), ..*self }
+    }
+
+    /// Holds the file of a thread's unfinished transfer, as the kernel would, checkpoints included.
+    pub fn keep_for(&mut self, thread: Tid, file: Arc<Description>) {
+        self.put(Fd(-thread.0), file, true);
+    }
+
+    pub fn take_kept(&mut self, thread: Tid) -> Option<Arc<Description>> {
+        self.slots.remove(&Fd(-thread.0)).map(|slot| slot.file)
     }
 
     pub fn get(&self, fd: Fd) -> Result<Arc<Description>, Errno> {
-        self.slots.get(&fd).map(|slot| slot.file.clone()).ok_or(Errno::EBADF)
+        self.slots.get(&visible(fd)?).map(|slot| slot.file.clone()).ok_or(Errno::EBADF)
     }
 
     pub fn slot(&mut self, fd: Fd) -> Result<&mut Slot, Errno> {
-        self.slots.get_mut(&fd).ok_or(Errno::EBADF)
+        self.slots.get_mut(&visible(fd)?).ok_or(Errno::EBADF)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Fd, &Slot)> {
@@ -63,7 +75,7 @@ impl Table {
     }
 
     pub fn remove(&mut self, fd: Fd) -> Result<Slot, Errno> {
-        self.slots.remove(&fd).ok_or(Errno::EBADF)
+        self.slots.remove(&visible(fd)?).ok_or(Errno::EBADF)
     }
 
     pub fn remove_range(&mut self, range: RangeInclusive<Fd>) -> Vec<Slot> {
@@ -77,4 +89,8 @@ impl Table {
     pub fn set_close_on_exec(&mut self, range: RangeInclusive<Fd>) {
         self.slots.range_mut(range).for_each(|(_, slot)| slot.close_on_exec = true);
     }
+}
+
+fn visible(fd: Fd) -> Result<Fd, Errno> {
+    if fd.0 < 0 { Err(Errno::EBADF) } else { Ok(fd) }
 }

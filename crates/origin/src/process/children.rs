@@ -12,6 +12,9 @@ use tessellate_types::{JobTime, Tid};
 use super::signals::{Actions, Pending};
 use super::table::{Fate, Notice, Process, Role, Table};
 
+/// To close a lower descriptor than this shows nothing: any child tidies up its pipes.
+const SWEEP_START: i32 = 32;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
@@ -56,8 +59,12 @@ impl Table {
         let Process { actions, limits, is_dumpable, .. } = self.process(parent.process);
         let actions =
             if clear_handlers { Actions::ignoring(actions.ignored()) } else { actions.clone() };
-        let mut process =
-            Process::new(parent.thread, actions, limits.clone(), Role::Played { deadline });
+        let mut process = Process::new(
+            parent.thread,
+            actions,
+            limits.clone(),
+            Role::Played { deadline, swept: SWEEP_START },
+        );
         process.is_dumpable = *is_dumpable;
         process.names.insert(parent.thread, name);
         let mask = self.process(parent.process).affinities.get(&parent.thread);
@@ -148,6 +155,11 @@ impl Table {
         if !matches!(process.fate, Some(Fate::Replaced)) {
             self.send_death_signals(id, None);
         }
+        self.orphan_children(id);
+        process
+    }
+
+    pub fn orphan_children(&mut self, id: Tid) {
         let own = self.children.iter().filter(|(_, child)| child.parent == Some(id));
         for orphan in Vec::from_iter(own.map(|(&orphan, _)| orphan)) {
             let child = self.children.get_mut(&orphan).expect("it was listed");
@@ -156,7 +168,6 @@ impl Table {
                 self.forget_child(orphan);
             }
         }
-        process
     }
 
     /// To those that asked for one, of the children that this thread or any has made.

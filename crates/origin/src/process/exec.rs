@@ -6,6 +6,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::process::{Resource, getrlimit};
 use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
@@ -26,6 +27,15 @@ pub fn fork(
     clear_handlers: bool,
     stops_job: bool,
 ) -> Result<Tid, Errno> {
+    // Each takes a descriptor here and another on node 0, and a thread there.
+    let descriptors = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    let most = (descriptors - descriptors / 4).min(job.cluster.most_threads.into());
+    if job.table.lock().processes.len() as u64 > most {
+        job.events.warn(&format!(
+            "fork: there is room for only {most} forked children: raise `ulimit -Hn` or `ulimit -u`"
+        ));
+        return Err(Errno::EAGAIN);
+    }
     loop {
         let placeholder = Placeholder::new(job, None).map_err(|error| {
             job.events.warn(&format!("fork: the launcher cannot start a process: {error}"));
@@ -52,6 +62,11 @@ pub fn spawn(
     embargo: Embargo,
 ) -> Result<(), Errno> {
     let path = String::from_utf8_lossy(&command.path).into_owned();
+    let own_files = format!("/proc/{}/fd/", job.pid.0);
+    let mut strings = command.args.iter().chain(&command.env);
+    if strings.any(|it| String::from_utf8_lossy(it).contains(&own_files)) {
+        job.events.warn("execve: giving a child the name /proc/PID/fd/N is not supported");
+    }
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;

@@ -10,6 +10,7 @@ mod exec;
 mod family;
 mod host;
 mod names;
+mod orphans;
 mod outside;
 mod placeholder;
 mod semaphores;
@@ -112,9 +113,14 @@ pub(crate) fn serve(
             let detached = job.update(|table| table.detach(own, child, how));
             reply(detached.map(|()| job.mirror_group(child)))
         }
+        ProcessCall::Separate(layout) => {
+            // It is about to be another thread, and has had none beside it to change its descriptors.
+            job.files.take_kept(caller);
+            job.update(|table| table.separate(caller, layout, job.events.now())).into()
+        }
         ProcessCall::Semaphores(call) => serve_semaphores(job, caller, call, cancel)?,
         ProcessCall::ProcessGone(_) if own == job.pid => {
-            job.update(Table::finish_saved);
+            job.end_program()?;
             DONE
         }
         ProcessCall::ProcessGone(cpu_time) => {
@@ -179,7 +185,6 @@ fn serve_from_table(
             DONE
         }
         DeleteTimer(id) => reply(table.delete_timer(own, TimerId::Posix(id))),
-        Separate(layout) => table.separate(caller, layout, job.events.now()).into(),
         LoadLayout(child) => table.layout(child).clone().into(),
         SaveLayout(child, layout) => {
             *table.layout(child) = layout;
@@ -274,7 +279,7 @@ impl Job {
         self.table_changed.notify_all();
         let has_timers =
             table.processes.values().any(|it| !it.timers.is_empty() || !it.repeats.is_empty());
-        if has_timers || table.processes.len() > 1 || table.is_finished {
+        if has_timers || table.processes.len() > 1 || table.vigil.is_some() || table.is_finished {
             self.deadlines_changed.notify_all();
         }
     }
@@ -319,8 +324,9 @@ impl Job {
         let deadlines = [
             table.run_timers(now),
             table.ask_for_clocks(now),
-            table.watch_stand_ins(now),
+            table.watch_stand_ins(now, self.has_room_for_copy()),
             table.post_repeats(now),
+            table.watch_orphans(now, self.usage().cpu),
         ];
         self.flush(table);
         deadlines.into_iter().flatten().min().map(|deadline| deadline.since(now))

@@ -91,6 +91,15 @@ impl Table {
         if !self.is_guest(id) {
             return false;
         }
+        // Whoever wants the job to end need not know that only orphans are left of it.
+        if id == self.job && self.vigil.is_some() {
+            let is_ending =
+                [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&sent.signal);
+            if is_ending && !self.process(id).actions.get(sent.signal).is_sig_ign() {
+                self.finish(128 + sent.signal as u8);
+            }
+            return self.is_finished;
+        }
         let process = self.process(id);
         if let Some(&earlier) = process.repeats.iter().rfind(|it| it.sent.signal == sent.signal) {
             process.repeats.push_back(Repeat { sent, ..earlier });

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tessellate_linux::calls::{Caller, Errand, Layout, NewThread};
+use tessellate_linux::calls::{Caller, Errand, Fd, Layout, NewThread};
 use tessellate_types::{Addr, JobTime, Span, Tid};
 
 use super::table::{Notice, Process, Role, Table};
+use crate::Job;
 
 /// Time enough to get to `execve` or to fail, in a small program.
 const LEAST_PLAY: Duration = Duration::from_millis(50);
+/// After each step of a loop that closes every descriptor, which is a sure sign of `execve`.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
+/// How much longer a child is played if its copy would not fit, and so would halt the job.
+const CRAMPED_PATIENCE: Duration = Duration::from_secs(60);
 /// No snapshot is faster than this.
 const COPIED_BYTES_PER_S: f64 = 1e9;
 
@@ -21,7 +26,7 @@ pub fn longest_play(resident_bytes: u64) -> Duration {
 
 impl Process {
     pub fn stops_job(&self) -> bool {
-        matches!(self.role, Role::Played { deadline: Some(_) })
+        matches!(self.role, Role::Played { deadline: Some(_), .. })
     }
 
     /// Whether it would go on, were it not for the end of the job.
@@ -31,11 +36,29 @@ impl Process {
     }
 }
 
+impl Job {
+    pub(super) fn has_room_for_copy(&self) -> bool {
+        2 * self.usage().resident_bytes < self.cluster.memory_bytes
+    }
+
+    /// For when a child closes a descriptor, or looks at its flags.
+    pub(crate) fn note_sweep(&self, child: Tid, fd: Fd) {
+        let mut table = self.table.lock();
+        let role = table.processes.get_mut(&child).map(|process| &mut process.role);
+        if let Some(Role::Played { deadline: Some(deadline), swept }) = role
+            && fd.0 > *swept
+        {
+            (*deadline, *swept) = ((*deadline).max(self.events.now() + SWEEP_PATIENCE), fd.0);
+        }
+    }
+}
+
 impl Table {
     /// Tells the threads that have played a child for too long. Returns when to look again.
-    pub fn watch_stand_ins(&mut self, now: JobTime) -> Option<JobTime> {
+    pub fn watch_stand_ins(&mut self, now: JobTime, has_room: bool) -> Option<JobTime> {
         let deadlines = self.processes.values_mut().filter_map(|process| {
-            let Role::Played { deadline: Some(deadline) } = process.role else { return None };
+            let Role::Played { deadline: Some(deadline), .. } = process.role else { return None };
+            let deadline = if has_room { deadline } else { deadline + CRAMPED_PATIENCE };
             if deadline <= now && process.errands.insert(process.main, Errand::Separate).is_none() {
                 self.outbox.push(Notice::Poke(process.main));
             }

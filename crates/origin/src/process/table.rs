@@ -14,6 +14,7 @@ use tessellate_linux::calls::{
 use tessellate_types::{Addr, JobTime, Tid};
 
 use super::children::Child;
+use super::orphans::Vigil;
 use super::outside::Repeat;
 use super::semaphores::Semaphores;
 use super::signals::{Actions, Queue};
@@ -52,6 +53,8 @@ pub struct Table {
     /// told to go, and the last saves the mappings.
     pub saves_at_end: bool,
     pub left_locks: Vec<RobustLocks>,
+    /// Set once the program has ended, if forked children have not.
+    pub vigil: Option<Vigil>,
     pub is_finished: bool,
     pub outbox: Vec<Notice>,
     /// The thread that is working on shared mappings of files, once for each nested turn.
@@ -102,6 +105,8 @@ pub enum Role {
     /// until the deadline, and its timers stand still.
     Played {
         deadline: Option<JobTime>,
+        /// The highest descriptor that it has closed.
+        swept: i32,
     },
     /// A child with memory and threads of its own.
     Separate(Layout),
@@ -181,6 +186,7 @@ impl Table {
             semaphores: Semaphores::default(),
             saves_at_end: false,
             left_locks: Vec::new(),
+            vigil: None,
             is_finished: false,
             outbox: Vec::new(),
             turns: Vec::new(),
@@ -300,7 +306,10 @@ impl Table {
 
     /// Ends the job, or tells a process's threads to go. The first fate stands.
     pub fn doom(&mut self, id: Tid, fate: Fate) {
-        if let (true, Fate::Ends(ending)) = (id == self.job && !self.saves_at_end, fate) {
+        if let (true, Fate::Ends(ending)) = (id == self.job && !self.saves_at_end, fate)
+            && !self.awaits_orphans(ending)
+            && self.process(id).fate.is_none()
+        {
             self.finish(ending.shell_status());
         } else if self.process(id).fate.is_none() {
             self.process(id).fate = Some(fate);

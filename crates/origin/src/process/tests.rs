@@ -157,9 +157,9 @@ fn a_child_that_keeps_the_job_stopped_is_told_to_separate() {
     let (mut table, other) = two_threads();
     let (child, deadline) = (Caller { process: Tid(555), ..other }, JobTime(0) + SECOND);
     table.fork(other, child.process, false, Some(deadline));
-    assert_eq!(table.watch_stand_ins(JobTime(0)), Some(deadline));
+    assert_eq!(table.watch_stand_ins(JobTime(0), true), Some(deadline));
     assert!(table.outbox.is_empty());
-    table.watch_stand_ins(deadline);
+    table.watch_stand_ins(deadline, true);
     assert_eq!(pokes(&mut table), [other.thread]);
     assert_eq!(table.take(child, SigSet::EMPTY).unwrap().errand, Some(Errand::Separate));
 }

@@ -90,7 +90,9 @@ impl Request<'_> {
                 let thread = Some(thread.ok_or(Errno::ENOENT)?);
                 return self.in_process(Task { thread, ..task }, rest);
             }
-            ["fd"] => Node::directory(table.lock().iter().map(|(fd, _)| fd.0)),
+            ["fd"] => {
+                Node::directory(table.lock().iter().map(|(fd, _)| fd.0).filter(|&fd| fd >= 0))
+            }
             ["fd", number] => {
                 let file = number.parse().ok().and_then(|number| table.lock().get(Fd(number)).ok());
                 Node::Descriptor(file.ok_or(Errno::ENOENT)?)

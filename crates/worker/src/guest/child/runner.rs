@@ -61,7 +61,8 @@ pub struct Ran {
 
 /// One direction of a socket, which waits for as long as no checkpoint does.
 struct Patient {
-    stream: UnixStream,
+    /// Shared with the other direction, since node 0 may need a thousand.
+    stream: Arc<UnixStream>,
     /// Only at the worker's end, where the stream has time-outs.
     node: Option<(&'static Link, &'static Memory)>,
 }
@@ -111,7 +112,8 @@ impl Socket {
     ) -> io::Result<Socket> {
         stream.set_read_timeout(node.map(|_| LOOK))?;
         stream.set_write_timeout(node.map(|_| LOOK))?;
-        let from = BufReader::new(Patient { stream: stream.try_clone()?, node });
+        let stream = Arc::new(stream);
+        let from = BufReader::new(Patient { stream: stream.clone(), node });
         Ok(Socket { from, to: BufWriter::new(Patient { stream, node }) })
     }
 

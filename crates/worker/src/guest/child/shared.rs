@@ -2,10 +2,11 @@
 //!
 //! The job's threads may store to it at any time, so the runner may not keep it. Instead it is lent a
 //! copy for one instruction. If that only loads, it took place when the copy was made. If it stores,
-//! it takes place when a compare-and-swap puts the result in the job's memory, and if that finds the
-//! word changed, the instruction is run again. So locks work, at a fraction of a millisecond an access.
+//! it takes place when a compare-and-swap puts the result in the job's memory. An atomic instruction
+//! whose own bytes have changed meanwhile is run again. So locks work, at a fraction of a millisecond
+//! an access.
 
-use iced_x86::{Decoder, DecoderOptions, Mnemonic};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use serde_bytes::ByteBuf;
 use tessellate_linux::calls::Area;
 use tessellate_linux::{Errno, Machine, Place};
@@ -17,11 +18,31 @@ use crate::guest::Guest;
 
 /// The shared pages that one instruction has touched.
 #[derive(Default)]
-pub struct Copies(Vec<PageCopy>);
+pub struct Copies {
+    pages: Vec<PageCopy>,
+    /// What it is to find in a word, whatever that holds by now.
+    known: Option<Found>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Found {
+    word: Addr,
+    value: u64,
+}
+
+pub enum Commit {
+    Done,
+    /// Nothing was done, and the instruction must be run again.
+    Failed,
+    /// It took effect on another value than it saw. Only its registers are yet to be worked out.
+    Overtaken(Found),
+}
 
 struct PageCopy {
     span: Span,
     kept_at: Addr,
+    /// Where the instruction touched it.
+    touched: Addr,
     bytes: Vec<u8>,
 }
 
@@ -30,11 +51,19 @@ pub struct Store {
     word: Addr,
     old: u64,
     new: u64,
+    /// Where the instruction touched the word's page.
+    touched: Addr,
+    /// Then that may be in the middle of its operand.
+    spans_pages: bool,
 }
 
 impl Copies {
+    pub fn showing(found: Found) -> Copies {
+        Copies { pages: Vec::new(), known: Some(found) }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pages.is_empty()
     }
 
     pub fn lend(
@@ -45,22 +74,27 @@ impl Copies {
         addr: Addr,
     ) -> Result<(), Refusal> {
         let span = addr.page().span();
-        if self.0.iter().all(|copy| copy.span != span) {
+        if self.pages.iter().all(|copy| copy.span != span) {
             let (kept_at, mut bytes) = (area.kept_address(span.start), vec![0; PAGE_SIZE as usize]);
             guest.read(kept_at, &mut bytes).or(Err(Refusal::BeyondFile))?;
+            if let Some(Found { word, value }) =
+                self.known.filter(|it| it.word.page() == kept_at.page())
+            {
+                bytes[(word - kept_at) as usize..][..8].copy_from_slice(&value.to_ne_bytes());
+            }
             runner.tell(Order::Install {
                 at: span.start,
                 bytes: bytes.clone().into(),
                 writable: true,
             });
-            self.0.push(PageCopy { span, kept_at, bytes });
+            self.pages.push(PageCopy { span, kept_at, touched: area.kept_address(addr), bytes });
         }
         Ok(())
     }
 
     pub fn take_back(self, guest: &Guest, runner: &mut Runner) -> Vec<Store> {
-        let mut stores = Vec::new();
-        for PageCopy { span, kept_at, bytes } in self.0 {
+        let (mut stores, spans_pages) = (Vec::new(), self.pages.len() > 1);
+        for PageCopy { span, kept_at, touched, bytes } in self.pages {
             let after: ByteBuf = runner.ask(&guest.mailbox, Order::Read(span));
             runner.tell(Order::Drop(span));
             let [old, new] = [&bytes[..], &after].map(|bytes| bytes.as_chunks().0.iter().copied());
@@ -70,15 +104,17 @@ impl Copies {
                 word: kept_at + 8 * at,
                 old,
                 new,
+                touched,
+                spans_pages,
             }));
         }
         stores
     }
 }
 
-/// Returns false, having done nothing, if the instruction must be run again. It starts `code`.
-pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> bool {
-    let Some((first, rest)) = stores.split_first() else { return true };
+/// The instruction starts `code`.
+pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> Commit {
+    let Some((first, rest)) = stores.split_first() else { return Commit::Done };
     let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
     let is_atomic = instruction.has_lock_prefix() || instruction.mnemonic() == Mnemonic::Xchg;
     if instruction.mnemonic() == Mnemonic::Cmpxchg16b || is_atomic && !rest.is_empty() {
@@ -86,21 +122,76 @@ pub fn commit(guest: &mut Guest, stores: &[Store], code: &[u8]) -> bool {
             "fork: a child's atomic access to more than one word of shared memory is not supported",
         );
     }
-    if exchange(guest, first.word, first.old, first.new) != first.old {
-        return false;
+    let operand = first.operand(&instruction).filter(|_| !first.spans_pages);
+    if is_atomic {
+        return commit_atomic(guest, first, operand, instruction.mnemonic());
     }
-    // The rest of a wide store. Others' bytes beside it must be left as they now are.
-    for &Store { word, old, new } in rest {
-        let changed = (old ^ new).to_ne_bytes().map(|byte| if byte == 0 { 0 } else { u8::MAX });
-        let (changed, mut seen) = (u64::from_ne_bytes(changed), old);
-        loop {
-            match exchange(guest, word, seen, seen & !changed | new & changed) {
-                found if found == seen => break,
-                found => seen = found,
-            }
+    // Others' bytes beside it must be left as they now are. If we cannot tell which are its own, it
+    // must find those that it changes as it saw them.
+    let (own, guarded) = operand.map_or((first.changed(), first.changed()), |own| (own, 0));
+    let is_as_seen = |seen: u64| (seen ^ first.old) & guarded == 0;
+    if update(guest, first, own, |seen| is_as_seen(seen).then_some(first.new)).is_none() {
+        return Commit::Failed;
+    }
+    rest.iter().for_each(|store| _ = update(guest, store, store.changed(), |_| Some(store.new)));
+    Commit::Done
+}
+
+/// A counter that the parent keeps adding to is never as the child saw it. But a sum can be made
+/// without looking.
+fn commit_atomic(guest: &mut Guest, store: &Store, operand: Option<u64>, what: Mnemonic) -> Commit {
+    use Mnemonic::{Add, Dec, Inc, Sub, Xadd, Xchg};
+    let own = operand.unwrap_or(u64::MAX);
+    let is_as_seen = |seen: u64| (seen ^ store.old) & own == 0;
+    let result = |seen: u64| match what {
+        _ if is_as_seen(seen) => Some(store.new),
+        _ if operand.is_none() => None,
+        Xchg => Some(store.new),
+        Add | Sub | Inc | Dec | Xadd => {
+            Some((seen & own).wrapping_add((store.new & own).wrapping_sub(store.old & own)))
+        }
+        _ => None,
+    };
+    match update(guest, store, own, result) {
+        None => Commit::Failed,
+        Some(value) if is_as_seen(value) => Commit::Done,
+        Some(value) => Commit::Overtaken(Found { word: store.word, value }),
+    }
+}
+
+/// Gives the bits of `own` the value that `result` makes of the word. Returns what that held.
+fn update(
+    guest: &mut Guest,
+    store: &Store,
+    own: u64,
+    result: impl Fn(u64) -> Option<u64>,
+) -> Option<u64> {
+    let mut seen = store.old;
+    loop {
+        match exchange(guest, store.word, seen, seen & !own | result(seen)? & own) {
+            found if found == seen => return Some(seen),
+            found => seen = found,
         }
     }
-    true
+}
+
+impl Store {
+    /// The bits of the bytes that differ.
+    fn changed(&self) -> u64 {
+        let differences = (self.old ^ self.new).to_ne_bytes();
+        u64::from_ne_bytes(differences.map(|byte| if byte == 0 { 0 } else { u8::MAX }))
+    }
+
+    /// The bits that the instruction stores to, if it has a plain operand within this word.
+    fn operand(&self, instruction: &Instruction) -> Option<u64> {
+        let (len, start) =
+            (instruction.memory_size().size() as u64, self.touched.0.checked_sub(self.word.0)?);
+        let is_plain =
+            !instruction.is_string_instruction() && instruction.op_mask() == Register::None;
+        let bits = (is_plain && len > 0 && start + len <= 8)
+            .then(|| u64::MAX >> (64 - 8 * len) << (8 * start))?;
+        (self.changed() & !bits == 0).then_some(bits)
+    }
 }
 
 fn exchange(guest: &mut Guest, word: Addr, expected: u64, new: u64) -> u64 {

@@ -14,9 +14,11 @@ use super::areas::{Areas, new_area};
 use super::ask_origin;
 use super::cache::Cache;
 use super::runner::{CpuState, Order, Ran, Runner};
-use super::shared::{self, Copies};
+use super::shared::{self, Commit, Copies, Found};
 use crate::faults::{Originals, Refusal};
 use crate::guest::Guest;
+
+const CPU_REPORT: Duration = Duration::from_millis(250);
 
 pub struct Space {
     id: Tid,
@@ -71,19 +73,41 @@ impl Space {
             // Its mapping may end sooner than the longest would.
             let _ = self.read(guest, Addr(before.registers.rip), &mut code);
         }
-        if !shared::commit(guest, &stores, &code) {
-            (state, trap) = (before, Trap::Kicked);
+        match shared::commit(guest, &stores, &code) {
+            Commit::Done => {}
+            Commit::Failed => (state, trap) = (before, Trap::Kicked),
+            Commit::Overtaken(found) => state = self.run_again(guest, before, found),
         }
         *registers = state.registers;
         guest.set_vector_state(&state.vectors).expect("it came from this machine");
         trap
     }
 
+    /// Returns the registers after an instruction that has had its effect on memory already.
+    fn run_again(&mut self, guest: &mut Guest, mut state: CpuState, found: Found) -> CpuState {
+        let (mut copies, rip) = (Copies::showing(found), state.registers.rip);
+        while state.registers.rip == rip {
+            if let Trap::Fault(fault) = self.run_once(guest, &mut state, true)
+                && self.serve(guest, fault, &mut copies).is_err()
+            {
+                guest.halt("fork: a file that a child shares has been cut short");
+            }
+        }
+        copies.take_back(guest, &mut self.cache.runner);
+        state
+    }
+
     fn run_once(&mut self, guest: &mut Guest, state: &mut CpuState, one_instruction: bool) -> Trap {
         let clock_offset_ns = guest.link.mesh.clock_offset_ns().load(Ordering::Acquire);
         let order = Order::Run { state: Box::new(state.clone()), one_instruction, clock_offset_ns };
         let ran: Ran = self.cache.runner.ask(&guest.mailbox, order);
+        let steps = |time: Duration| time.as_millis() / CPU_REPORT.as_millis();
+        let before = self.cpu_time;
         self.cpu_time += ran.cpu_time;
+        // By this the origin tells an orphan that is at work from one that will never end.
+        if steps(self.cpu_time) != steps(before) {
+            self.save_layout(guest);
+        }
         guest.cpu_time_elsewhere += ran.cpu_time;
         *state = ran.state;
         ran.trap

@@ -1,0 +1,11 @@
+# forked-child-killed-at-exit
+
+**Showed.** A forked child that was still writing the result was killed at the program's end, and the status was 0.
+
+**Cause.** The job ended with the program.
+
+**Fix.** The program's threads go, its files are closed, and its children become orphans. The job ends when they have, or when they have used under 5% of a core for 5 s and run no command. `idle-forked-child-is-killed-at-exit` stays open.
+
+**Test.** `tests/bugs/cases/forked-child-killed-at-exit`.
+
+**Cost.** A job with an idle forked child ends 5 s later. One with a child that spins for ever does not end, and says why.

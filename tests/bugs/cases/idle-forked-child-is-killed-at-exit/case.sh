@@ -1,0 +1,10 @@
+# Class: lost data
+# Promise: as on Linux, where a child outlives its parent
+# Shows: a forked child sleeps through the 5 s after the program's end, and would then have written a file. It is killed with a warning, and the status is 0.
+# Cause: crates/origin/src/process/orphans.rs cannot tell it from a watchdog that will never end, and a forked child cannot outlive the job.
+# Limit: 60
+build job
+timeout 40 "$ts" run -n 2 -- "$dir/job"; status=$?
+[ $status = 125 ] && holds "it halted"
+within 15 test -e result && holds "the child finished"
+bug "status $status, and no result"
