@@ -9,6 +9,6 @@ later lines were lost.
 appended, the end that is cut is first copied to `tessellate-set-aside-*`, with a warning. A note before each append tells the two apart
 (`undo/appends.rs`).
 
-**Test.** `tests/bugs/cases/rollback-cuts-others-results`.
+**Test.** `tests/bugs/cases/rollback-cuts-others-results`, and `rollback/others.rs` in the origin's tests.
 
 **Cost.** Two more system calls for each append. After a loss of power the note may be old, and the job's own bytes are then set aside too.

@@ -109,6 +109,9 @@ impl Driver {
                 Err(error) => self.bear_failure(error, &members),
             };
             let next = goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool));
+            if self.board.is_stopping() && !next.as_ref().is_err_and(Error::is::<Deposed>) {
+                return Err(self.step_down());
+            }
             opened = next.map_err(|error| match self.outage.take() {
                 Some((cause, _)) => error.context(format!("{cause}; cannot recover")),
                 None => error,

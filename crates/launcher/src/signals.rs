@@ -183,6 +183,10 @@ pub fn pass_to_child(board: Arc<Board>, child: Tid, sent: Sent) {
 
 /// If the checkpoint is committed, the epoch ends by itself and the order is never answered.
 fn stop(board: &Board, rule: &StopRule, signal: i32) {
+    // Without a checkpoint the files must be undone, which the driver does once it is free to.
+    while board.job().is_none() && board.keeper.record().standing.saved.is_none() {
+        thread::sleep(std::time::Duration::from_millis(10));
+    }
     let Some(job) = board.job() else { return cut_short(board, rule, signal) };
     if board.check_bystanders(job.origin()).is_ok() {
         if signal == SIGINT {
@@ -197,6 +201,9 @@ fn cut_short(board: &Board, rule: &StopRule, signal: i32) {
     let stopped = rule.verdict(board, status_after(signal));
     let Some(job) = board.job() else {
         // Between epochs there is nothing new to save, and a recovery may take too long.
+        if stopped.at.is_none() {
+            tell_user("warning: the job's files are not undone until the same command is given");
+        }
         tell_user(&stopped);
         process::exit(stopped.status.into())
     };

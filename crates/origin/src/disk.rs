@@ -34,7 +34,8 @@ pub fn sync(file: impl AsFd) -> io::Result<()> {
     }
 }
 
-pub fn refuses_late(file: impl AsFd) -> bool {
+/// Whether a server may stand behind the file, as on NFS or FUSE.
+pub fn may_be_remote(file: impl AsFd) -> bool {
     !fstatfs(file).is_ok_and(|it| PROMPT_FILE_SYSTEMS.contains(&it.f_type))
 }
 
@@ -96,7 +97,7 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn new(file: File) -> Scratch {
-        let refuses_late = refuses_late(&file);
+        let refuses_late = may_be_remote(&file);
         Scratch { file, refuses_late, is_in_doubt: false.into(), failure: None.into() }
     }
 

@@ -200,6 +200,12 @@ impl Host {
 
     /// Whether it is certain that no other launcher of this job can wake up inside a `write`.
     pub(crate) fn is_only_launcher(&self) -> Result<bool> {
+        Ok(self.other_launchers()?.is_empty())
+    }
+
+    /// For each that may be alive, whether it is on this machine.
+    pub(crate) fn other_launchers(&self) -> Result<Vec<bool>> {
+        let mut others = Vec::new();
         let of_this_kernel = format!("launcher-{}-", boot_id());
         // NFS locks only a file that is open for writing.
         let open = |path: &Path| File::options().write(true).open(path);
@@ -209,10 +215,10 @@ impl Host {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let is_other = name.starts_with("launcher-") && path != self.sign_of_life.0;
             if is_other && !(name.starts_with(&of_this_kernel) && is_unlocked(&path)) {
-                return Ok(false);
+                others.push(name.starts_with(&of_this_kernel));
             }
         }
-        Ok(true)
+        Ok(others)
     }
 }
 

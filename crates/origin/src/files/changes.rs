@@ -146,7 +146,10 @@ impl Request<'_> {
                 self.create(path, |it| fs::symlinkat(&target[..], it.from, it.path))
             }
             Change::Link { ref existing, ref path } => {
-                let (old, new) = (self.changeable(existing)?, self.entry(path)?);
+                let old = self.changeable(existing)?;
+                let new = self
+                    .entry(path)
+                    .or_else(|stop| locate(&old, OFlags::empty()).and(Err(stop)))?;
                 self.files.on_names([(old, Intent::Alter), (new, Intent::Link)], |[old, new]| {
                     let flags =
                         if old.follows() { AtFlags::SYMLINK_FOLLOW } else { AtFlags::empty() };
@@ -157,7 +160,10 @@ impl Request<'_> {
                 let flags = RenameFlags::from_bits_retain(flags);
                 let is_exchange = flags.contains(RenameFlags::EXCHANGE);
                 let intent = if is_exchange { Intent::Exchange } else { Intent::Move };
-                let names = [self.entry(from)?, self.entry(to)?].map(|name| (name, intent));
+                let old = self.entry(from)?;
+                // Linux gives the error of the first path.
+                let new = self.entry(to).or_else(|stop| old.directory().and(Err(stop)))?;
+                let names = [old, new].map(|name| (name, intent));
                 self.files.on_names(names, |[old, new]| {
                     done(fs::renameat_with(old.from, old.path, new.from, new.path, flags))
                 })

@@ -3,11 +3,10 @@
 use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::Arc;
 
-use rustix::fs::{self, Access, AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{self, Access, AtFlags, FileType, OFlags};
 use tessellate_linux::Errno;
 use tessellate_sys::descriptor::truncate_by_path;
 
@@ -48,7 +47,7 @@ impl Description {
     /// Before an `fcntl` lock, which the tracker must not release by closing the file.
     pub fn will_lock(&self, tracker: &Tracker) -> anyhow::Result<()> {
         if self.file_type.is_file() {
-            self.hold(tracker)?.will_lock();
+            tracker.will_lock(self.hold(tracker)?);
         }
         Ok(())
     }
@@ -330,15 +329,11 @@ fn place(name: &Name, intent: Intent) -> Option<Location> {
         Location::of(locate(name, OFlags::empty()).ok()?)?
     } else {
         let path = &name.path[..name.path.iter().rposition(|&byte| byte != b'/')? + 1];
-        let split = path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
-        let (directory, last) = path.split_at(split);
+        let last = path.rsplit(|&byte| byte == b'/').next()?;
         if matches!(last, b"." | b"..") {
             return None;
         }
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let parent =
-            fs::openat(name.from.as_fd(), [directory, b"."].concat(), flags, Mode::empty());
-        Location::of(parent.ok()?)?.join(OsStr::from_bytes(last)).into()
+        Location::of(name.directory().ok()?)?.join(OsStr::from_bytes(last)).into()
     };
     (!location.is_kernels()).then_some(location)
 }

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
+use rustix::fs::{
+    MemfdFlags, Mode, OFlags, SealFlags, fchmod, fcntl_get_seals, fcntl_getfl, fstat, memfd_create,
+};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
 use tessellate_types::{FileId, Sharing, Tid};
@@ -21,7 +23,8 @@ use super::baselines::{Baselines, PAGE};
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::{DONE, Outcome, Request, Stop};
-use super::{Description, Files};
+use super::{Description, Files, reopen_as_owner};
+use crate::disk::may_be_remote;
 
 /// Every dynamic program maps it while it starts. It differs between machines, and is replaced
 /// whenever a library is installed, so it must not stay among the job's inputs.
@@ -145,7 +148,12 @@ impl MappedFiles {
     /// Returns whether a sweep is due.
     pub fn on_remapped(&self, thread: Tid, gone: &[FileId]) -> bool {
         let readers = gone.iter().filter_map(|&id| self.reader(id));
-        let bytes: u64 = readers.map(|it| it.len().unwrap_or(0).min(LEAST_SWEPT_BYTES)).sum();
+        // On NFS, even a small one could not be deleted, and nor could its directory.
+        let weight = |file: Arc<Description>| match may_be_remote(&file) {
+            true => LEAST_SWEPT_BYTES,
+            false => file.len().unwrap_or(0).min(LEAST_SWEPT_BYTES),
+        };
+        let bytes: u64 = readers.map(weight).sum();
         let Known { files, latest, survivors, unmapped_bytes, .. } = &mut *self.known.write();
         latest.remove(&thread);
         *unmapped_bytes += bytes;
@@ -223,7 +231,9 @@ impl MappedFiles {
 fn keep(file: &Arc<Description>, access: OFlags) -> Outcome<Arc<Description>> {
     match reopen(file, access) {
         Ok(own) => Ok(Description::new(own)?),
-        Err(errno) if fcntl_getfl(file)?.contains(OFlags::APPEND) => Err(errno.into()),
+        Err(_) if fcntl_getfl(file)?.contains(OFlags::APPEND) => {
+            Ok(Description::new(reopen_as_owner(file, access)?)?)
+        }
         Err(_) => Ok(file.clone()),
     }
 }
@@ -275,6 +285,7 @@ impl Request<'_> {
         };
         let mut baselines = self.files.mapped.baselines.lock();
         let stored = read_once(&reader, Position::At(offset), bytes.len())?;
+        let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
             let Ok(changes) = baselines.changes((id, at), ours, theirs, are_patched) else {
@@ -292,6 +303,11 @@ impl Request<'_> {
                 }
             }
             baselines.note_saved(id, at, ours);
+        }
+        // A write clears these bits, and a store does not. Only the owner can set them again.
+        let set_id = Mode::SUID | Mode::SGID;
+        if mode.intersects(set_id) && Mode::from_raw_mode(fstat(&writer)?.st_mode) != mode {
+            let _ = fchmod(&writer, mode);
         }
         Ok(DONE)
     }

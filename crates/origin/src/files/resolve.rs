@@ -4,9 +4,10 @@
 //! symbolic link, as `/dev/stdout` does. So we walk each path first. If it never enters the tree
 //! that we make up, the kernel gets it unchanged, and is the only judge of it.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, readlink, readlinkat_raw};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, readlink, readlinkat_raw};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Fd, Path, Subject};
 
@@ -41,6 +42,15 @@ impl Name {
 
     pub fn follows(&self) -> bool {
         !self.flags.contains(AtFlags::SYMLINK_NOFOLLOW)
+    }
+
+    /// Marks the directory that its last part is in.
+    pub fn directory(&self) -> Outcome<OwnedFd> {
+        let end = self.path.iter().rposition(|&byte| byte != b'/').unwrap_or(0);
+        let split = self.path[..end].iter().rposition(|&byte| byte == b'/');
+        let path = [&self.path[..split.map_or(0, |slash| slash + 1)], b"."].concat();
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        Ok(openat(&self.from, path, flags, Mode::empty())?)
     }
 
     /// For calls that have no `*at` form.

@@ -57,7 +57,7 @@ impl Spool {
     fn store(&mut self) -> io::Result<()> {
         self.file.write_all_at(&self.memory, self.memory_start - self.file_start)?;
         // A close would tell of a failed write too, but NFS would then repeat that at every later one.
-        if disk::refuses_late(&self.file) {
+        if disk::may_be_remote(&self.file) {
             disk::sync(&self.file)?;
         }
         self.memory_start = self.end();

@@ -39,7 +39,6 @@ pub struct FilesCut {
     changed: Vec<(Arc<Tracked>, RangeSet<u64>)>,
     sparse: BTreeSet<Segment>,
     unsynced: BTreeSet<Location>,
-    may_hash: bool,
 }
 
 impl Tracker {
@@ -90,6 +89,7 @@ impl Tracker {
         let mark = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
         ledger.start_generation(Log::new(self.fence.clone(), mark));
         ledger.is_saving = true;
+        ledger.has_posix_locks |= open.has_posix_locks;
         self.has_lost_write.store(false, SeqCst);
         Ok(FilesCut {
             tracker: self.clone(),
@@ -107,7 +107,6 @@ impl Tracker {
             changed,
             sparse: ledger.sparse.clone(),
             unsynced: ledger.unsynced.clone(),
-            may_hash: !open.has_posix_locks,
         })
     }
 
@@ -243,11 +242,17 @@ impl FilesCut {
         self.accept_changes_to_closed_inputs();
         self.image.parents = self.owners_above();
         self.image.mounts = self.image.translation.mounts()?;
-        if self.may_hash {
-            let live = || MutexGuard::map(self.tracker.ledger.lock(), |it| &mut it.inputs);
-            self.image.inputs.add_hashes(live);
-        }
+        self.hash_inputs();
         Ok(std::mem::take(&mut self.image))
+    }
+
+    fn hash_inputs(&mut self) {
+        let busy = self.tracker.ledger.lock().busy.clone();
+        let live = || MutexGuard::map(self.tracker.ledger.lock(), |it| &mut it.inputs);
+        self.image.inputs.add_hashes(live, |inode| {
+            let ledger = self.tracker.ledger.lock();
+            (!ledger.has_posix_locks).then(|| busy.begin(inode))
+        });
     }
 
     fn owners_above(&self) -> BTreeMap<Location, u32> {

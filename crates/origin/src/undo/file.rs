@@ -22,7 +22,7 @@ use super::appends::Tail;
 use super::attributes::Attributes;
 use super::log::Deed;
 use super::saved::{Blocks, Key, Location, Mark, SavedFile};
-use crate::disk::Scratch;
+use crate::disk::{Scratch, may_be_remote};
 use crate::files::{Inode, reopen, reopen_as_owner};
 use crate::image::Sink;
 
@@ -279,6 +279,15 @@ impl State {
         }
     }
 
+    /// A save needs nothing more of the file. A server may free one that is deleted although we
+    /// have it marked, or else keep a hidden name for it, which keeps its directory from going.
+    pub fn let_go(&mut self, file: impl AsFd) {
+        if let Some(saving) = &mut self.saving {
+            saving.copy_aside(&mut self.reader, file, EVERYTHING);
+            saving.handle = None;
+        }
+    }
+
     pub fn mark_dirty(&mut self, bytes: Range<u64>) {
         if let Some(blocks) = blocks_of(bytes) {
             self.dirty.insert(blocks, self.generation);
@@ -340,6 +349,12 @@ impl Drop for Held {
         let mut state = self.state.lock();
         state.holders -= 1;
         if state.holders == 0 {
+            let is_deleted = state.links == 0;
+            let is_a_burden = |(file, _): &mut (OwnedFd, _)| is_deleted && may_be_remote(file);
+            let saving = state.saving.as_mut();
+            if let Some((file, _)) = saving.and_then(|it| it.handle.take_if(is_a_burden)) {
+                state.let_go(file);
+            }
             state.reader = Reader::default();
         }
     }

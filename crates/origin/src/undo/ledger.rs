@@ -11,6 +11,7 @@ use tessellate_types::Segment;
 use super::absences::Absences;
 use super::appends::Tail;
 use super::attributes::Attributes;
+use super::busy::Busy;
 use super::fence::Fence;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
@@ -47,6 +48,8 @@ pub struct Ledger {
     pub is_unrepeatable: bool,
     pub has_traffic: bool,
     pub is_saving: bool,
+    pub has_posix_locks: bool,
+    pub busy: Arc<Busy>,
     /// How many bytes each segment had in use at first, and those with under half of that left.
     pub segments: BTreeMap<Segment, u64>,
     pub sparse: BTreeSet<Segment>,
@@ -77,6 +80,8 @@ impl Ledger {
             is_unrepeatable: false,
             has_traffic: false,
             is_saving: false,
+            has_posix_locks: false,
+            busy: Arc::default(),
             segments: BTreeMap::new(),
             sparse: BTreeSet::new(),
             serial: 0,

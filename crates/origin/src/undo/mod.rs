@@ -9,6 +9,7 @@
 mod absences;
 mod appends;
 mod attributes;
+mod busy;
 mod cut;
 mod fence;
 mod file;
@@ -108,6 +109,14 @@ impl Tracker {
     pub fn hold(&self, file: impl AsFd) -> Result<Held> {
         let mut ledger = self.ledger.lock();
         Ok(Held::new(ledger.track(&file, Location::of(&file).as_ref())?))
+    }
+
+    /// The guest is about to take an `fcntl` lock, which we must not release by closing the file.
+    pub fn will_lock(&self, file: &Held) {
+        let mut ledger = self.ledger.lock();
+        ledger.has_posix_locks = true;
+        ledger.busy.await_close(file.inode);
+        file.will_lock();
     }
 
     pub fn translation(&self) -> Arc<Translation> {

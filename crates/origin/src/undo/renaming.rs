@@ -13,6 +13,7 @@ use super::file::{State, Tracked};
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
 use super::saved::Location;
+use crate::disk;
 use crate::files::{Inode, Kind};
 
 /// What a call will have done to names, if it succeeds.
@@ -70,7 +71,12 @@ impl Ledger {
         if !is_written && (!is_linked || self.kept.has_copy(file.key)) {
             self.keep_copy(&file, found.as_fd())?;
         }
-        file.state.lock().do_without_names(found);
+        if disk::may_be_remote(&found) {
+            self.busy.await_close(file.inode);
+            file.state.lock().let_go(found);
+        } else {
+            file.state.lock().do_without_names(found);
+        }
         renaming.loser = Some(file);
         Ok(())
     }

@@ -36,10 +36,11 @@ impl Tracker {
 
     /// For a file that is being saved. A failure halts the job, since the guest would not hear of it.
     pub(super) fn sync_content(&self, file: &Tracked) -> Result<()> {
-        let opened = {
-            let _names_stand_still = self.ledger.lock();
-            file.open_for_sync()?
-        };
+        let names_stand_still = self.ledger.lock();
+        let busy = names_stand_still.busy.clone();
+        let _in_use = busy.begin(file.inode);
+        let opened = file.open_for_sync()?;
+        drop(names_stand_still);
         let Some(opened) = opened else { return Ok(()) };
         let _under_way = self.syncs.read();
         if let Err(error) = disk::sync(&opened) {

@@ -2,9 +2,6 @@
 # Promise: docs/failures.md: a halted job keeps its checkpoint, and goes on once the cause is mended
 # Shows: after a checkpoint, a network file system refuses a program's writes to eight files, for its quota. The launcher is lost, and room is made.
 #   `resume` halts with "restoring ...: Disk quota exceeded", though there is room. Each try gets one file further. netfs.c imitates an NFS client.
-# Cause: crates/origin/src/undo/restore/patch.rs puts a file back in its own inode, and syncs it. Linux keeps a failed write's error with the inode until
-#   some fsync has reported it, also to a descriptor that is opened later. So the restore takes an error of the undone attempt for its own.
-#   Fix: sync the file and ignore the result before comparing or writing it, and believe nothing that was cached of it.
 # Seen: 3 of 3 at 06dcfd3. Control: it holds with CONTROL=1, where the quota has room, and at 13fc655, which restored into new inodes.
 # Limit: 120
 if [ $$ != 1 ]; then

@@ -172,13 +172,17 @@ impl Inputs {
         files.map(|(location, _)| location).chain(self.links.keys()).cloned().collect()
     }
 
-    /// Each is passed on to `live`, so that it is made only once.
-    pub fn add_hashes<Live: std::ops::DerefMut<Target = Inputs>>(
+    /// Each is passed on to `live`, so that it is made only once. A file is open only while we
+    /// have what `may_open` gave for it.
+    pub fn add_hashes<Live: std::ops::DerefMut<Target = Inputs>, Leave>(
         &mut self,
         live: impl Fn() -> Live,
+        may_open: impl Fn(Inode) -> Option<Leave>,
     ) {
         for (location, input) in &mut self.files {
+            let Some(leave) = may_open(input.inode) else { return };
             let former = input.add_hash(location);
+            drop(leave);
             if former.is_some() && !input.may_be_childs && input.usage != Usage::Held {
                 self.former_files.entry(location.clone()).or_insert(former);
                 live().former_files.entry(location.clone()).or_insert(former);

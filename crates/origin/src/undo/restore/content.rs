@@ -22,6 +22,7 @@ use super::{Plan, Wanted};
 use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
 use crate::given::Role;
 use crate::image::Source;
+use crate::undo::fence::remove_if_there;
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::{Key, Location};
 use crate::{Events, disk};
@@ -138,7 +139,38 @@ impl Plan<'_> {
                 return Ok(Some(staged));
             }
         }
-        self.build(key, wanted, source, events).map(Some)
+        let built = self.build(key, wanted, source.as_deref_mut(), events);
+        if built.as_ref().is_err_and(is_for_lack_of_room)
+            && self.make_room(key, wanted, source.as_deref_mut(), events)?
+        {
+            return self.build(key, wanted, source, events).map(Some);
+        }
+        built.map(Some)
+    }
+
+    /// Removes the old file first, if the checkpoint has all of it and that would free its room.
+    fn make_room(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<bool> {
+        let old =
+            self.survivors.get(&key).filter(|it| it.links == 1).and_then(|it| it.name.as_ref());
+        let (Some(old), Some(draft), Some(blocks), Some(source)) =
+            (old, self.draft(key, wanted), &wanted.saved.content, source)
+        else {
+            return Ok(false);
+        };
+        if self.host.other_launchers()?.contains(&true) {
+            return Ok(false);
+        }
+        remove_if_there(&self.fence.through(&draft))?;
+        blocks.values().try_for_each(|block| source.read(block).map(drop))?;
+        self.complete(key, None, None, events)?;
+        fs::remove_file(self.fence.through(old))?;
+        Ok(true)
     }
 
     fn stage_survivor(&self, key: Key, wanted: &Wanted, survivor: &Survivor) -> Result<Staged> {
@@ -336,6 +368,10 @@ impl Plan<'_> {
             .and_then(Result::ok)
             .map_or_else(|| self.fence.scratch_file(), |it| Ok(it.into()))?)
     }
+}
+
+fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some_and(disk::is_full)
 }
 
 fn has_directory(name: &Location) -> bool {

@@ -289,7 +289,7 @@ impl<'a> Plan<'a> {
         }
         let absences = self.absences(last.as_deref())?;
         self.is_recovery = last.is_some();
-        self.is_alone = self.is_recovery || !self.child_ran && self.is_only_launcher()?;
+        self.is_alone = self.is_recovery || self.is_only_launcher()?;
         self.check_parents(&*events)?;
         self.place_directories()?;
         self.survivors = self.survey(last.as_deref())?;

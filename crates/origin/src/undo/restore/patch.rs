@@ -6,7 +6,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, statx};
 
 use super::{Plan, Wanted};
 use crate::files::reopen_as_owner;
@@ -41,6 +41,14 @@ impl Plan<'_> {
             }
             None => kept::open_copy(self.fence, key).map(|(_, len, hashes)| (len, hashes))?,
         };
+        if disk::may_be_remote(file) {
+            // The server may have refused writes that are being undone. The error waits for the
+            // next sync, and the cache may hold what never arrived.
+            let _ = disk::sync(file);
+            fadvise(file, 0, None, Advice::DontNeed)?;
+            let _ =
+                statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
+        }
         let old_len = file.metadata()?.len();
         let (mut missing, mut surplus) = (BTreeSet::from_iter(hashes.keys().copied()), Vec::new());
         each_block_with_data(file, old_len.min(len), |index, bytes| {

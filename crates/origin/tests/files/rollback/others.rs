@@ -1,0 +1,76 @@
+//! What other processes have, among the job's files.
+
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+
+use super::*;
+
+const APPEND: i32 = libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND;
+
+fn append(job: &Job, name: &str, text: &str) {
+    let mut file = fs::File::options().append(true).open(job.at(name)).unwrap();
+    file.write_all(text.as_bytes()).unwrap();
+}
+
+fn set_aside(job: &Job) -> Vec<String> {
+    let paths = fs::read_dir(job.at("")).unwrap().map(|it| it.unwrap().path());
+    let aside = paths.filter(|it| it.to_string_lossy().contains("tessellate-set-aside-"));
+    aside.map(|it| fs::read_to_string(it).unwrap()).collect()
+}
+
+#[test]
+fn what_others_append_stays_or_is_set_aside() {
+    let mut job = Job::start(Vec::new());
+    let fd = job.open("results", APPEND).unwrap();
+    job.put(fd, b"one ");
+    append(&job, "results", "early ");
+    job.put(fd, b"two ");
+    job.checkpoint();
+    job.put(fd, b"undone ");
+    job.resume(Vec::new()).unwrap();
+    assert_eq!((job.text("results"), set_aside(&job)), ("one early two ".into(), vec![]));
+
+    job.checkpoint();
+    append(&job, "results", "stays ");
+    job.resume(Vec::new()).unwrap();
+    assert_eq!((job.text("results"), set_aside(&job)), ("one early two stays ".into(), vec![]));
+
+    job.put(fd, b"three ");
+    job.checkpoint();
+    append(&job, "results", "between ");
+    job.put(fd, b"undone ");
+    job.resume(Vec::new()).unwrap();
+    assert_eq!(job.text("results"), "one early two stays three ");
+    assert_eq!(set_aside(&job), ["between undone "]);
+}
+
+#[test]
+fn what_others_append_to_a_new_file_outlives_it() {
+    let mut job = Job::start(Vec::new());
+    job.put(job.open("results", APPEND).unwrap(), b"ours ");
+    append(&job, "results", "theirs");
+    job.recover().unwrap();
+    assert!(!job.at("results").exists());
+    assert_eq!(set_aside(&job), ["ours theirs"]);
+}
+
+#[test]
+fn a_directory_is_moved_back_with_what_others_have_put_in_it() {
+    let mut job = Job::start(Vec::new());
+    fs::create_dir_all(job.at("incoming/inner")).unwrap();
+    fs::write(job.at("incoming/inner/reads"), "ACGT").unwrap();
+    let inodes = |job: &Job| {
+        let names = ["incoming", "incoming/inner", "incoming/inner/reads"];
+        names.map(|name| fs::metadata(job.at(name)).map(|it| (it.ino(), it.nlink())).unwrap())
+    };
+    let before = inodes(&job);
+    let rename = Change::Rename { from: path("incoming"), to: path("done"), flags: 0 };
+    job.number(FileCall::Change(rename)).unwrap();
+    job.make("done/inner/ours", b"");
+    job.make("incoming", b"in the way");
+    fs::write(job.at("done/theirs"), "notes").unwrap();
+    job.recover().unwrap();
+    assert_eq!((inodes(&job), job.text("incoming/theirs")), (before, "notes".into()));
+    assert!(!job.at("incoming/inner/ours").exists());
+    assert_eq!(fs::read_dir(job.at("")).unwrap().count(), 1);
+}
