@@ -4,7 +4,7 @@
 
 **Cause.** Any directory of the right name was accepted.
 
-**Fix.** A checkpoint holds the owner of every directory above the job's names. If one has passed to another user, the job halts before it
+**Fix.** A checkpoint holds which directories are the user's, among and above the job's names. If one has passed to another user, the job halts before it
 writes there: the name cannot be had.
 
 **Test.** `tests/bugs/cases/restore-uses-another-users-directory`.

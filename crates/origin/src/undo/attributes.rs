@@ -73,10 +73,21 @@ impl Attributes {
     pub fn are_of(&self, now: &Statx, is_at_own_name: bool) -> bool {
         let (then, real) = (self.real, FileIdentity::of(now));
         let is_near = is_at_own_name || real.inode.device == then.inode.device;
-        let is_as_old = real.born == then.born && (is_near || real.born != Time::default());
+        let (is_as_old, has_birth) = (real.born == then.born, real.born != Time::default());
+        // Another user can get a deleted file's number, and set the time that it had.
+        let looks_alike = now.stx_uid == self.user
+            && (is_as_old && is_near || time(now.stx_mtime) == self.modified);
         real.inode.number == then.inode.number
             && FileType::from_raw_mode(now.stx_mode.into()) == self.file_type()
-            && (is_as_old || time(now.stx_mtime) == self.modified)
+            && (is_as_old && has_birth || looks_alike)
+    }
+
+    /// Before old content returns: the job may since have opened the file to others.
+    pub fn close_up(&self, file: impl AsFd) {
+        let (gained, now) = (0o077 & !self.mode, fs::fstat(&file).map_or(0, |it| it.st_mode));
+        if now & gained != 0 {
+            let _ = fs::chmod(magic_link(&file), Mode::from_raw_mode(now & !gained));
+        }
     }
 
     /// Returns whether those who had access have it again. A copy of somebody else's file cannot

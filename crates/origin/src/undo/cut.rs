@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, fcntl_get_seals, fstat};
+use rustix::process::geteuid;
 use tessellate_types::{Block, Segment};
 
 use super::Tracker;
@@ -98,7 +99,7 @@ impl Tracker {
                 cut_at,
                 names: ledger.names.clone(),
                 files: described,
-                parents: BTreeMap::new(),
+                parents: BTreeSet::new(),
                 inputs,
                 absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),
@@ -143,6 +144,7 @@ impl Tracker {
             ledger.unsynced.clear();
         }
         let in_use = BTreeSet::from_iter(parents(&ledger.touched));
+        ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;
         Ok(ledger.kept.discard_before(image.mark)?)
@@ -240,7 +242,7 @@ impl FilesCut {
         self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;
         self.accept_changes_to_closed_inputs();
-        self.image.parents = self.owners_above();
+        self.image.parents = self.directories_above();
         self.image.mounts = self.image.translation.mounts()?;
         self.hash_inputs();
         Ok(std::mem::take(&mut self.image))
@@ -255,12 +257,17 @@ impl FilesCut {
         });
     }
 
-    fn owners_above(&self) -> BTreeMap<Location, u32> {
-        let nearest = BTreeSet::from_iter(self.image.names.keys().filter_map(|it| it.parent()));
+    /// Only the user's own. A file that was given to us need not come back under its name.
+    fn directories_above(&self) -> BTreeSet<Location> {
+        let SavedFiles { names, files, .. } = &self.image;
+        let is_given =
+            |entry: &Entry| matches!(entry, Entry::File(it) if files[it].given.is_some());
+        let own = names.iter().filter(|(_, entry)| !is_given(entry));
+        let nearest = BTreeSet::from_iter(own.filter_map(|(name, _)| name.parent()));
         let all = BTreeSet::from_iter(nearest.into_iter().flat_map(std::path::Path::ancestors));
-        let others =
-            all.into_iter().map(Location::from).filter(|it| !self.image.names.contains_key(it));
-        others.filter_map(|it| Some((it.clone(), it.status().ok()??.st_uid))).collect()
+        let is_ours = |status: Stat| status.st_uid == geteuid().as_raw();
+        let all = all.into_iter().map(Location::from).filter(|it| !names.contains_key(it));
+        all.filter(|it| it.status().is_ok_and(|status| status.is_some_and(is_ours))).collect()
     }
 
     /// What others have done to them by now is past, and must not stop a recovery.

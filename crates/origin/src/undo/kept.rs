@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -117,17 +117,18 @@ impl Kept {
     pub fn copy(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) -> Result<()> {
         if self.files.get(&file.key).is_none_or(|item| !item.has_copy || item.is_doubted) {
             let keeping = || format!("keeping {}", Location::shown(open).display());
-            self.write_copy(file, open).with_context(keeping)?;
+            let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
+            let written = self.write_copy(file, open, &draft);
+            written.inspect_err(|_| drop(fs::remove_file(&draft))).with_context(keeping)?;
         }
         let item = self.files.entry(file.key).or_default();
         (item.has_copy, item.is_doubted, item.last_needed) = (true, false, now);
         Ok(())
     }
 
-    fn write_copy(&self, file: &Tracked, open: BorrowedFd) -> io::Result<()> {
-        let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
-        remove_if_there(&draft)?;
-        let copy = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    fn write_copy(&self, file: &Tracked, open: BorrowedFd, draft: &Path) -> io::Result<()> {
+        remove_if_there(draft)?;
+        let copy = File::options().write(true).create_new(true).mode(0o600).open(draft)?;
         file.state.lock().read(open, |original| {
             let (len, mut hashes) = (original.metadata()?.len(), Hashes::new());
             each_block_with_data(original, len, |index, bytes| {

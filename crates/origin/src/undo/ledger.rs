@@ -32,6 +32,8 @@ pub struct Ledger {
     pub unsynced: BTreeSet<Location>,
     /// The path by which the job first changed each directory. A bind mount gives it a second.
     pub directories: BTreeMap<Inode, Location>,
+    /// Those that the job has renamed and not written, and when.
+    pub renamed: BTreeMap<Key, Mark>,
     /// An entry may be stale: see [`Ledger::known`].
     pub files: BTreeMap<Inode, Weak<Tracked>>,
     /// Those that a name may lead to. The others last only while they are open or being saved.
@@ -68,6 +70,7 @@ impl Ledger {
             touched: BTreeSet::new(),
             unsynced: BTreeSet::new(),
             directories: BTreeMap::new(),
+            renamed: BTreeMap::new(),
             files: BTreeMap::new(),
             named: BTreeMap::new(),
             restored: Vec::new(),
@@ -118,17 +121,21 @@ impl Ledger {
             // If one without a name was open at a cut, then that image has it under another key.
             let mut state = State::default();
             state.is_written = status.stx_nlink == 0;
-            if name.is_none() && !is_deleted(open) {
+            if name.is_none() && !Location::shown(open).to_string_lossy().ends_with(" (deleted)") {
                 state.links = status.stx_nlink;
             }
             self.insert(key, inode, state)
         });
-        file.state.lock().status = (status.stx_size, attributes);
-        if let Some(name) = name {
-            file.state.lock().links =
-                status.stx_nlink.saturating_sub(self.kept.has_link(file.key).into());
-            file.add_name(name);
-        }
+        let links = status.stx_nlink.saturating_sub(self.kept.has_link(file.key).into());
+        let mut state = file.state.lock();
+        state.status = (status.stx_size, attributes);
+        // A file server may count a deleted file's hidden name, so we trust our own count too.
+        state.links = match name {
+            Some(_) => links,
+            None => state.links.min(links.saturating_sub(has_silly_name(open).into())),
+        };
+        drop(state);
+        name.inspect(|name| file.add_name(name));
         Ok(file)
     }
 
@@ -220,7 +227,7 @@ impl Ledger {
     pub fn will_write(&mut self, open: BorrowedFd, name: Option<Location>) -> Result<Held> {
         let name = name.map(|name| self.by_usual_path(name)).transpose()?;
         let file = Held::new(self.track(open, name.as_ref())?);
-        if name.is_none() && file.state.lock().links > 0 {
+        if name.is_none() && file.find().is_none() && file.state.lock().links > 0 {
             // It has names that we do not know, so a restore has no other way to it.
             self.kept.link(&file, open, self.log.mark)?;
         }
@@ -253,7 +260,6 @@ impl Ledger {
     }
 }
 
-fn is_deleted(file: BorrowedFd) -> bool {
-    let shown = Location::shown(file);
-    shown.file_name().is_some_and(is_silly_name) || shown.to_string_lossy().ends_with(" (deleted)")
+fn has_silly_name(file: BorrowedFd) -> bool {
+    Location::shown(file).file_name().is_some_and(is_silly_name)
 }

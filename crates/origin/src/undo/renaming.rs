@@ -89,6 +89,9 @@ impl Ledger {
     ) -> Result<()> {
         self.will_make(to, renaming)?;
         renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
+        let mark = self.log.mark;
+        let subject = renaming.subject.iter().filter(|(file, _)| !file.state.lock().is_written);
+        self.renamed.extend(subject.map(|(file, _)| (file.key, mark)));
         match is_exchange {
             true => self.will_move(to, from, renaming).map(drop),
             false => self.will_unlink(to, renaming),
@@ -188,11 +191,11 @@ impl Ledger {
                 needless.push(file);
             }
         }
-        let is_moved = |state: &State| !state.is_written && state.deeds.contains(&Deed::Moved);
-        let moved = self.named.values().filter(|it| may_run_again && is_moved(&it.state.lock()));
-        for file in Vec::from_iter(moved.cloned()) {
-            if let Some(found) = file.find().filter(|_| !self.kept.has_copy(file.key)) {
-                self.keep_copy(&file, found.as_fd())?;
+        let renamed = self.renamed.keys().filter(|&&key| may_run_again && !self.kept.has_copy(key));
+        for file in Vec::from_iter(renamed.filter_map(|key| self.named.get(key).cloned())) {
+            if let Some(found) = file.find().filter(|_| !file.state.lock().is_written) {
+                // Without room for it, the job is no worse off than if it had not moved the file.
+                let _ = self.keep_copy(&file, found.as_fd());
             }
         }
         Ok(needless)

@@ -1,6 +1,6 @@
 //! How files and names are described, in the undo log and in images.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::ops::Range;
@@ -172,8 +172,8 @@ pub struct SavedFiles {
     /// Those that the job has touched, and that exist.
     pub names: BTreeMap<Location, Entry>,
     pub files: BTreeMap<Key, SavedFile>,
-    /// The directories above those names, each with its owner.
-    pub parents: BTreeMap<Location, u32>,
+    /// The user's own directories above those names.
+    pub parents: BTreeSet<Location>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,

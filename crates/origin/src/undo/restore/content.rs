@@ -224,6 +224,7 @@ impl Plan<'_> {
         let wanted = &self.files[&key];
         if let Some(Staged { way, patch: Some(patch), .. }) = staged {
             let file = reopen_as_owner(way.open()?, OFlags::RDWR)?.into();
+            wanted.saved.attributes.close_up(&file);
             return self.apply(patch, &file, (key, wanted), source, events);
         }
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());

@@ -49,10 +49,10 @@ impl Plan<'_> {
         let Some(image) = self.image else { return Ok(()) };
         let is_planned =
             |it: &Location| it.ancestors().any(|it| self.names.contains_key(&it.into()));
-        for (directory, &user) in image.parents.iter().filter(|(it, _)| !is_planned(it)) {
+        for directory in image.parents.iter().filter(|it| !is_planned(it)) {
             match directory.examine()? {
-                Some(status) => ensure_not_taken(directory, &status, user)?,
-                None if user != geteuid().as_raw() || is_unmounted(directory, &image.mounts)? => {}
+                Some(status) => ensure_not_taken(directory, &status, geteuid().as_raw())?,
+                None if is_unmounted(directory, &image.mounts)? => {}
                 None => {
                     let made = DirBuilder::new().mode(0o700).create(self.fence.through(directory));
                     let directory = directory.display();
@@ -74,6 +74,7 @@ impl Plan<'_> {
         for (number, (name, attributes)) in wanted.iter().enumerate() {
             let placed = self.place_directory(name, attributes, number, &mut found);
             placed.with_context(|| format!("restoring {}", name.display()))?;
+            name.find()?.inspect(|found| attributes.close_up(found));
         }
         Ok(())
     }

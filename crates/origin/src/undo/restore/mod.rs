@@ -12,6 +12,7 @@ mod patch;
 mod scratch;
 mod survey;
 mod unlogged;
+mod wanted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
@@ -23,6 +24,7 @@ use self::content::{Staged, Way};
 use self::scratch::Scratch;
 pub use self::scratch::is_left_by_restore;
 use self::survey::Survivor;
+use self::wanted::Wanted;
 use super::absences::Absences;
 use super::appends::{self, Appends, Tail};
 use super::attributes::Attributes;
@@ -31,8 +33,8 @@ use super::identity::Translation;
 use super::inputs::Occasion;
 use super::kept;
 use super::ledger::Ledger;
-use super::log::{self, Deed, Record};
-use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
+use super::log::{self, Record};
+use super::saved::{Entry, Key, Location, Mark, SavedFiles};
 use super::{Fence, Tracker};
 use crate::files::Description;
 use crate::image::Source;
@@ -55,73 +57,6 @@ pub struct Plan<'a> {
     /// Whether nothing of an earlier epoch can still write to a file.
     is_alone: bool,
     survivors: BTreeMap<Key, Survivor>,
-}
-
-struct Wanted {
-    saved: SavedFile,
-    names: Vec<Location>,
-    /// Whether the job has done anything to it since the cut.
-    is_logged: bool,
-    deeds: Vec<Deed>,
-    /// Whether all that it has ever done is to append.
-    is_appended: bool,
-    /// It may have had other inodes since the cut.
-    later: Vec<Attributes>,
-}
-
-impl Wanted {
-    fn new(saved: SavedFile) -> Wanted {
-        let (names, deeds, later) = Default::default();
-        Wanted { is_appended: saved.is_appended, saved, names, is_logged: false, deeds, later }
-    }
-
-    fn note(&mut self, deed: Deed) {
-        if matches!(deed, Deed::Appended | Deed::Wrote) {
-            self.is_appended = deed == Deed::Appended;
-        }
-        if !self.deeds.contains(&deed) {
-            self.deeds.push(deed);
-        }
-    }
-
-    fn sightings(&self) -> impl Iterator<Item = &Attributes> {
-        self.later.iter().rev().chain([&self.saved.attributes])
-    }
-
-    fn has_copy(&self) -> bool {
-        self.deeds.contains(&Deed::Copied)
-    }
-
-    fn may_have_link(&self) -> bool {
-        self.is_logged || self.names.is_empty()
-    }
-
-    /// Whether the job made it after the cut.
-    fn is_new(&self) -> bool {
-        self.saved.is_written && self.saved.content.is_none() && !self.has_copy()
-    }
-
-    /// Whether its content is nowhere but in the file itself.
-    fn is_only_copy(&self) -> bool {
-        !self.saved.is_written && self.saved.content.is_none() && !self.has_copy()
-    }
-
-    fn was_ever_written(&self) -> bool {
-        let is_write = |deed: &Deed| matches!(deed, Deed::Appended | Deed::Wrote);
-        self.saved.content.is_some() || self.deeds.iter().any(is_write)
-    }
-
-    /// Whether the job's writes show under names that we do not know.
-    fn needs_own_inode(&self) -> bool {
-        let is_write = |deed: &Deed| matches!(deed, Deed::Appended | Deed::Wrote);
-        let is_written = self.saved.is_written || self.deeds.iter().any(is_write);
-        is_written && self.saved.links as usize > self.names.len()
-    }
-
-    fn restoring(&self) -> String {
-        let name = self.names.first().or(self.saved.last_name.as_ref());
-        format!("restoring {}", name.map_or("a file".into(), |name| name.to_string_lossy()))
-    }
 }
 
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
@@ -177,6 +112,9 @@ impl<'a> Plan<'a> {
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
         let mut last_new = BTreeSet::new();
         for record in records {
+            if let Record::Name(_, Entry::File(key)) = &record {
+                files.entry(*key).and_modify(|file| file.was_named = true);
+            }
             match record {
                 Record::Name(location, _) if names.contains_key(&location) => {
                     last_new.remove(&location);

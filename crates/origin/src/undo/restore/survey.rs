@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, FileType, Statx};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use super::{Plan, Wanted};
 use crate::files::{Inode, examine_at};
@@ -105,7 +106,11 @@ impl<'a> Survey<'a> {
         let known = link.as_ref().map(|it| it.inode).or(known.filter(|_| is_untouched));
         let is_it = |status: &Statx, is_at_own_name| match link {
             Some(_) => known == Some(Inode::of_statx(status)),
-            None if known == Some(Inode::of_statx(status)) => true,
+            None if known == Some(Inode::of_statx(status))
+                && status.stx_uid == geteuid().as_raw() =>
+            {
+                true
+            }
             None => wanted.sightings().any(|it| it.are_of(status, is_at_own_name)),
         };
         for name in &wanted.names {

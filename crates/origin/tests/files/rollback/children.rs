@@ -78,3 +78,25 @@ fn the_same_command_minds_what_a_child_read_and_not_what_it_wrote() {
     fs::write(job.at("reads"), "corrected").unwrap();
     assert_fails(job.resume(Vec::new()), "reads has changed");
 }
+
+#[test]
+fn files_that_a_child_made_or_deleted_stop_no_recovery() {
+    let mut job = Job::stopped();
+    job.settings.rerun_children = true;
+    job.resume(Vec::new()).unwrap();
+    fs::write(job.at("input"), "reads").unwrap();
+    let open = job.make("open", b"kept");
+    run(&job, "rm open");
+    job.checkpoint();
+    let rename = Change::Rename { from: path("input"), to: path("used"), flags: 0 };
+    job.number(FileCall::Change(rename)).unwrap();
+    job.number(FileCall::Change(Change::MakeDirectory { path: path("work"), mode: 0o700 }))
+        .unwrap();
+    run(&job, "rm used; echo >work/part");
+    job.put(job.open("work/part", libc::O_WRONLY).unwrap(), b"more");
+    job.remove("work/part").unwrap();
+    job.recover().unwrap();
+    assert_eq!(job.bytes(FileCall::Read { fd: open, at: Position::At(0), len: 9 }), b"kept");
+    assert_eq!(job.text("input"), "reads");
+    assert_eq!(fs::read_dir(job.at("")).unwrap().count(), 1);
+}
