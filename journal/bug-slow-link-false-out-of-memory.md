@@ -9,5 +9,6 @@ for each page, so it was full of pages that had yet to come, and each refused ro
 round counts as hopeless only after all have arrived.
 
 **Test.** `tests/bugs/cases/slow-link-false-out-of-memory`.
+`scripts/campaign-miniature` ran out of memory too, in one run at 13fc655. In one run with the fixes it gave the native answer, with a pause of 122 ms.
 
 **Cost.** One new message between workers, and one more round trip for each 4 MiB that is handed over.
