@@ -57,8 +57,11 @@ impl Origin {
             let _ = disk::sync(std::io::stderr());
         }
         let Some(tracker) = files.tracker() else {
-            is_recorded.then(|| disk::sync_unknown_writes(std::iter::empty())).transpose()?;
-            return Ok(Outputs::default());
+            if !is_recorded {
+                return Ok(Outputs::default());
+            }
+            disk::sync_unknown_writes(std::iter::empty())?;
+            return Ok(Outputs::of_standard_output());
         };
         self.shut();
         tracker.sync_outputs()

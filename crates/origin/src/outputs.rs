@@ -51,6 +51,13 @@ impl Outputs {
         Outputs(outputs)
     }
 
+    /// It is the only file that we know of in a job without checkpoints.
+    pub(crate) fn of_standard_output() -> Outputs {
+        let name = Location::of(io::stdout()).filter(|name| name.is_file());
+        let describe = |name: Location| Output::of(name.clone(), true, &File::open(&*name)?);
+        Outputs(name.into_iter().flat_map(describe).collect())
+    }
+
     /// As many as a record has room for.
     pub fn abridged(&self) -> Outputs {
         let mut bytes = 0;
