@@ -28,7 +28,11 @@ pub enum Way {
 /// Clears up after earlier jobs, unless one has a checkpoint to go on from or files to undo.
 pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Register, Way)> {
     let register = record::open(job_dir, site.record.as_deref())?;
-    let former = former_job(job_dir, site)?;
+    // One key has many spellings, since any of etcd's members may be left out.
+    let is_own = record::read(&register).is_ok_and(|found| {
+        site.record.is_some() && found.is_some_and(|(_, it)| is_last_job(job_dir, it.job))
+    });
+    let former = if is_own { None } else { former_job(job_dir, site)? };
     if let Some(former) = former.as_ref().filter(|it| it.is_unfinished()) {
         let place = record::pointer(job_dir).unwrap_or("that directory".into());
         ensure!(
@@ -37,35 +41,34 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
             job_dir.display()
         );
     }
-    let (mut version, earlier) = vacant(&register)?;
+    let (version, earlier) = vacant(&register)?;
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
     refuse_other_job(job_dir, &known)?;
-    match earlier {
-        Some(earlier)
-            if earlier.is_unfinished() && earlier.recipe.identity() == recipe.identity() =>
-        {
+    let way = match earlier {
+        Some(it) if it.is_unfinished() && it.recipe.identity() == recipe.identity() => {
             ensure!(
                 site.adoptee.is_none(),
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
-            refuse_other_parameters(&earlier, recipe, job_dir)?;
-            return Ok((register, Way::Unfinished(version, earlier.into())));
+            refuse_other_parameters(&it, recipe, job_dir)?;
+            Way::Unfinished(version, it.into())
         }
-        Some(earlier) => {
+        Some(it) => {
             ensure!(
-                !earlier.is_unfinished() || earlier.standing.saved.is_none(),
+                !it.is_unfinished() || it.standing.saved.is_none(),
                 "the record holds another command's unfinished job: {REMEDIES}"
             );
-            version = register.swap(version, &record::blank())?;
-            clear_up(job_dir, &earlier);
+            let version = register.swap(version, &record::blank())?;
+            clear_up(job_dir, &it);
+            Way::Clear(version)
         }
-        None => {}
-    }
+        None => Way::Clear(version),
+    };
     former.inspect(|former| clear_up(job_dir, former));
-    if site.record != record::pointer(job_dir) {
+    if !is_own && site.record != record::pointer(job_dir) {
         record::remove_pointer(job_dir).context("cannot write in the job's directory")?;
     }
-    Ok((register, Way::Clear(version)))
+    Ok((register, way))
 }
 
 /// The directory's own, if its record is not the one that the command names.
@@ -156,8 +159,11 @@ pub fn check_resumption(site: &Site, job: JobId) -> Result<()> {
 
 /// Whether a launcher of that job has used the directory.
 pub fn is_its_job(job_dir: &Path, job: JobId) -> bool {
+    is_last_job(job_dir, job) || JobDir::undo_directory(job_dir, job).exists()
+}
+
+fn is_last_job(job_dir: &Path, job: JobId) -> bool {
     last_status(job_dir).is_ok_and(|it| it.is_of(job))
-        || JobDir::undo_directory(job_dir, job).exists()
 }
 
 pub fn has_finished(job_dir: &Path) -> bool {
