@@ -46,6 +46,8 @@ struct Claim {
     pool: Box<Pool>,
     predecessor: Predecessor,
     former: Box<JobRecord>,
+    /// As this command would have it. It is recorded once the checkpoint has been found.
+    recipe: Box<Recipe>,
     made_at: Instant,
 }
 
@@ -154,33 +156,33 @@ impl Claim {
         nodes: Nodes,
         site: &Site,
     ) -> Result<Claim> {
-        let (predecessor, former) = (Predecessor::of(&former, version), former.into());
+        let predecessor = Predecessor::of(&former, version);
         record.may_have_rival = predecessor.may_live();
-        let recipe = &mut record.recipe;
-        recipe.nodes = nodes.with_store_of(&recipe.nodes);
+        let recipe = std::mem::replace(&mut record.recipe, former.recipe.clone());
+        let nodes = nodes.with_store_of(&recipe.nodes);
         let directory = Path::new(&recipe.working_directory);
         env::set_current_dir(directory)
             .with_context(|| format!("cannot enter {}", directory.display()))?;
-        let mut pool = Pool::start(&recipe.nodes, recipe.key.as_ref(), site, true)?;
+        let mut pool = Pool::start(&nodes, recipe.key.as_ref(), site, true)?;
         pool.serve_former_stores(|name| record.stores.contains(name))?;
 
         // In one swap with the claim, so that no late swap of the old epoch can follow it.
         record.standing = record.standing.successor();
         let keeper = Keeper::claim(Some(register), version, record, site)?;
-        Ok(Claim { keeper, pool: pool.into(), predecessor, former, made_at: Instant::now() })
+        let (pool, former, recipe) = (pool.into(), former.into(), recipe.into());
+        Ok(Claim { keeper, pool, predecessor, former, recipe, made_at: Instant::now() })
     }
 
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
-        let Claim { keeper, pool, predecessor, former, made_at } = self;
+        let Claim { keeper, pool, predecessor, former, recipe, made_at } = self;
         outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
             let opened = commit::reopen(&keeper, pool);
             let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
             ensure!(!is_over, "the job has already finished, but could not record its status");
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
             predecessor.wait_out(made_at, opened.are_all_within_reach);
-            if predecessor.may_live() {
-                keeper.update(|record| record.may_have_rival = false)?;
-            }
+            let recipe = Recipe { nodes: pool.nodes(), ..*recipe };
+            keeper.update(|record| (record.recipe, record.may_have_rival) = (recipe, false))?;
             Ok(opened)
         })
     }

@@ -13,7 +13,7 @@ use super::roll_call::roll_call;
 use super::witness::{self, Outdated};
 use super::{Ending, Manifest, Scribe, Stage};
 use crate::pool::{Member, Pool};
-use crate::record::{Deposed, JobRecord, Keeper};
+use crate::record::{Deposed, JobRecord, Keeper, encode};
 
 /// How long to wait for nodes or the record to come back, when the job cannot go on without them.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(60);
@@ -74,8 +74,10 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
 /// back, so the job must not depend on them, but on those of `former` again.
 pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> Result<()> {
     let stores = former.standing.stores();
-    if former.standing.saved.is_some() && !keeper.record().standing.stores().is_subset(&stores) {
-        open(keeper, pool, 0, Some(&stores))?.scribe.mend()?;
+    if former.standing.saved.is_some() {
+        if !keeper.record().standing.stores().is_subset(&stores) {
+            open(keeper, pool, 0, Some(&stores))?.scribe.mend()?;
+        }
         keeper.update(|record| record.recipe = former.recipe.clone())?;
     }
     Ok(())
@@ -92,13 +94,9 @@ fn open(
     attempt: usize,
     stores: Option<&BTreeSet<String>>,
 ) -> Result<Opened> {
-    let record = keeper.update(|record| {
-        record.standing = record.standing.successor();
-        record.stores.extend(pool.names());
-        record.recipe.nodes = pool.nodes();
-    })?;
-    let client = client(pool, &record);
-    let present = roll_call(&client, pool, &record.stores, attempt == 0);
+    let record = keeper.update(|record| record.standing = record.standing.successor())?;
+    let (client, names) = (client(pool, &record), &record.stores | &pool.names());
+    let present = roll_call(&client, pool, &names, attempt == 0);
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;
@@ -133,6 +131,11 @@ fn open(
         bail!("both copies of {lost} are gone, or out of reach");
     }
 
+    // Not before, or a mistyped address would become the job's own.
+    let venue = (names, pool.nodes(), pool.key.clone());
+    if encode(&venue) != encode(&(&record.stores, &record.recipe.nodes, &record.recipe.key)) {
+        keeper.update(|it| (it.stores, it.recipe.nodes, it.recipe.key) = venue)?;
+    }
     let answered = answered().filter(|it| pool.stand_in(&it.name).is_none());
     let answered: BTreeSet<_> = answered.map(|it| it.store.clone()).collect();
     let are_all_within_reach = record.standing.stores().is_subset(&answered);

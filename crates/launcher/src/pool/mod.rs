@@ -36,6 +36,8 @@ pub struct Member {
 
 pub struct Pool {
     pub credentials: Credentials,
+    /// The file that they came from.
+    pub key: Option<OsString>,
     nodes: Nodes,
     locals: Locals,
     hired: Option<Hired>,
@@ -84,6 +86,7 @@ impl Pool {
         let nodes = nodes.clone();
         Ok(Pool {
             credentials,
+            key: key.cloned(),
             nodes,
             locals,
             hired,
