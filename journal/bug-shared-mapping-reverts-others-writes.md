@@ -8,7 +8,7 @@
 baseline is not written. If another process has changed the same page, only the bytes that differ from the baseline are. A baseline is one byte for a
 page that repeats it, a copy for up to 8 MiB of other pages, and beyond that a hash. Checkpoints hold them.
 
-**Test.** `tests/bugs/cases/shared-mapping-reverts-others-writes`, and the tests in `crates/origin/src/files/baselines.rs`.
+**Test.** `tests/bugs/cases/shared-mapping-reverts-others-writes`, and the tests in `crates/origin/src/files/mapped/baselines.rs`.
 
 **Cost.** The launcher and each checkpoint hold up to 8 MiB more, and the launcher about 2% of what has been touched in such mappings. Making a shared
 mapping writable drops its pages. If both sides change a page of which only a hash is left, either version would lose data, so the job halts and names

@@ -5,7 +5,6 @@
 //! No lock of ours is held across a call that can wait for another.
 
 mod adopted;
-mod baselines;
 mod changes;
 mod control;
 mod description;

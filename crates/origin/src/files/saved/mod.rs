@@ -14,8 +14,8 @@ use tessellate_linux::calls::{EpollEvent, Fd, Image};
 use tessellate_types::{FileId, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
-use super::baselines::Baselines;
 use super::description::Former;
+use super::mapped::Baselines;
 use super::sockets::SavedEndpoint;
 use super::timer::Schedule;
 use crate::undo::{Attributes, Key, Location};

@@ -1,36 +1,33 @@
 //! The files behind mappings. Nobody counts a file's mappings. So when many files are open, or large
 //! ones may be unused, the guest is asked for a sweep: it lists its mappings, and the other files are closed.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+mod baselines;
+mod calls;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use rustix::fs::{
-    MemfdFlags, Mode, OFlags, SealFlags, fchmod, fcntl_get_seals, fcntl_getfl, fstat, memfd_create,
-};
+use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
-use tessellate_types::{FileId, Sharing, Tid};
+use tessellate_linux::calls::{FileReply, Position};
+use tessellate_types::{FileId, Tid};
 
-use super::baselines::{Baselines, PAGE};
+pub use self::baselines::Baselines;
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
-use super::request::{DONE, Outcome, Request, Stop};
+use super::request::Outcome;
 use super::{Description, Files, reopen_as_owner};
 use crate::disk::may_be_remote;
 
 /// Every dynamic program maps it while it starts. It differs between machines, and is replaced
 /// whenever a library is installed, so it must not stay among the job's inputs.
 const LOADER_CACHE: &[u8] = b"/etc/ld.so.cache";
-/// How often a mapping that waits for a change looks whether it has been cancelled.
-const CANCEL_POLL: Duration = Duration::from_millis(10);
 
 /// A sweep is due when this many are open, and twice as many as the last one left.
 const LEAST_SWEPT: usize = 64;
@@ -248,137 +245,6 @@ fn copy(file: &Description) -> Outcome<Arc<Description>> {
     io::copy(&mut File::from(reopen(file, OFlags::RDONLY)?), &mut copy)
         .map_err(|_| Errno(libc::EIO))?;
     Ok(Description::new(copy.into())?)
-}
-
-impl Request<'_> {
-    pub fn map(&self, fd: Fd, shared: bool, write: bool) -> Outcome {
-        let (file, mapped) = (self.file(fd)?, &self.files.mapped);
-        self.will_change(file.kind)?;
-        // A private mapping starts as a copy of the file, stores so far included.
-        if !shared {
-            self.settle(file.kind, false, || Ok(0..u64::MAX))?;
-        }
-        let reply = mapped.map(self.caller.thread, &file, shared, write)?;
-        if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
-            self.job.table.lock().saves_at_end = true;
-        }
-        // Changes that began earlier will not bring the mapping up to date, so they must end first.
-        let mut changing = mapped.changing.lock();
-        while changing.values().any(|inode| *inode == file.inode) {
-            self.cancel.check()?;
-            mapped.change_ended.wait_for(&mut changing, CANCEL_POLL);
-        }
-        Ok(reply)
-    }
-
-    /// Bytes that are unchanged are left alone, so holes stay holes and times stay as they were.
-    pub fn write_mapped(
-        &self,
-        id: FileId,
-        offset: u64,
-        bytes: &[u8],
-        are_patched: bool,
-    ) -> Outcome {
-        let mapped = self.files.mapped.known.read().files.get(&id).cloned();
-        let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
-            return Err(Errno::EACCES.into());
-        };
-        let mut baselines = self.files.mapped.baselines.lock();
-        let stored = read_once(&reader, Position::At(offset), bytes.len())?;
-        let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
-        let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
-        for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
-            let Ok(changes) = baselines.changes((id, at), ours, theirs, are_patched) else {
-                self.job.events.halt(&format!(
-                    "the program and another process have both changed the page at byte {at} of the \
-                     mapped file {}, and their changes cannot be merged: give each its own pages",
-                    reader.path().unwrap_or_default().escape_ascii()
-                ));
-                return Err(Errno(libc::EIO).into());
-            };
-            for run in changes {
-                let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
-                if self.files.write(&writer, to, new)? < new.len() as u64 {
-                    return Err(Errno(libc::ENOSPC).into());
-                }
-            }
-            baselines.note_saved(id, at, ours);
-        }
-        // A write clears these bits, and a store does not. Only the owner can set them again.
-        let set_id = Mode::SUID | Mode::SGID;
-        if mode.intersects(set_id) && Mode::from_raw_mode(fstat(&writer)?.st_mode) != mode {
-            let _ = fchmod(&writer, mode);
-        }
-        Ok(DONE)
-    }
-
-    /// The kernel knows nothing of the guest's mappings, and would let them be sealed out.
-    pub fn will_seal(&self, file: &Description, seals: SealFlags) -> Outcome<()> {
-        let is_sealable = fcntl_get_seals(file).is_ok_and(|it| !it.contains(SealFlags::SEAL));
-        let shared = self.files.mapped.shared(file.kind);
-        let Some(id) = shared.filter(|_| is_sealable && seals.intersects(WRITE_SEALS)) else {
-            return Ok(());
-        };
-        let mut mappings =
-            self.survey.as_ref().ok_or(Stop::NeedsSurvey)?.regions.iter().map(|it| it.mapping);
-        match mappings.any(|it| {
-            it.sharing == Sharing::Shared && it.shared_file().is_some_and(|it| it.0 == id)
-        }) {
-            false => Ok(()),
-            true if seals.contains(SealFlags::WRITE) => Err(Errno(libc::EBUSY).into()),
-            true => Err(Stop::Refused(
-                "sealing a file that is mapped for writing".into(),
-                Errno::EINVAL,
-            )),
-        }
-    }
-
-    pub fn begin_sweep(&self) -> Outcome {
-        let table = self.job.table.lock();
-        let threads = table.processes.values().flat_map(|process| process.threads.keys());
-        let threads: HashSet<Tid> = threads.copied().collect();
-        drop(table);
-        let Known { files, latest, doubted, unmapped_bytes, .. } =
-            &mut *self.files.mapped.known.write();
-        *unmapped_bytes = 0;
-        latest.retain(|thread, _| threads.contains(thread));
-        *doubted = files.keys().copied().collect();
-        latest.values().flatten().for_each(|id| _ = doubted.remove(id));
-        Ok(DONE)
-    }
-
-    pub fn end_sweep(&self, mapped: &[FileId]) -> Outcome {
-        // Locked throughout: to close a file would release any `fcntl` lock that the guest took.
-        let table = self.files.table(self.job.pid)?;
-        let table = table.lock();
-        let locked = table.iter().filter(|_| table.has_posix_locks).map(|(_, it)| it.file.inode);
-        let locked: HashSet<Inode> = locked.collect();
-        let Known { ids, files, doubted, survivors, .. } = &mut *self.files.mapped.known.write();
-        mapped.iter().for_each(|id| _ = doubted.remove(id));
-        files.retain(|id, file| !doubted.contains(id) || locked.contains(&file.reader.inode));
-        ids.retain(|_, id| files.contains_key(id));
-        *survivors = files.len();
-        Ok(DONE)
-    }
-
-    /// Lets the call go on only if no shared mapping can hold newer `bytes` than the file does,
-    /// and no loan is left with older ones.
-    pub fn settle(
-        &self,
-        kind: Kind,
-        changes: bool,
-        bytes: impl FnOnce() -> Outcome<Range<u64>>,
-    ) -> Outcome<()> {
-        if changes {
-            self.will_change(kind)?;
-        }
-        let (mapped, thread) = (&self.files.mapped, self.caller.thread);
-        let shared = if changes { mapped.begin_change(thread, kind) } else { mapped.shared(kind) };
-        let Some(file) = shared else { return Ok(()) };
-        let was_copied = mapped.known.read().files.get(&file).is_some_and(|it| it.was_copied);
-        let overlap = Overlap { file, bytes: bytes()?, changes, was_copied };
-        if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
-    }
 }
 
 impl Files {
