@@ -122,6 +122,8 @@ pub struct Site {
     pub is_standby: bool,
     /// The hosts are those of the job's record, so some may have been lost or switched off.
     pub may_lack_hosts: bool,
+    /// Another launcher began the job.
+    pub is_successor: bool,
     pub adoptee: Option<crate::Adoptee>,
     /// Reads [`Recipe::key`].
     pub credentials: fn(Option<&Path>) -> Result<Credentials>,
@@ -145,6 +147,7 @@ impl Site {
             is_rerun: false,
             is_standby: false,
             may_lack_hosts: false,
+            is_successor: false,
             adoptee: None,
             credentials,
         }

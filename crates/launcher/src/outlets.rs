@@ -63,10 +63,14 @@ impl Outlets {
             commit::report_outside(keeper);
             let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
-            if let Some(host) = host.as_ref().filter(|_| site.is_rerun && standing.saved.is_none())
-            {
+            let is_afresh = site.is_rerun && standing.saved.is_none();
+            if let Some(host) = host.as_ref().filter(|_| is_afresh) {
                 let undone = host.start_afresh(standing.epoch, warn_user);
                 undone.context("cannot undo what the last run did").map_err(Unrestorable)?;
+            }
+            if let Some(host) = host.as_ref().filter(|_| is_afresh || site.adoptee.is_some()) {
+                let originals = host.originals()?;
+                keeper.update(|record| record.originals = originals.clone())?;
             }
             let rule = |job_dir| StopRule { signals: site.stop_signals.clone(), job_dir };
             let stop_rule = site.job_dir.clone().filter(|_| host.is_some()).map(rule);
@@ -103,7 +107,7 @@ impl Outlets {
 }
 
 fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
-    let JobRecord { job, recipe, .. } = keeper.record();
+    let JobRecord { job, recipe, originals, .. } = keeper.record();
     let settings = Settings {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
         rerun_children: recipe.rerun_children || site.rerun_children,
@@ -114,6 +118,7 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         is_rerun: site.is_rerun,
         trust: if site.keep_new_files { Trust::Vouched } else { trust },
         is_standby: site.is_standby,
+        originals: site.is_successor.then_some(originals),
         arguments: recipe.args.iter().skip(1).cloned().collect(),
     };
     if let (None, Some(original)) = (&site.adoptee, &recipe.original)

@@ -174,6 +174,7 @@ impl Claim {
     }
 
     fn lead(self, outlets: Outlets, site: &Site) -> Result<u8> {
+        let site = &Site { is_successor: true, ..site.clone() };
         let Claim { keeper, pool, predecessor, former, recipe, made_at } = self;
         outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
             let opened = commit::reopen(&keeper, pool);

@@ -1,6 +1,7 @@
 //! Starts a new job, unless the same command has left one unfinished.
 
 use anyhow::{Result, ensure};
+use tessellate_origin::Originals;
 use tessellate_record::Version;
 use tessellate_types::{JobId, OWN_FAILURE};
 
@@ -46,6 +47,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         may_have_rival: false,
         exit_status: None,
         outputs: Default::default(),
+        originals: Originals::of_launcher(site.output_is_log)?,
     };
     let keeper = Keeper::claim(register, expected, record, site)?;
     let outcome =

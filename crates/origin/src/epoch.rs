@@ -81,6 +81,7 @@ impl Host {
         let fence = Arc::new(self.raise_fence(epoch)?);
         undo::Plan::check_traffic_since_start(self, &fence)?;
         undo::discard_undone(&fence, None)?;
+        self.given.forget_originals();
         Ok(Streams::forget_all(&fence)?)
     }
 }
@@ -136,18 +137,22 @@ impl Origin {
         let plan = undo::Plan::read(host, &fence, image.map(|image| &image.files))?;
         plan.check_traffic(descriptors.is_some_and(|it| it.has_used_network))?;
         let resets = host.sockets.check(sockets, host.settings.reset_connections)?;
-        let pipes = host.attach_streams(&fence, &events, image, source.as_deref_mut())?;
+        // A checkpoint that cannot be gone back to is refused before any file changes.
+        let attach = |source| host.attach_streams(&fence, &events, image, source);
+        let pipes = image.map(|_| attach(source.as_deref_mut())).transpose()?;
         let mut restored = plan.carry_out(source, events.clone())?;
         let tracker = restored.tracker.clone();
-        let origin = match image {
+        let origin = match image.zip(pipes) {
             None => {
+                host.given.conform(host.is_only_launcher()?, &|text| events.warn(text))?;
+                let pipes = host.attach_streams(&fence, &events, None, None)?;
                 let table = host.first_process(program);
                 let files = Files::first(table.job, host, &pipes, &tracker)?;
                 files.note_given_inputs();
                 restored.finish()?;
                 Origin::start(cluster, program, events, table, files, mark)
             }
-            Some(OriginImage { process: saved, .. }) => {
+            Some((OriginImage { process: saved, .. }, pipes)) => {
                 let files =
                     saved.descriptors.rebuild(saved.table.job, host, &pipes, &mut restored)?;
                 restored.finish()?;

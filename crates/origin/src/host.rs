@@ -17,7 +17,7 @@ use tessellate_types::{Epoch, Tid};
 
 use crate::AdoptedProcess;
 use crate::files::KeptSockets;
-use crate::given::Given;
+use crate::given::{Given, Originals};
 use crate::process::{self, Table};
 use crate::streams::{Streams, Undelivered};
 use crate::undo::{Fence, Tracker};
@@ -43,6 +43,8 @@ pub struct Settings {
     pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
+    /// What the job's first launcher was given, if that was another.
+    pub originals: Option<Originals>,
     /// Those of the job's command. They may name inputs that only its children open.
     pub arguments: Vec<OsString>,
 }
@@ -133,7 +135,7 @@ impl Host {
         // Where there are no locks, a successor cannot take it either, and assumes that we live.
         let _ = lock.try_lock();
         let host = Host(Arc::new(Shared {
-            given: Given::new(descriptors, settings.output_is_log)?,
+            given: Given::new(descriptors, &settings)?,
             settings,
             streams: Streams::default(),
             sockets: KeptSockets::default(),
@@ -147,6 +149,11 @@ impl Host {
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
         Ok(host)
+    }
+
+    /// For the job's record, before its first epoch starts.
+    pub fn originals(&self) -> Result<Originals> {
+        self.given.originals()
     }
 
     /// While this is true, a reader that takes none of its output is not waited for long.

@@ -35,6 +35,7 @@ pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
 pub use files::BorrowedRoom;
+pub use given::Originals;
 pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};
 pub use outputs::Outputs;

@@ -3,12 +3,13 @@
 //! The line is taken away before anything else is written, and drawn only where a line begins. The
 //! cursor is left at its start, so a stranger that writes to the terminal writes over it.
 
-use std::io::{Write, stderr};
+use std::io::{self, IoSlice, Write, stderr};
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use rustix::fs::fstat;
+use rustix::fs::{SeekFrom, fstat, seek};
+use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::Pid;
 use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 
@@ -39,7 +40,18 @@ pub(crate) fn inode_of(file: impl AsFd) -> Option<Inode> {
 pub fn tell(message: &str) {
     let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
     let line = format!("{start}{message}\n").into_bytes();
-    let _ = make_way(stderr(), OURS.0, &line, || stderr().write_all(&line));
+    let _ = make_way(stderr(), OURS.0, &line, || write_over_nothing(&line));
+}
+
+/// Standard error may be the program's output too, and a successor may have gone on with that.
+fn write_over_nothing(line: &[u8]) -> io::Result<()> {
+    let len = fstat(stderr())?.st_size as u64;
+    if seek(stderr(), SeekFrom::Current(0)).is_ok_and(|offset| offset < len)
+        && pwritev2(stderr(), &[IoSlice::new(line)], 0, ReadWriteFlags::APPEND).is_ok()
+    {
+        return Ok(());
+    }
+    stderr().write_all(line)
 }
 
 /// Does nothing unless standard error is a terminal that has us in its foreground. `line` is told

@@ -33,29 +33,35 @@ fn blank() -> io::Result<OwnedFd> {
 /// They are known by not being close-on-exec. Those above the standard three are replaced by
 /// blanks, so that a pipe closes with its duplicate.
 pub fn take_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
-    let names = fs::read_dir("/proc/self/fd")?.collect::<Result<Vec<_>, _>>()?;
-    let numbers = names.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    // SAFETY: asking for a descriptor's flags changes nothing, whoever owns it.
-    let inherited: Vec<RawFd> = numbers.filter(|&fd| unsafe { fcntl(fd, F_GETFD) } == 0).collect();
+    let inherited = duplicate_inherited()?;
     let blank = blank()?;
-    let take = |number| {
-        // SAFETY: the duplicate is new, so it is ours alone. The original's number stays open, so
-        // it cannot come to mean some other file to code that still holds it.
+    for &(number, _) in inherited.iter().filter(|(number, _)| *number > STDERR_FILENO) {
+        // SAFETY: the number stays open, so it cannot come to mean some other file to code that
+        // still holds it.
         unsafe {
-            let duplicate = OwnedFd::from_raw_fd(checked(fcntl(number, F_DUPFD_CLOEXEC, 3))?);
-            if number > STDERR_FILENO
-                && let Err(error) = checked(dup3(blank.as_raw_fd(), number, O_CLOEXEC))
-            {
+            if let Err(error) = checked(dup3(blank.as_raw_fd(), number, O_CLOEXEC)) {
                 if error.raw_os_error() != Some(EBADF) {
                     return Err(error);
                 }
                 // It is above our limit on descriptors, so no other file can get this number.
                 libc::close(number);
             }
-            Ok((number, duplicate))
         }
+    }
+    Ok(inherited)
+}
+
+/// The same descriptors, which stay where they are too.
+pub fn duplicate_inherited() -> io::Result<Vec<(RawFd, OwnedFd)>> {
+    let names = fs::read_dir("/proc/self/fd")?.collect::<Result<Vec<_>, _>>()?;
+    let numbers = names.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    // SAFETY: asking for a descriptor's flags changes nothing, whoever owns it.
+    let inherited: Vec<RawFd> = numbers.filter(|&fd| unsafe { fcntl(fd, F_GETFD) } == 0).collect();
+    let duplicate = |number| {
+        // SAFETY: the duplicate is new, so it is ours alone.
+        Ok((number, unsafe { OwnedFd::from_raw_fd(checked(fcntl(number, F_DUPFD_CLOEXEC, 3))?) }))
     };
-    inherited.into_iter().map(take).collect()
+    inherited.into_iter().map(duplicate).collect()
 }
 
 /// Network file systems may report a failed write only now.

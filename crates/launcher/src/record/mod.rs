@@ -14,7 +14,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessellate_origin::Outputs;
+use tessellate_origin::{Originals, Outputs};
 use tessellate_protocol::commit;
 use tessellate_record::{Directory, Etcd};
 use tessellate_sys::ours;
@@ -55,6 +55,8 @@ pub struct JobRecord {
     pub may_have_rival: bool,
     /// What the program had written when it ended.
     pub outputs: Outputs,
+    /// The descriptors that the program started with.
+    pub originals: Originals,
 }
 
 /// `None` if the job has nowhere to keep a record.

@@ -127,6 +127,9 @@ impl Request<'_> {
             libc::SEEK_HOLE => SeekFrom::Hole(offset as u64),
             _ => return Err(Errno::EINVAL.into()),
         };
+        if to != SeekFrom::Current(0) {
+            self.files.will_move_offset(&file)?;
+        }
         let before = file.restored_listing.lock().as_ref().map(|_| fs::tell(&file));
         let offset = fs::seek(&file, to)?;
         if before.is_some_and(|before| before != Ok(offset)) {

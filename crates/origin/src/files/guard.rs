@@ -77,45 +77,6 @@ impl Files {
         }
     }
 
-    /// The guest is about to wait for this file, or to let a child do so.
-    pub fn will_read(&self, file: &Description) -> Result<(), Errno> {
-        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        if file.kind == Kind::Stream {
-            host.streams
-                .is_wanted(file.inode)
-                .map_err(|error| tracker.halt(format!("{error:#}")))?;
-        }
-        Ok(())
-    }
-
-    /// A pipe that is open both ways may carry questions and answers, so nothing in it is held.
-    pub fn will_send(&self, file: &Description) -> Result<(), Errno> {
-        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        let is_stderr =
-            || host.given.get(libc::STDERR_FILENO).is_ok_and(|it| it.inode == file.inode);
-        if file.file_type.is_fifo()
-            && let Some(number) = host.given.passed(file.inode).filter(|_| !is_stderr())
-        {
-            tracker
-                .unrepeatable(format!("has written to the pipe that is its descriptor {number}"))?;
-        }
-        Ok(())
-    }
-
-    pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
-        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        if file.file_type.is_fifo() {
-            host.streams
-                .was_read(file.inode)
-                .map_err(|error| tracker.halt(format!("{error:#}")))?;
-        }
-        let is_passed = || host.given.passed(file.inode).is_some();
-        if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {
-            tracker.unrepeatable("has read from a terminal or a socket".into())?;
-        }
-        Ok(())
-    }
-
     pub fn has_opened(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         if file.file_type == FileType::Fifo

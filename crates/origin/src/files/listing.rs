@@ -23,6 +23,7 @@ pub type Rest = VecDeque<Entry>;
 impl Request<'_> {
     pub fn list(&self, fd: Fd, room: u32) -> Outcome {
         let (directory, room) = (self.file(fd)?, room as usize);
+        self.files.will_move_offset(&directory)?;
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }

@@ -19,6 +19,7 @@ mod made_up;
 mod mapped;
 mod named_pipes;
 mod open;
+mod outside;
 mod read;
 mod request;
 mod resolve;
@@ -125,6 +126,11 @@ impl Files {
     pub fn is_quick(&self, caller: Caller, call: &FileCall) -> bool {
         let file = |fd| self.table(caller.process).ok()?.lock().get(fd).ok();
         match *call {
+            FileCall::Seek { fd, .. } | FileCall::Read { fd, .. }
+                if file(fd).is_some_and(|file| self.unlogged_offset(&file).is_some()) =>
+            {
+                false
+            }
             FileCall::Seek { whence: libc::SEEK_SET | libc::SEEK_CUR, .. }
             | FileCall::Duplicate { .. }
             | FileCall::Control {

@@ -193,6 +193,7 @@ impl Request<'_> {
     pub fn file(&self, fd: Fd) -> Outcome<Arc<Description>> {
         let file =
             self.stream.clone().map_or_else(|| self.with_table(|table| table.get(fd)), Ok)?;
+        self.files.check_is_real(&file)?;
         self.will_use(&file)?;
         Ok(file)
     }

@@ -76,7 +76,7 @@ impl Tracker {
         for (file, description) in nameless.chain(ledger.named.values().map(|file| (file, None))) {
             let mut state = file.state.lock();
             let saved = described.entry(file.key).or_insert_with(|| state.describe());
-            if state.is_written || state.is_orphan {
+            if state.is_saved() {
                 if ledger.child_ran {
                     state.mark_dirty(EVERYTHING);
                 }
@@ -91,6 +91,7 @@ impl Tracker {
         ledger.start_generation(Log::new(self.fence.clone(), mark));
         ledger.is_saving = true;
         ledger.has_posix_locks |= open.has_posix_locks;
+        self.moved_offsets.lock().clear();
         self.has_lost_write.store(false, SeqCst);
         Ok(FilesCut {
             tracker: self.clone(),

@@ -202,6 +202,12 @@ impl State {
         self.saving.as_ref().is_some_and(|it| it.handle.is_some())
     }
 
+    /// Whether images hold its content. One that the job was given open is among them from the
+    /// start, so that the next launcher can be given another.
+    pub fn is_saved(&self) -> bool {
+        self.is_written || self.is_orphan || self.given.is_some()
+    }
+
     /// Whether it is for certain as the last committed image has it.
     pub fn is_settled(&self) -> bool {
         self.is_written && !self.is_logged && self.dirty.is_empty()

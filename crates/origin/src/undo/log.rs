@@ -30,6 +30,8 @@ pub enum Record {
     Did(Key, Deed),
     /// The last record said that this name was absent, but the call that was to make it failed.
     NotMade(Location),
+    /// The launcher's descriptor of this number was at this offset, which others may share.
+    Offset(i32, u64),
     /// A child process was started with this program.
     Child(String),
     /// The job did this, which cannot be undone.

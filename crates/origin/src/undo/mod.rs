@@ -23,6 +23,7 @@ mod restore;
 mod saved;
 mod syncing;
 
+use std::collections::BTreeSet;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -43,6 +44,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
 pub use restore::{Plan, Restored, is_left_by_restore};
 use rustix::fs::{FileType, Statx, fstat};
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io;
 pub use saved::{Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
@@ -59,6 +61,8 @@ pub struct Tracker {
     /// Held across each change to a name, so that paths stay true.
     pub ledger: Mutex<Ledger>,
     pub appends: appends::Appends,
+    /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
+    moved_offsets: Mutex<BTreeSet<i32>>,
     save_ended: Condvar,
     /// Held for reading by whoever syncs a file, until they have noted what came of it.
     syncs: RwLock<()>,
@@ -104,6 +108,39 @@ impl Tracker {
             return Ok(None);
         }
         ledger.will_write(file.as_fd(), name).map(Some)
+    }
+
+    /// For a file that the job starts with, open for writing. Until the job does write it, nothing
+    /// is logged, and so nothing that others write is undone.
+    pub fn was_given(&self, open: impl AsFd, number: i32) -> Result<Held> {
+        let mut ledger = self.ledger.lock();
+        let name = Location::of(&open).filter(|name| !name.is_kernels());
+        let file = Held::new(ledger.track(&open, name.as_ref())?);
+        if let Some(name) = name {
+            let (entry, _) = ledger.look(&name)?;
+            ledger.names.insert(name, entry);
+        }
+        let appends = fcntl_getfl(&open)?.contains(OFlags::APPEND);
+        let mut state = file.state.lock();
+        // Even without a name, it is not of the job's making.
+        (state.is_written, state.tail) = (false, appends.then(|| Tail::at(state.status.0)));
+        state.given.get_or_insert(number);
+        drop(state);
+        Ok(file)
+    }
+
+    pub fn has_moved_offset(&self, number: i32) -> bool {
+        self.moved_offsets.lock().contains(&number)
+    }
+
+    pub fn will_move_offset(&self, number: i32, offset: u64) -> Result<(), Errno> {
+        self.or_halt(|| {
+            let mut ledger = self.ledger.lock();
+            ledger.log.add(Record::Offset(number, offset));
+            ledger.log.flush()?;
+            self.moved_offsets.lock().insert(number);
+            Ok(())
+        })
     }
 
     pub fn hold(&self, file: impl AsFd) -> Result<Held> {

@@ -98,11 +98,16 @@ impl Location {
         self.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
     }
 
-    /// Whether the file was opened by this name, and now has none.
+    /// Whether the file was opened by this name, and now has none. Of one that NFS keeps under a
+    /// hidden name, only the directory is known.
     pub fn once_led_to(&self, file: impl AsFd) -> bool {
         let shown = Location::shown(&file);
-        shown.0.as_encoded_bytes().strip_suffix(b" (deleted)") == Some(self.0.as_encoded_bytes())
-            && fs::fstat(file).is_ok_and(|status| status.st_nlink == 0)
+        let is_hidden =
+            shown.file_name().is_some_and(is_silly_name) && shown.parent() == self.parent();
+        let before = shown.0.as_encoded_bytes().strip_suffix(b" (deleted)");
+        is_hidden
+            || before == Some(self.0.as_encoded_bytes())
+                && fs::fstat(file).is_ok_and(|status| status.st_nlink == 0)
     }
 
     /// The name by which a file was opened, unless that has been removed or it never had one.

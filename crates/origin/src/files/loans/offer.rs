@@ -84,6 +84,7 @@ impl Request<'_> {
             && self.caller.process == self.job.pid
             && let Some((fd, change)) = use_of(call, reply)
             && let Ok(file) = self.with_table(|table| table.get(fd))
+            && self.files.unlogged_offset(&file).is_none()
         {
             let Some((before, after)) = change.filter(|_| !is_cheaper_unlent) else {
                 return file.habit.lock().interrupt();

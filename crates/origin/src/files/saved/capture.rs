@@ -117,6 +117,8 @@ impl Capture<'_> {
         let (name, shown) = (Location::of(file), file.shown_path()?);
         let is_name =
             name.as_ref().is_some_and(|name| name.as_os_str().as_encoded_bytes() == shown);
+        let was_locked =
+            |number| self.rollback.host.given.get(number).is_ok_and(|it| it.was_locked);
         Ok(SavedDescription {
             object: self.object(file, name)?,
             former: Former { flags: file.shown_flags()?, path: (!is_name).then(|| shown.into()) },
@@ -125,6 +127,7 @@ impl Capture<'_> {
             unread: file.unread.lock().clone().into(),
             listing: file.rest_of_listing(&self.rollback.tracker)?,
             locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
+            are_locks_inherited: file.given.is_some_and(was_locked),
         })
     }
 
@@ -171,10 +174,7 @@ impl Capture<'_> {
 
     fn regular(&mut self, file: &Arc<Description>, name: Option<Location>) -> Result<Object> {
         let tracked = self.rollback.tracker.ledger.lock().known(file.inode, name.as_ref());
-        let tracked = tracked.filter(|tracked| {
-            let state = tracked.state.lock();
-            state.is_written || state.is_orphan
-        });
+        let tracked = tracked.filter(|tracked| tracked.state.lock().is_saved());
         if let Some(tracked) = tracked {
             self.open.saved.push((file.clone(), name.clone()));
             return Ok(Object::File { key: tracked.key, given: file.given, name });
@@ -183,7 +183,10 @@ impl Capture<'_> {
         if !name.is_kernels() {
             self.open.inputs.push((name.clone(), fstat(file)?));
         }
-        named(file, name)
+        Ok(match (named(file, name)?, file.given) {
+            (Object::Named(name), Some(number)) => Object::Input(number, name),
+            (object, _) => object,
+        })
     }
 
     fn epoll(&self, set: &Description) -> Result<Object> {

@@ -57,6 +57,8 @@ struct SavedDescription {
     unread: ByteBuf,
     listing: Option<super::listing::Rest>,
     locks: Vec<Lock>,
+    /// Whoever started the job took them, and may hold them still.
+    are_locks_inherited: bool,
 }
 
 /// What a description leads to.
@@ -65,6 +67,8 @@ struct SavedDescription {
 enum Object {
     /// Something that is simply opened again.
     Named(Location),
+    /// The same, unless the launcher's descriptor of this number leads to it still.
+    Input(i32, Location),
     /// A file whose content the checkpoint holds.
     File { key: Key, given: Option<i32>, name: Option<Location> },
     /// Whatever the launcher has under this number.

@@ -32,20 +32,13 @@ impl Files {
             let file = match slot.role {
                 _ if slot.leader != number => table.get(Fd(slot.leader)).expect("it came first"),
                 Role::Held | Role::Replayed => Description::new(pipes[&number].try_clone()?)?,
-                Role::Passed => host.given.describe(number)?,
-                Role::Read | Role::Written => {
-                    if let Some(offset) = slot.first_offset {
-                        fs::seek(&slot.file, SeekFrom::Start(offset))?;
-                    }
-                    host.given.describe(number)?
-                }
+                Role::Passed | Role::Read | Role::Written => host.given.describe(number)?,
             };
-            // Now, so that every checkpoint holds it, and the next launcher can be given another.
+            host.given.update(number, |slot| slot.is_attached = true);
             if slot.role == Role::Written && slot.leader == number {
-                let tracked = file.hold(tracker)?;
-                tracked.state.lock().given.get_or_insert(number);
+                let tracked = tracker.was_given(&file, number)?;
                 host.given.update(number, |slot| slot.key = Some(tracked.key));
-                let _ = file.tracked.set(tracker.will_write(&file)?);
+                let _ = file.held.set(tracked);
             }
             table.put(Fd(number), file, false);
         }
@@ -92,7 +85,7 @@ impl SavedDescriptors {
         let all = all.collect::<Result<Vec<_>>>()?;
         for (saved, file) in self.descriptions.iter().zip(&all) {
             let name = || String::from_utf8_lossy(&file.path().unwrap_or_default()).into_owned();
-            saved.complete(file, &all, restored).with_context(name)?;
+            saved.complete(file, &all, host, restored).with_context(name)?;
             // The guest will wait for these without naming them again.
             if let Object::Epoll(watched) = &saved.object {
                 watched.iter().try_for_each(|&(it, _)| host.streams.is_wanted(all[it].inode))?;
@@ -133,7 +126,10 @@ impl Builder<'_> {
         // Opening one end of a pipe must not wait for the other.
         let at_once = access | OFlags::NONBLOCK;
         let (real, made) = match saved.object {
-            Object::Named(ref name) => {
+            Object::Input(number, ref name) if self.can_serve(number, name, saved.offset)? => {
+                return self.host.given.describe(number);
+            }
+            Object::Named(ref name) | Object::Input(_, ref name) => {
                 let how = OFlags::PATH | OFlags::CLOEXEC | flags & OFlags::NOFOLLOW;
                 let opened = fs::open(&**name, how, Mode::empty()).and_then(|place| match access {
                     OFlags::PATH => Ok(place),
@@ -144,7 +140,10 @@ impl Builder<'_> {
             Object::File { key, given, ref name } => {
                 return self.file(key, given, name.as_ref(), access);
             }
-            Object::Passed(number) => return self.host.given.describe(number),
+            Object::Passed(number) => {
+                self.host.given.pass_again(number)?;
+                return self.host.given.describe(number);
+            }
             Object::Stream(number) => (reopen(&self.streams[&number], at_once)?, None),
             Object::Pipe(id) => (self.pipe_end(id, at_once)?, None),
             Object::Socket(id) => {
@@ -175,6 +174,15 @@ impl Builder<'_> {
             }
         };
         Ok(Description::made(real, made)?)
+    }
+
+    /// Whether the launcher's descriptor can be this input again, so that whoever shares its offset
+    /// sees how far the job has read. Not if others may be moving that offset.
+    fn can_serve(&self, number: i32, name: &Location, offset: Option<u64>) -> Result<bool> {
+        let Ok(slot) = self.host.given.get(number) else { return Ok(false) };
+        let has_others = slot.is_past(offset.unwrap_or(0)) && !self.restored.has_moved(number);
+        let is_free = slot.is_attached || !has_others && self.host.is_only_launcher()?;
+        Ok(slot.role == Role::Read && slot.leader == number && name.leads_to(slot.inode) && is_free)
     }
 
     fn file(
@@ -229,13 +237,16 @@ impl SavedDescription {
         &self,
         file: &Description,
         all: &[Arc<Description>],
+        host: &Host,
         restored: &mut Restored,
     ) -> Result<()> {
         *file.unread.lock() = self.unread.to_vec();
         *file.restored_listing.lock() = self.listing.clone();
         match self.object {
             Object::Passed(_) => return Ok(()),
-            Object::Named(_) | Object::Stream(_) => restored.reopened(file, &self.attributes),
+            Object::Named(_) | Object::Input(..) | Object::Stream(_) => {
+                restored.reopened(file, &self.attributes)
+            }
             Object::Endpoint(ref saved) => {
                 file.connect_again(saved);
                 restored.remade(file, &self.attributes)?;
@@ -255,13 +266,33 @@ impl SavedDescription {
             return Ok(());
         }
         fs::fcntl_setfl(file, flags)?;
-        if let Some(offset) = self.offset {
-            fs::seek(file, SeekFrom::Start(offset))?;
+        if let Some(place) = self.place(file, host, restored) {
+            fs::seek(file, place)?;
         }
+        file.given.inspect(|&number| host.given.update(number, |slot| slot.is_attached = true));
         if self.locks.iter().any(|lock| lock.command == Some(libc::F_SETLK)) {
             file.will_lock(&restored.tracker)?;
         }
-        self.locks.iter().try_for_each(|lock| lock.take(file)).context("taking its lock again")
+        let taken = self.locks.iter().try_for_each(|lock| lock.take(file));
+        if self.are_locks_inherited { Ok(()) } else { taken.context("taking its lock again") }
+    }
+
+    /// Where its offset belongs. Others may share that of a descriptor which the job was given, so
+    /// it goes back only if the job has moved it, or the content has gone back.
+    fn place(&self, file: &Description, host: &Host, restored: &Restored) -> Option<SeekFrom> {
+        let (offset, is_still) = (self.offset?, |number| {
+            !restored.has_moved(number) && host.given.get(number).is_ok_and(|it| it.is_attached)
+        });
+        let len_at_cut = match self.object {
+            Object::File { key, given: Some(_), .. } => restored.left_alone(key),
+            _ => None,
+        };
+        let is_as_it_was = len_at_cut.is_some() || matches!(self.object, Object::Input(..));
+        match len_at_cut {
+            _ if is_as_it_was && file.given.is_some_and(is_still) => None,
+            Some(len) if len == offset => Some(SeekFrom::End(0)),
+            _ => Some(SeekFrom::Start(offset)),
+        }
     }
 }
 

@@ -11,16 +11,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{
-    MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fcntl_getfl, fstat, memfd_create,
-};
-use rustix::stdio::{dup2_stderr, stderr};
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
 
 use super::patch::Patch;
 use super::survey::{Survivor, regular};
 use super::{Plan, Wanted};
 use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
-use crate::given::Role;
 use crate::image::Source;
 use crate::undo::fence::remove_if_there;
 use crate::undo::kept::{self, Form};
@@ -45,7 +41,7 @@ pub struct Staged {
     /// Where it is, if that is none of the names that it is to have.
     pub stray: Option<Location>,
     /// What has yet to be written to it.
-    patch: Option<Patch>,
+    pub patch: Option<Patch>,
 }
 
 impl Staged {
@@ -55,7 +51,7 @@ impl Staged {
     }
 
     /// A file server may free a deleted file that is only marked.
-    fn held_open(file: File) -> Result<Staged> {
+    pub fn held_open(file: File) -> Result<Staged> {
         Staged::new(Way::Open(Description::new(file.into())?))
     }
 }
@@ -240,75 +236,12 @@ impl Plan<'_> {
         Ok(())
     }
 
-    /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
-    fn stage_given(
-        &self,
-        key: Key,
-        wanted: &Wanted,
-        mut source: Option<&mut (dyn Source + '_)>,
-        events: &dyn Events,
-    ) -> Result<Option<Staged>> {
-        let Some(number) = wanted.saved.given else { return Ok(None) };
-        let slot = self.host.given.get(number).ok().filter(|slot| slot.role == Role::Written);
-        let Some(slot) = slot.filter(|slot| slot.key.is_none_or(|own| own == key)) else {
-            match (self.image, wanted.names.first()) {
-                (None, _) => {}
-                (Some(_), None) => bail!("descriptor {number} must be a file, as it was before"),
-                (Some(_), Some(name)) => {
-                    events.warn(&format!("the program's output goes on into {}", name.display()));
-                }
-            }
-            return Ok(None);
-        };
-        let has_name = wanted.names.iter().any(|name| name.leads_to(slot.inode));
-        let is_new_to_us = slot.key.is_none();
-        if is_new_to_us && !has_name && self.image.is_none() {
-            return Ok(None);
-        }
-        // An earlier takeover gave the name to a new file, and whoever started us still had the old.
-        let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
-        ensure!(
-            !is_new_to_us || has_name || had_name || fstat(&slot.file)?.st_size == 0,
-            "descriptor {number} must be that same file, or an empty one"
-        );
-        let mut staged = if had_name || is_new_to_us && has_name && !self.is_only_launcher()? {
-            events.warn(&format!(
-                "an earlier launcher may still have {} open, so a new file takes its name",
-                wanted.names[0].display()
-            ));
-            self.build(key, wanted, source.as_deref_mut(), events)?
-        } else {
-            self.host.given.update(slot.leader, |slot| slot.key = Some(key));
-            let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
-            self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
-            Staged::held_open(file)?
-        };
-        if let Way::Draft(_) = staged.way {
-            let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);
-            let file = Arc::new(reopen(staged.way.open()?, flags)?);
-            let inode = Inode::of(&fstat(&file)?);
-            // Or our own messages would go to a file that has no name.
-            let is_our_log = fstat(stderr()).is_ok_and(|it| Inode::of(&it) == slot.inode);
-            if is_our_log && flags.contains(OFlags::APPEND) {
-                dup2_stderr(&file)?;
-            }
-            self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
-            self.host.given.update(slot.leader, |slot| slot.key = Some(key));
-        } else if !has_name && !wanted.names.is_empty() && has_directory(&wanted.names[0]) {
-            staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
-        }
-        if is_new_to_us {
-            self.host.given.update(slot.leader, |it| it.first_offset = Some(wanted.saved.len));
-        }
-        Ok(Some(Staged { given: Some(slot.leader), ..staged }))
-    }
-
     pub(super) fn is_only_launcher(&self) -> Result<bool> {
         Ok(self.has_log && self.host.is_only_launcher()?)
     }
 
     /// A new inode, which no old writer has open.
-    fn build(
+    pub(super) fn build(
         &self,
         key: Key,
         wanted: &Wanted,
@@ -375,7 +308,7 @@ fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some_and(disk::is_full)
 }
 
-fn has_directory(name: &Location) -> bool {
+pub fn has_directory(name: &Location) -> bool {
     let parent = name.parent().map(Location::from).and_then(|it| it.status().ok()?);
     parent.is_some_and(|it| Kind::of(&it) == Kind::Directory)
 }

@@ -7,6 +7,7 @@
 
 mod content;
 mod directories;
+mod given;
 mod names;
 mod patch;
 mod scratch;
@@ -36,7 +37,7 @@ use super::ledger::Ledger;
 use super::log::{self, Record};
 use super::saved::{Entry, Key, Location, Mark, SavedFiles};
 use super::{Fence, Tracker};
-use crate::files::Description;
+use crate::files::{Description, examine};
 use crate::image::Source;
 use crate::{Events, Host, Trust};
 
@@ -48,6 +49,8 @@ pub struct Plan<'a> {
     files: BTreeMap<Key, Wanted>,
     /// Those whose times the job has set since the cut.
     retimed: BTreeSet<Key>,
+    /// Where each of the launcher's descriptors was before the job moved it.
+    offsets: BTreeMap<i32, u64>,
     child_ran: bool,
     has_log: bool,
     tails: BTreeMap<Key, Tail>,
@@ -66,6 +69,10 @@ pub struct Restored {
     others: Vec<(Location, Attributes)>,
     /// `None` at the job's start, when the guest knows no file yet.
     translation: Option<Translation>,
+    /// The launcher's descriptors whose offsets the job has moved since the cut, if that is known.
+    moved: Option<BTreeSet<i32>>,
+    /// Files that it was given and has not written since, with the lengths that they had.
+    left_alone: BTreeMap<Key, u64>,
 }
 
 impl<'a> Plan<'a> {
@@ -110,6 +117,7 @@ impl<'a> Plan<'a> {
         let mut files: BTreeMap<_, _> =
             saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
+        let mut offsets = BTreeMap::new();
         let mut last_new = BTreeSet::new();
         for record in records {
             if let Record::Name(_, Entry::File(key)) = &record {
@@ -134,6 +142,7 @@ impl<'a> Plan<'a> {
                     }
                     file.is_logged = true;
                 }
+                Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
                 Record::Times(key) => drop(retimed.insert(key)),
                 Record::Child(_) if host.settings.rerun_children => child_ran = true,
@@ -178,6 +187,7 @@ impl<'a> Plan<'a> {
             names,
             files,
             retimed,
+            offsets,
             child_ran,
             has_log: floor.is_some() || image.is_none(),
             tails: appends::read(fence)?,
@@ -234,6 +244,9 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*events)?;
         self.place_all(&mut staged, &*events)?;
         appends::discard(self.fence)?;
+        for (&number, &offset) in self.offsets.iter().filter(|_| self.image.is_none()) {
+            self.host.given.rewind(number, offset)?;
+        }
         let occasion = match last {
             Some(_) => Occasion::Recovery,
             None if self.host.settings.is_rerun => Occasion::Rerun,
@@ -285,7 +298,13 @@ impl<'a> Plan<'a> {
             let file = ledger.insert(key, inode, state);
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
-            files.insert(key, (file, way, saved.attributes.clone()));
+            let mut attributes = saved.attributes.clone();
+            if self.is_left_alone(&self.files[&key]) && self.is_recovery {
+                attributes = Attributes::of(&examine(way.open()?)?, &Translation::default())
+                    .with_acls(way.open()?)?;
+                attributes.identity = saved.attributes.identity;
+            }
+            files.insert(key, (file, way, attributes));
         }
         for (&key, wanted) in &self.files {
             let link = wanted.may_have_link().then(|| self.kept_link(key)).transpose()?.flatten();
@@ -322,6 +341,7 @@ impl<'a> Plan<'a> {
             fence: self.fence.clone(),
             ledger: ledger.into(),
             appends: Appends::new(self.fence.clone()),
+            moved_offsets: Default::default(),
             save_ended: Default::default(),
             syncs: Default::default(),
             has_lost_write: Default::default(),
@@ -329,7 +349,11 @@ impl<'a> Plan<'a> {
             failure: Default::default(),
             events,
         });
-        Ok(Restored { tracker, files, others: others.collect(), translation: None })
+        let moved = self.has_log.then(|| self.offsets.keys().copied().collect());
+        let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
+        let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
+        let others = others.collect();
+        Ok(Restored { tracker, files, others, translation: None, moved, left_alone })
     }
 }
 
@@ -340,6 +364,15 @@ impl Restored {
         let by_name = name.filter(|name| name.leads_to(file.inode)).map(Location::find);
         let found = by_name.transpose()?.flatten().map_or_else(|| way.open(), Ok)?;
         Ok((Held::new(file.clone()), found))
+    }
+
+    pub fn has_moved(&self, number: i32) -> bool {
+        self.moved.as_ref().is_none_or(|moved| moved.contains(&number))
+    }
+
+    /// Its length at the cut, if the job was given it and has not written it since.
+    pub fn left_alone(&self, key: Key) -> Option<u64> {
+        self.left_alone.get(&key).copied()
     }
 
     /// We then need no descriptor of our own for it.

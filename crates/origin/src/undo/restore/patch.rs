@@ -59,7 +59,10 @@ impl Plan<'_> {
             }
             Ok(())
         })?;
-        let changes_len = old_len < len || old_len > len && !self.has_added_nothing(wanted);
+        // Not if it has been written over, as by a script that was started again with `>`.
+        let is_intact = missing.is_empty() && surplus.is_empty();
+        let keeps_rest = self.has_added_nothing(wanted) || is_intact && self.is_left_alone(wanted);
+        let changes_len = old_len < len || old_len > len && !keeps_rest;
         Ok(Patch { len, missing, surplus, changes_len })
     }
 

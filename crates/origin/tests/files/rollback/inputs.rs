@@ -119,6 +119,52 @@ fn piped_input_is_taken_only_as_it_is_read() {
 }
 
 #[test]
+fn an_offset_goes_back_only_if_the_job_has_moved_it() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::stopped();
+    fs::write(job.at("list"), b"abcdefgh").unwrap();
+    let shell = File::open(job.at("list")).unwrap();
+    let given = || vec![(0, shell.try_clone().unwrap().into())];
+    let next = || {
+        let mut byte = [0];
+        rustix::io::read(&shell, &mut byte).map(|_| byte[0]).unwrap()
+    };
+    job.resume(given()).unwrap();
+    assert_eq!(next(), b'a');
+    job.recover().unwrap();
+    assert_eq!(job.bytes(read(STDIN, 2)), b"bc");
+    job.recover().unwrap();
+    assert_eq!(job.bytes(read(STDIN, 1)), b"b");
+    job.checkpoint();
+    assert_eq!(next(), b'c');
+    job.recover().unwrap();
+    assert_eq!(next(), b'd');
+    job.checkpoint();
+    assert_eq!(job.bytes(read(STDIN, 2)), b"ef");
+    job.resume(given()).unwrap();
+    assert_eq!(job.bytes(read(STDIN, 1)), b"e");
+    assert_eq!(next(), b'f');
+}
+
+#[test]
+fn a_descriptor_that_is_missing_halts_the_job_only_if_it_is_used() {
+    for has_checkpoint in [false, true] {
+        let (socket, pipes) =
+            (std::os::unix::net::UnixStream::pair().unwrap(), io::pipe().unwrap());
+        let mut job = Job::start(vec![(3, socket.0.into()), (4, pipes.0.into())]);
+        if has_checkpoint {
+            job.checkpoint();
+        }
+        for fd in [Fd(3), Fd(4)] {
+            job.resume(Vec::new()).unwrap();
+            assert!(job.origin.cut().is_ok());
+            assert_eq!(job.number(read(fd, 1)), Err(Errno(libc::EIO)));
+            assert!(job.heard.has(&format!("descriptor {}", fd.0)) && job.origin.cut().is_err());
+        }
+    }
+}
+
+#[test]
 fn a_file_as_standard_input_is_found_by_name() {
     let mut job = Job::stopped();
     fs::write(job.at("reads"), b"onetwo").unwrap();

@@ -137,7 +137,8 @@ impl Job {
     /// The launcher dies, and another takes over.
     fn resume(&mut self, given: Vec<(i32, OwnedFd)>) -> anyhow::Result<()> {
         self.kill_launcher();
-        self.host = Some(Host::with_descriptors(self.settings.clone(), given)?);
+        let host = self.host.insert(Host::with_descriptors(self.settings.clone(), given)?);
+        self.settings.originals.get_or_insert(host.originals()?);
         self.recover()
     }
 

@@ -210,3 +210,38 @@ fn a_standby_may_hold_the_output_file_that_an_earlier_takeover_replaced() {
     job.put(STDOUT, b"four");
     assert_eq!(job.content("out"), b"one two three four");
 }
+
+#[test]
+fn what_others_write_to_a_given_file_stays() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::stopped();
+    let (mut shell, given) = redirected(&job, "out", false);
+    job.resume(given).unwrap();
+    shell.write_all(b"a ").unwrap();
+    job.recover().unwrap();
+    shell.write_all(b"b ").unwrap();
+    job.put(STDOUT, b"undone ");
+    job.recover().unwrap();
+    job.put(STDOUT, b"one ");
+    job.checkpoint();
+    shell.write_all(b"c ").unwrap();
+    job.recover().unwrap();
+    shell.write_all(b"d ").unwrap();
+    job.resume(Vec::new()).unwrap();
+    job.put(STDOUT, b"two");
+    assert_eq!(job.content("out"), b"a b one c d two");
+}
+
+#[test]
+fn a_file_that_has_been_written_over_is_restored_whole() {
+    let _alone = NO_FORKS.read();
+    let mut job = Job::stopped();
+    job.resume(redirected(&job, "out", false).1).unwrap();
+    job.put(STDOUT, b"one ");
+    job.checkpoint();
+    let (mut shell, given) = redirected(&job, "out", false);
+    shell.write_all(b"a message that is longer").unwrap();
+    job.resume(given).unwrap();
+    job.put(STDOUT, b"two");
+    assert_eq!(job.content("out"), b"one two");
+}

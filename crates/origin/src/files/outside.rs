@@ -1,0 +1,74 @@
+//! Notes the guest's use of what it shares with the world outside: the descriptors that it was
+//! given, and streams. Without checkpoints it does nothing.
+
+use rustix::fs::tell;
+use tessellate_linux::Errno;
+
+use super::{Description, Files, Kind};
+use crate::epoch::Rollback;
+use crate::streams::lacks;
+
+impl Files {
+    /// Halts the job if this only stands in for a descriptor that an earlier launcher had.
+    pub fn check_is_real(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        let missing = file.file_type.is_fifo().then(|| host.given.missing(file.inode)).flatten();
+        missing.map_or(Ok(()), |number| Err(tracker.halt(lacks(number))))
+    }
+
+    /// The number under which the file was given, if moving its offset must be logged first.
+    pub fn unlogged_offset(&self, file: &Description) -> Option<i32> {
+        let (number, Rollback { host, tracker }) = file.given.zip(self.rollback.as_ref())?;
+        let is_logged = file.kind == Kind::Stream || tracker.has_moved_offset(number);
+        (!is_logged && host.given.get(number).is_ok_and(|it| it.has_offset())).then_some(number)
+    }
+
+    pub fn will_move_offset(&self, file: &Description) -> Result<(), Errno> {
+        let Some((number, tracker)) = self.unlogged_offset(file).zip(self.tracker()) else {
+            return Ok(());
+        };
+        tell(file).map_or(Ok(()), |offset| tracker.will_move_offset(number, offset))
+    }
+
+    /// The guest is about to wait for this file, or to let a child do so.
+    pub fn will_read(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        self.check_is_real(file)?;
+        self.will_move_offset(file)?;
+        if file.kind == Kind::Stream {
+            host.streams
+                .is_wanted(file.inode)
+                .map_err(|error| tracker.halt(format!("{error:#}")))?;
+        }
+        Ok(())
+    }
+
+    /// A pipe that is open both ways may carry questions and answers, so nothing in it is held.
+    pub fn will_send(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        self.will_move_offset(file)?;
+        let is_stderr =
+            || host.given.get(libc::STDERR_FILENO).is_ok_and(|it| it.inode == file.inode);
+        if file.file_type.is_fifo()
+            && let Some(number) = host.given.passed(file.inode).filter(|_| !is_stderr())
+        {
+            tracker
+                .unrepeatable(format!("has written to the pipe that is its descriptor {number}"))?;
+        }
+        Ok(())
+    }
+
+    pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        if file.file_type.is_fifo() {
+            host.streams
+                .was_read(file.inode)
+                .map_err(|error| tracker.halt(format!("{error:#}")))?;
+        }
+        let is_passed = || host.given.passed(file.inode).is_some();
+        if file.kind == Kind::Stream && (file.file_type.is_char_device() || is_passed()) {
+            tracker.unrepeatable("has read from a terminal or a socket".into())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! How output that the shell redirected finds its file again.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use rustix::fs::{OFlags, fcntl_getfl, fstat};
+use rustix::stdio::{dup2_stderr, stderr};
+
+use super::content::{Staged, Way, has_directory};
+use super::{Plan, Wanted};
+use crate::Events;
+use crate::files::{Inode, examine, reopen};
+use crate::given::Role;
+use crate::image::Source;
+use crate::undo::saved::Key;
+
+impl Plan<'_> {
+    /// Whether the job was given this file open, and has done nothing to it since the cut. Others
+    /// may have it too, such as the other steps of a script, and what they have written must stay.
+    pub(super) fn is_left_alone(&self, wanted: &Wanted) -> bool {
+        wanted.saved.given.is_some() && !wanted.is_logged && self.has_log && !self.child_ran
+    }
+
+    /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.
+    pub(super) fn stage_given(
+        &self,
+        key: Key,
+        wanted: &Wanted,
+        mut source: Option<&mut (dyn Source + '_)>,
+        events: &dyn Events,
+    ) -> Result<Option<Staged>> {
+        let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
+            return Ok(None);
+        };
+        let slot = self.host.given.get(number).ok().filter(|slot| slot.role == Role::Written);
+        let Some(slot) = slot.filter(|slot| slot.key.is_none_or(|own| own == key)) else {
+            match (self.image, wanted.names.first()) {
+                (None, _) => {}
+                (Some(_), None) => bail!("descriptor {number} must be a file, as it was before"),
+                (Some(_), Some(name)) => {
+                    events.warn(&format!("the program's output goes on into {}", name.display()));
+                }
+            }
+            return Ok(None);
+        };
+        let status = examine(&slot.file)?;
+        let is_same = match &wanted.names[..] {
+            [] => wanted.sightings().any(|it| it.are_of(&status, false)),
+            names => names.iter().any(|name| name.leads_to(slot.inode)),
+        };
+        let is_new_to_us = slot.key.is_none();
+        if is_new_to_us && !is_same && self.image.is_none() {
+            return Ok(None);
+        }
+        // An earlier takeover gave the name to a new file, and whoever started us still had the old.
+        let had_name = is_new_to_us && wanted.names.iter().any(|name| name.once_led_to(&slot.file));
+        ensure!(
+            !is_new_to_us || is_same || had_name || status.stx_size == 0,
+            "descriptor {number} must be that same file, or an empty one"
+        );
+        let mut staged = if had_name || is_new_to_us && is_same && !self.is_only_launcher()? {
+            let Some(name) = wanted.names.first() else {
+                bail!(
+                    "an earlier launcher may still write to descriptor {number}: give an empty file"
+                );
+            };
+            events.warn(&format!(
+                "an earlier launcher may still have {} open, so a new file takes its name",
+                name.display()
+            ));
+            self.build(key, wanted, source.as_deref_mut(), events)?
+        } else {
+            self.host.given.update(slot.leader, |slot| slot.key = Some(key));
+            let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
+            if !(self.is_recovery && self.is_left_alone(wanted)) {
+                self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
+            }
+            Staged::held_open(file)?
+        };
+        if let Way::Draft(_) = staged.way {
+            let flags = fcntl_getfl(&slot.file)? & (OFlags::ACCMODE | OFlags::APPEND);
+            let file = Arc::new(reopen(staged.way.open()?, flags)?);
+            let inode = Inode::of(&fstat(&file)?);
+            // Or our own messages would go to a file that has no name.
+            let is_our_log = fstat(stderr()).is_ok_and(|it| Inode::of(&it) == slot.inode);
+            if is_our_log && flags.contains(OFlags::APPEND) {
+                dup2_stderr(&file)?;
+            }
+            self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
+            self.host.given.update(slot.leader, |slot| slot.key = Some(key));
+        } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0]) {
+            staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
+        }
+        Ok(Some(Staged { given: Some(slot.leader), ..staged }))
+    }
+}
