@@ -154,10 +154,12 @@ fn a_signal_to_the_process_stops_the_job_which_can_be_resumed() {
     assert_eq!(launcher.0.wait().unwrap().code(), Some(143), "{}", veteran.read("launcher"));
     assert_eq!(veteran.process.0.wait().unwrap().code(), Some(143));
     assert!(veteran.read("launcher").contains("to go on, run `tessellate resume"));
-    let mut resumed = Command::new(TESSELLATE);
-    let resumed =
-        resumed.args(["resume", &veteran.job_dir, "--nodes", "2"]).stdin(Stdio::null()).output();
-    assert_eq!(resumed.unwrap().status.code(), Some(7));
+    // It had not read its pipe to the end, so it needs one again.
+    for (input, status) in [(Stdio::null(), 125), (Stdio::piped(), 7)] {
+        let mut resumed = Command::new(TESSELLATE);
+        resumed.args(["resume", &veteran.job_dir, "--nodes", "2"]).stdin(input);
+        assert_eq!(resumed.output().unwrap().status.code(), Some(status));
+    }
     veteran.check_files();
 }
 
