@@ -112,6 +112,7 @@ pub struct Site {
     pub reset_connections: bool,
     /// How much of its piped output the job's reader already has, if the user says.
     pub output_received: Option<u64>,
+    pub output_before_adoption: Option<u64>,
     pub keep_new_files: bool,
     pub trust_copy: bool,
     /// These stop a job that can be resumed, instead of going to the program.
@@ -140,6 +141,7 @@ impl Site {
             rerun_children: false,
             reset_connections: false,
             output_received: None,
+            output_before_adoption: None,
             keep_new_files: false,
             trust_copy: false,
             stop_signals: Vec::new(),

@@ -113,6 +113,8 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         rerun_children: recipe.rerun_children || site.rerun_children,
         reset_connections: recipe.reset_connections || site.reset_connections,
         output_received: site.output_received,
+        output_before_adoption: site.output_before_adoption,
+        was_adopted: recipe.adopted_spans.is_some(),
         keep_new_files: site.keep_new_files,
         output_is_log: site.output_is_log,
         is_rerun: site.is_rerun,

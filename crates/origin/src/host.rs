@@ -31,8 +31,11 @@ pub struct Settings {
     pub rerun_children: bool,
     /// It is safe for the job to find its connections reset, and to send again what it has sent.
     pub reset_connections: bool,
-    /// How many bytes of piped standard output earlier launchers delivered, if the user knows.
+    /// How many bytes of piped standard output its readers have had, if the user knows.
     pub output_received: Option<u64>,
+    /// How many of those the program wrote before it was adopted.
+    pub output_before_adoption: Option<u64>,
+    pub was_adopted: bool,
     /// If the undo log is lost: what has appeared since the checkpoint is not the job's.
     pub keep_new_files: bool,
     /// Standard output is a stream even if it is a file, and nobody needs it in one piece.

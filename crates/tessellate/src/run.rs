@@ -125,6 +125,7 @@ pub fn resume(arguments: ResumeArguments) -> Result<u8> {
         rerun_children: arguments.rerun_children,
         reset_connections: arguments.reset_connections,
         output_received: arguments.output_received,
+        output_before_adoption: arguments.output_before_adoption,
         keep_new_files: arguments.keep_new_files,
         trust_copy: arguments.trust_copy,
         is_standby: arguments.standby,

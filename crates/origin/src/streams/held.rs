@@ -18,13 +18,14 @@ use tessellate_types::Block;
 use super::progress::Progress;
 use super::release::{Release, Undelivered};
 use super::spool::Spool;
-use super::{Alarm, PAUSE, becomes_ready, events_now, stream_name};
+use super::{Alarm, PAUSE, becomes_ready, events_now};
 use crate::files::reopen;
 use crate::image::{Sink, Source};
 use crate::start_thread;
 use crate::undo::Fence;
 
 pub(super) const BLOCK: u64 = 1 << 20;
+const OPENING_LEN: usize = 64;
 /// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
 const MOST_BEHIND: u64 = 64 << 20;
 
@@ -34,6 +35,8 @@ pub struct SavedOutput {
     pub start: u64,
     pub end: u64,
     pub blocks: Vec<Block>,
+    /// The job's first bytes, by which a user can tell where an adoption came.
+    pub opening: Vec<u8>,
 }
 
 pub struct HeldOutput {
@@ -53,6 +56,7 @@ pub(super) struct State {
     pub fence: Arc<Fence>,
     /// The guest has had the error that Linux gives, so what it does about that stands.
     pub knows_of_loss: bool,
+    opening: Vec<u8>,
     /// A save is reading the spool from here on.
     saving_from: Option<u64>,
     /// Each byte is committed as it comes.
@@ -70,31 +74,16 @@ enum Inlet {
 }
 
 impl HeldOutput {
-    /// Goes on from the very byte at which earlier launchers stopped, or not at all.
+    /// Goes on from byte `released`.
     pub fn take_over(
         number: i32,
         real: Option<Arc<OwnedFd>>,
         fence: &Arc<Fence>,
         saved: &SavedOutput,
-        received: Option<u64>,
+        released: u64,
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Arc<HeldOutput>> {
-        let name = stream_name(number);
-        let noted = Progress::read_last(fence, number)?;
-        let (least, most) = noted.map_or((saved.start, saved.end), |range| range.into_inner());
-        let (least, most) = received.map_or((least.max(saved.start), most), |count| (count, count));
-        ensure!(
-            least == most,
-            "the last launcher died while releasing {name}: its reader got between {least} and \
-             {most} bytes in all; say how many with --output-received"
-        );
-        ensure!(
-            (saved.start..=saved.end).contains(&least),
-            "{name} cannot go on from byte {least}: the checkpoint holds bytes {} to {}",
-            saved.start,
-            saved.end
-        );
-        ensure!(real.is_some() || least == saved.end, super::lacks(number));
+        ensure!(real.is_some() || released == saved.end, super::lacks(number));
         let mut spool = Spool::new(fence.scratch_file()?, saved.start);
         if let Some(source) = source {
             for block in &saved.blocks {
@@ -103,11 +92,12 @@ impl HeldOutput {
             }
         }
         let mut progress = Progress::create(fence, number)?;
-        progress.note(least, least, least)?;
+        progress.note(released, released, released)?;
         let state = State {
             spool,
-            released: least,
-            committed: least,
+            released,
+            committed: released,
+            opening: saved.opening.clone(),
             release: Release::Idle,
             fence: fence.clone(),
             knows_of_loss: false,
@@ -127,6 +117,7 @@ impl HeldOutput {
         let mut state = self.state.lock();
         assert!(state.committed <= end, "a rollback is to the last commit");
         state.spool.forget_after(end);
+        state.opening.truncate(end as usize);
         let inlet = Arc::new(inlet);
         let (this, watched) = (Arc::downgrade(self), Arc::downgrade(&inlet));
         (state.fence, state.alarm, state.inlet) = (fence.clone(), alarm, Inlet::Open(inlet));
@@ -179,6 +170,7 @@ impl HeldOutput {
         }
         let count = rustix::io::read(inlet, &mut bytes)?;
         state.spool.add(&bytes[..count]);
+        state.opening.extend(bytes[..count].iter().take(OPENING_LEN - state.opening.len()));
         self.flow(state);
         Ok(count)
     }
@@ -196,7 +188,8 @@ impl HeldOutput {
         let mut state = self.state.lock();
         state.saving_from = None;
         state.forget_released();
-        Ok(SavedOutput { start, end, blocks: blocks? })
+        let opening = state.opening.iter().take(end as usize).copied().collect();
+        Ok(SavedOutput { start, end, blocks: blocks?, opening })
     }
 
     pub fn commit(self: &Arc<Self>, end: u64) {

@@ -200,20 +200,20 @@ impl Host {
         saved: &SavedOutput,
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Arc<HeldOutput>> {
-        let received = self.settings.output_received.filter(|_| number == 1);
+        let released = Progress::find_released(fence, number, saved, &self.settings)?;
         let real = self.given.output(number);
         let is_shown = |real: &Arc<OwnedFd>| {
             real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
         };
         let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
             || real.as_ref().is_some_and(is_shown);
-        let output = HeldOutput::take_over(number, real, fence, saved, received, source)?;
+        let output = HeldOutput::take_over(number, real, fence, saved, released, source)?;
         ensure!(
-            !self.settings.is_rerun || is_log || output.released() == 0,
+            !self.settings.is_rerun || is_log || released == 0,
             "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \
              that will do, or append the rest with `tessellate resume`",
             stream_name(number),
-            output.released()
+            released
         );
         Ok(output)
     }

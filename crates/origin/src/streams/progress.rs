@@ -7,9 +7,11 @@ use std::fs::{self, File};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::{SavedOutput, stream_name};
+use crate::Settings;
 use crate::host::boot_id;
 use crate::undo::{Fence, frame, unframe};
 
@@ -46,8 +48,39 @@ impl Progress {
         super::remove_all(fence, PREFIX)
     }
 
+    /// The very byte at which earlier launchers stopped. If no note says, the user must.
+    pub fn find_released(
+        fence: &Fence,
+        number: i32,
+        saved: &SavedOutput,
+        settings: &Settings,
+    ) -> Result<u64> {
+        let name = stream_name(number);
+        let released = match settings.output_received.filter(|_| number == libc::STDOUT_FILENO) {
+            Some(received) => received.saturating_sub(bytes_before_job(saved, settings)?),
+            None => {
+                let noted = Progress::read_last(fence, number)?.unwrap_or(saved.start..=saved.end);
+                let (least, most) = (saved.start.max(*noted.start()), *noted.end());
+                let span = if settings.was_adopted { "since the adoption" } else { "in all" };
+                ensure!(
+                    least == most,
+                    "the last launcher died while releasing {name}: its reader got between {least} \
+                     and {most} bytes {span}; say how many it has had with --output-received"
+                );
+                least
+            }
+        };
+        ensure!(
+            (saved.start..=saved.end).contains(&released),
+            "{name} cannot go on from byte {released}: the checkpoint holds bytes {} to {}",
+            saved.start,
+            saved.end
+        );
+        Ok(released)
+    }
+
     /// What the last launcher may have released in all, if it left a note.
-    pub fn read_last(fence: &Fence, number: i32) -> Result<Option<RangeInclusive<u64>>> {
+    fn read_last(fence: &Fence, number: i32) -> Result<Option<RangeInclusive<u64>>> {
         for name in fence.list(&prefix(number))?.iter().rev() {
             let bytes = fs::read(fence.own(format!("{}{name}", prefix(number))))?;
             if bytes.is_empty() {
@@ -71,6 +104,23 @@ impl Progress {
         self.note = note;
         Ok(())
     }
+}
+
+/// Nothing tells us how much a process wrote before it was adopted.
+fn bytes_before_job(saved: &SavedOutput, settings: &Settings) -> Result<u64> {
+    let before = settings.output_before_adoption;
+    ensure!(
+        before.is_some() || !settings.was_adopted,
+        "the job was adopted, so besides --output-received say how many of those bytes came before \
+         that, with --output-before-adoption; what came after it begins \"{}\"",
+        saved.opening.escape_ascii()
+    );
+    ensure!(before.is_none() || settings.was_adopted, "the job was not adopted");
+    ensure!(
+        before <= settings.output_received,
+        "--output-received counts all bytes, also those before the adoption"
+    );
+    Ok(before.unwrap_or(0))
 }
 
 fn prefix(number: i32) -> String {

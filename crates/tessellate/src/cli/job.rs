@@ -241,6 +241,9 @@ pub struct ResumeArguments {
     /// How many bytes of piped output were received, if the last launcher could not note that
     #[arg(long, value_name = "BYTES")]
     pub output_received: Option<u64>,
+    /// How many of those bytes the program wrote before it was adopted
+    #[arg(long, value_name = "BYTES", requires = "output_received")]
+    pub output_before_adoption: Option<u64>,
     /// The undo log is lost: go on, although files have appeared since the last checkpoint
     #[arg(long)]
     pub keep_new_files: bool,

@@ -109,6 +109,7 @@ impl Job {
             scope.spawn(|| stdout.map(|pipe| self.read_stdout(launcher, pipe)));
             self.read_stderr(launcher, stderr)
         });
+        self.note_adoption();
         let status = child.wait().expect("it is our child").code();
         self.history.note(Event::Exited { launcher, status });
         if !self.is_closed()
@@ -125,7 +126,13 @@ impl Job {
         let again = |option: &'static str| given.iter().any(|it| it == option).then_some(option);
         let resume = |new: &[&str], old| self.resume(&[new, again(old).as_slice()].concat());
         if last_words.contains(ASKS_FOR_COUNT) {
-            resume(&[ASKS_FOR_COUNT, &self.piped_bytes.load(SeqCst).to_string()], ASKS_FOR_RESET)?;
+            let mut counts = vec![format!("{}", self.piped_bytes.load(SeqCst))];
+            if self.setup.workload == Workload::AdoptedLedger {
+                counts
+                    .extend(["--output-before-adoption".into(), self.note_adoption().to_string()]);
+            }
+            let words = [ASKS_FOR_COUNT].into_iter().chain(counts.iter().map(String::as_str));
+            resume(&Vec::from_iter(words), ASKS_FOR_RESET)?;
         } else if asks_for_reset(last_words) && is_talking && again(ASKS_FOR_RESET).is_none() {
             resume(&[ASKS_FOR_RESET], ASKS_FOR_REMOVAL)?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
@@ -139,6 +146,11 @@ impl Job {
             resume(&[ASKS_FOR_REMOVAL], ASKS_FOR_RESET)?;
         }
         Ok(())
+    }
+
+    /// Returns how much output had come by then. No more comes until the next checkpoint.
+    fn note_adoption(&self) -> usize {
+        *self.bytes_before_adoption.get_or_init(|| self.piped_bytes.load(SeqCst))
     }
 
     fn read_stdout(&self, launcher: usize, mut pipe: impl Read) {
@@ -157,6 +169,9 @@ impl Job {
             let line = String::from_utf8_lossy(&line).into_owned();
             if let Some(address) = line.strip_prefix("ledger pulse ") {
                 self.pulses.lock().extend(u64::from_str_radix(address, 16));
+            }
+            if line.starts_with("tessellate: adopted") {
+                self.note_adoption();
             }
             if line.starts_with("tessellate") {
                 last_words.clone_from(&line);

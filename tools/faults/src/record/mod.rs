@@ -58,6 +58,8 @@ pub struct Job {
     /// Where the ledger's pulse threads count.
     pulses: Mutex<Vec<u64>>,
     piped_bytes: AtomicUsize,
+    /// Those of them that the program wrote by itself.
+    bytes_before_adoption: std::sync::OnceLock<usize>,
     is_closed: AtomicBool,
     watchers: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -79,6 +81,7 @@ impl Job {
             status: Mutex::default(),
             pulses: Mutex::default(),
             piped_bytes: AtomicUsize::new(0),
+            bytes_before_adoption: Default::default(),
             is_closed: AtomicBool::new(false),
             watchers: Mutex::default(),
         });

@@ -106,6 +106,22 @@ fn without_a_note_of_what_was_released_the_user_must_say() {
 }
 
 #[test]
+fn an_adopted_jobs_count_includes_what_came_before() {
+    let (_first, given) = piped();
+    let mut job = Job::start(given);
+    job.put(STDOUT, b"onetwo");
+    job.save_and_record();
+    (job.settings.was_adopted, job.settings.output_received) = (true, Some(5));
+    assert_fails(job.resume(piped().1), "begins \"onetwo\"");
+    let (second, given) = piped();
+    job.settings.output_before_adoption = Some(2);
+    job.resume(given).unwrap();
+    job.origin.commit_exit().unwrap();
+    job.kill_launcher();
+    assert_eq!(all_of(second), "two");
+}
+
+#[test]
 fn the_guest_learns_that_the_reader_has_gone() {
     let mut job = Job::start(piped().1);
     eventually(|| job.number(write(STDOUT, b"y\n")).is_ok());
