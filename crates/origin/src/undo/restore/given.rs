@@ -19,7 +19,7 @@ impl Plan<'_> {
     /// Whether the job was given this file open, and has done nothing to it since the cut. Others
     /// may have it too, such as the other steps of a script, and what they have written must stay.
     pub(super) fn is_left_alone(&self, wanted: &Wanted) -> bool {
-        wanted.saved.given.is_some() && !wanted.is_logged && self.has_log && !self.child_ran
+        wanted.saved.given.is_some() && !wanted.is_logged && self.knows_every_write(wanted)
     }
 
     /// Whoever gave us the descriptor holds its inode, so it is restored in place if that is safe.

@@ -16,7 +16,7 @@ use crate::undo::file::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::undo::kept::{self, Form, Hashes};
 use crate::undo::log::Deed;
 use crate::undo::saved::{Key, Location};
-use crate::{Events, disk};
+use crate::{Events, Trust, disk};
 
 /// How a file differs from what it was.
 pub struct Patch {
@@ -69,7 +69,19 @@ impl Plan<'_> {
     /// Then whatever follows is others', and can stay as if it had come just after the cut.
     fn has_added_nothing(&self, wanted: &Wanted) -> bool {
         let has_appended = wanted.deeds.contains(&Deed::Appended);
-        wanted.is_appended && !has_appended && self.has_log && !self.child_ran
+        wanted.is_appended && !has_appended && self.knows_every_write(wanted)
+    }
+
+    /// Whether the log would show any write of the job's since the cut. A directory from the past
+    /// has forgotten some, unless the file went back with it.
+    pub(super) fn knows_every_write(&self, wanted: &Wanted) -> bool {
+        let device = wanted.saved.attributes.real.inode.device;
+        let is_up_to_date = match self.host.settings.trust {
+            Trust::Witnessed => true,
+            Trust::Unwitnessed => self.fence.device().is_ok_and(|own| own == device),
+            Trust::Vouched => false,
+        };
+        self.has_log && !self.child_ran && (self.is_recovery || is_up_to_date)
     }
 
     /// Passes each block that the patch needs to `take`.

@@ -249,6 +249,23 @@ fn what_others_write_to_a_given_file_stays() {
 }
 
 #[test]
+fn what_a_directory_from_the_past_has_forgotten_is_not_taken_for_others() {
+    let _alone = NO_FORKS.read();
+    for append in [false, true] {
+        let mut job = Job::stopped();
+        let (mut forgotten_run, given) = redirected(&job, "out", append);
+        job.resume(given).unwrap();
+        job.put(STDOUT, b"one ");
+        job.checkpoint();
+        forgotten_run.write_all(b"two").unwrap();
+        job.settings.trust = tessellate_origin::Trust::Vouched;
+        job.resume(redirected(&job, "out", true).1).unwrap();
+        job.put(STDOUT, b"two");
+        assert_eq!(job.content("out"), b"one two");
+    }
+}
+
+#[test]
 fn a_file_that_has_been_written_over_is_restored_whole() {
     let _alone = NO_FORKS.read();
     let mut job = Job::stopped();
