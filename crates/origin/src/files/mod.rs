@@ -52,7 +52,7 @@ pub(crate) use stamp::is_settled;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
-pub(crate) use unreadable::{examine, examine_at, reopen_as_owner};
+pub(crate) use unreadable::{examine, examine_at, forget_times, reopen_as_owner, unnoticed};
 
 use self::loans::Loans;
 use self::mapped::MappedFiles;

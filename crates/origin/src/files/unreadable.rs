@@ -34,6 +34,22 @@ pub fn reopen_as_owner(file: impl AsFd, access: OFlags) -> Result<OwnedFd> {
     opened
 }
 
+/// For a link of our own, which moves the file's time of change as it comes and goes.
+pub fn unnoticed<T>(file: impl AsFd, change: impl FnOnce() -> Result<T>) -> Result<T> {
+    let widened = &mut *WIDENED.write();
+    let known = status(widened, &file, "", AtFlags::EMPTY_PATH)?;
+    let result = change()?;
+    if let Ok(left) = status(&Widened::new(), &file, "", AtFlags::EMPTY_PATH) {
+        widened.insert(Inode::of_statx(&left), [left.stx_ctime, known.stx_ctime]);
+    }
+    Ok(result)
+}
+
+/// For a file that nobody can look at any more.
+pub fn forget_times(inode: Inode) {
+    WIDENED.write().remove(&inode);
+}
+
 pub fn set_mode(path: impl Arg, mode: Mode) -> Result<()> {
     let _not_widened = WIDENED.read();
     fs::chmod(path, mode)

@@ -12,13 +12,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, lstat, open, unlink};
+use rustix::io::Errno;
 
 use super::fence::{Fence, remove_if_there};
 use super::file::{BLOCK, Tracked, each_block_with_data};
 use super::saved::{Key, Location, Mark};
 use crate::disk;
-use crate::files::magic_link;
+use crate::files::{Inode, forget_times, magic_link, unnoticed};
 
 const PREFIX: &str = "kept-";
 
@@ -99,7 +100,8 @@ impl Kept {
         if !self.has_link(file.key) {
             let link = path(&self.fence, file.key, Form::Link);
             remove_if_there(&link)?;
-            if linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW).is_err() {
+            let make = || linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW);
+            if unnoticed(open, make).is_err() {
                 return Ok(false);
             }
             self.fence.sync_directory()?;
@@ -110,8 +112,20 @@ impl Kept {
     }
 
     pub fn unlink(&mut self, key: Key) -> io::Result<()> {
-        self.files.entry(key).and_modify(|item| item.linked = None);
-        remove_if_there(&path(&self.fence, key, Form::Link))
+        let linked = self.files.get_mut(&key).and_then(|item| item.linked.take());
+        let link = path(&self.fence, key, Form::Link);
+        let status = match lstat(&link) {
+            Err(Errno::NOENT) => return Ok(()),
+            status => status?,
+        };
+        if status.st_nlink == 1 && linked.as_ref().is_none_or(|it| !it.state.lock().is_held()) {
+            forget_times(Inode::of(&status));
+            return fs::remove_file(link);
+        }
+        // By another name if possible, since NFS would only hide one that is in use.
+        let by_link = || open(&link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let found = linked.and_then(|file| file.find()).map_or_else(by_link, Ok)?;
+        Ok(unnoticed(found, || unlink(&link))?)
     }
 
     pub fn copy(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) -> Result<()> {
@@ -148,6 +162,10 @@ impl Kept {
 
     /// Also sweeps up what an earlier launcher left.
     pub fn discard_before(&mut self, mark: Mark) -> io::Result<()> {
+        let old = self.files.iter().filter(|(_, it)| it.last_needed < mark && it.linked.is_some());
+        for key in Vec::from_iter(old.map(|(&key, _)| key)) {
+            self.unlink(key)?;
+        }
         self.files.retain(|_, item| item.last_needed >= mark);
         let needed: std::collections::BTreeSet<_> = self.files.keys().map(Key::to_string).collect();
         for name in self.fence.list(PREFIX)? {

@@ -61,12 +61,14 @@ impl Ledger {
 
     pub fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
         let Some((file, found)) = self.will_lose(name)? else { return Ok(()) };
-        let (is_written, links) = {
-            let state = file.state.lock();
-            (state.is_written, state.links)
-        };
-        // Its other names may be unknown to us, and a restore must reach what they lead to.
-        let needs_link = links > 1 || !is_written && !self.kept.has_copy(file.key);
+        let state = file.state.lock();
+        let is_known = |it: &&Location| self.touched.contains(it) || self.names.contains_key(it);
+        let known = state.names.iter().filter(is_known).filter(|it| it.leads_to(file.inode));
+        let has_unknown_names = state.links > 1 && state.links as usize > known.count();
+        let is_written = state.is_written;
+        drop(state);
+        // A restore must reach what those lead to.
+        let needs_link = has_unknown_names || !is_written && !self.kept.has_copy(file.key);
         let is_linked = needs_link && self.kept.link(&file, found.as_fd(), self.log.mark)?;
         if !is_written && (!is_linked || self.kept.has_copy(file.key)) {
             self.keep_copy(&file, found.as_fd())?;

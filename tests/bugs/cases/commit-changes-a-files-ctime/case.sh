@@ -2,8 +2,6 @@
 # Promise: docs/compatibility.md: `stat` and `unlink` are full; as on Linux
 # Shows: no failure. A program removes one of a file's two names. At the next checkpoint the file's time of last change moves, though nobody has
 #   touched it. `tar` takes that for "file changed as we read it". The fault campaign's inventory met it: `--seed 2704 --trials 32`, trial 8.
-# Cause: crates/origin/src/undo/renaming.rs, `will_unlink`, links such a file into the undo directory. The commit removes that link
-#   (`Kept::discard_before`), which sets the time. Fix: have `Translation` show the time from before each link that we make or remove.
 # Seen: 3 of 3 at 2b252ee. Control: it holds with CONTROL=1, which takes no checkpoint, and at 13fc655.
 # Limit: 60
 build twice

@@ -74,3 +74,21 @@ fn a_directory_is_moved_back_with_what_others_have_put_in_it() {
     assert!(!job.at("incoming/inner/ours").exists());
     assert_eq!(fs::read_dir(job.at("")).unwrap().count(), 1);
 }
+
+#[test]
+fn the_guest_does_not_see_our_link_come_or_go() {
+    let mut job = Job::start(Vec::new());
+    fs::write(job.at("input"), "reads").unwrap();
+    fs::hard_link(job.at("input"), job.at("twin")).unwrap();
+    let status = |job: &Job| match job.call(FileCall::Status(named("twin"))) {
+        FileReply::Status(it) => format!("{:?}", (it.links, it.changed)),
+        other => panic!("{other:?}"),
+    };
+    job.remove("input").unwrap();
+    let before = status(&job);
+    // Longer than a tick of the clock that stamps files.
+    std::thread::sleep(Duration::from_millis(20));
+    job.checkpoint();
+    assert_eq!(fs::metadata(job.at("twin")).unwrap().nlink(), 1);
+    assert_eq!(status(&job), before);
+}
