@@ -20,7 +20,7 @@ const PREFIX: &str = "appended-";
 const NOTE_LEN: usize = 64;
 
 /// Of a file that the job has only appended to.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
     /// Where the job's last append ends.
     own_end: u64,

@@ -242,9 +242,13 @@ impl Ledger {
         let appends = fcntl_getfl(open)?.contains(OFlags::APPEND);
         let mut state = file.state.lock();
         let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
+        let has_been_emptied = !is_first && state.tail.is_none() && start.is_some();
         state.tail = state.tail.or(start).filter(|_| appends);
         let deed = if state.tail.is_some() { Deed::Appended } else { Deed::Wrote };
         drop(state);
+        if has_been_emptied {
+            self.will_do(&file, Deed::Wrote);
+        }
         self.will_do(&file, deed);
         self.log.flush()?;
         let mut state = file.state.lock();

@@ -10,6 +10,7 @@ use anyhow::Result;
 use rustix::fs::{Access, AtFlags, CWD, FileType, accessat};
 
 use super::file::{State, Tracked};
+use super::identity::time;
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
 use super::saved::Location;
@@ -161,15 +162,17 @@ impl Ledger {
     /// On overlayfs, the first change to a file may give it another inode.
     fn follow_copy_up(&mut self, file: &Tracked, name: &Location) -> Result<()> {
         let Some(status) = name.examine()? else { return Ok(()) };
-        let (inode, old) = (Inode::of_statx(&status), file.state.lock());
+        let (inode, mut old) = (Inode::of_statx(&status), file.state.lock());
         let is_file = FileType::from_raw_mode(status.stx_mode.into()).is_file();
-        if old.is_written || !is_file || old.status.1.are_of(&status, true) {
+        let born = time(status.stx_btime);
+        if old.is_written || !is_file || (file.inode, old.status.1.real.born) == (inode, born) {
             return Ok(());
         }
         let mut state = State::default();
         (state.names, state.deeds) = (vec![name.clone()], old.deeds.clone());
+        old.is_logged = false;
         drop(old);
-        let _same_key = self.insert(file.key, inode, state);
+        let _same_key = (inode != file.inode).then(|| self.insert(file.key, inode, state));
         self.touch(name)?;
         self.log.flush()
     }

@@ -231,7 +231,9 @@ impl Plan<'_> {
         let is_anothers = survivor.is_none() && wanted.is_logged;
         if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
             let old = name.find()?.context("it has just gone")?;
-            self.spare_others_bytes(&old.into(), key, wanted, events)?;
+            let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
+            let patch = (!wanted.is_new()).then(|| self.compare(&old, key, wanted)).transpose()?;
+            self.spare_others_bytes(&old, patch.as_ref(), true, (key, wanted), events)?;
         }
         Ok(())
     }

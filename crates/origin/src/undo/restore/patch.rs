@@ -28,6 +28,10 @@ pub struct Patch {
 }
 
 impl Patch {
+    fn first_change(&self) -> Option<u64> {
+        self.missing.first().into_iter().chain(self.surplus.first()).min().map(|it| it * BLOCK)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.missing.is_empty() && self.surplus.is_empty() && !self.changes_len
     }
@@ -118,8 +122,8 @@ impl Plan<'_> {
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<()> {
+        self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events)?;
         if patch.changes_len {
-            self.spare_others_bytes(file, key, wanted, events)?;
             file.set_len(patch.len)?;
         }
         for &index in &patch.surplus {
@@ -142,19 +146,24 @@ impl Plan<'_> {
         self.apply(&self.compare(file, key, wanted)?, file, (key, wanted), source, events)
     }
 
-    /// The file is about to lose all that has been added to it since the cut.
+    /// The file is about to lose whatever `patch` says differs, and maybe its end.
     pub(super) fn spare_others_bytes(
         &self,
         file: &File,
-        key: Key,
-        wanted: &Wanted,
+        patch: Option<&Patch>,
+        loses_end: bool,
+        (key, wanted): (Key, &Wanted),
         events: &dyn Events,
     ) -> Result<()> {
-        let start = if wanted.is_new() { 0 } else { wanted.saved.len };
-        let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(start));
-        if !wanted.is_appended || !tail.would_lose(file.metadata()?.len(), start) {
-            return Ok(());
-        }
+        let (len, end) =
+            (file.metadata()?.len(), if wanted.is_new() { 0 } else { wanted.saved.len });
+        let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(end));
+        // Others may have sorted it, or cut it in a rollback of their own and appended again.
+        let is_not_our_doing = tail != Tail::ALL_OURS && !wanted.deeds.contains(&Deed::Wrote);
+        let changed =
+            patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
+        let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
+        let Some(start) = start.filter(|_| wanted.is_appended) else { return Ok(()) };
         let Some(name) = Location::of(file) else { return Ok(()) };
         let aside = self.scratch.aside(&name, key);
         let copy = || {

@@ -92,3 +92,19 @@ fn the_guest_does_not_see_our_link_come_or_go() {
     assert_eq!(fs::metadata(job.at("twin")).unwrap().nlink(), 1);
     assert_eq!(status(&job), before);
 }
+
+#[test]
+fn a_shared_file_that_others_have_rewritten_is_set_aside() {
+    for is_replaced in [false, true] {
+        let mut job = Job::start(Vec::new());
+        job.put(job.open("results", APPEND).unwrap(), b"b's result");
+        job.checkpoint();
+        job.kill_launcher();
+        let name = if is_replaced { "sorted" } else { "results" };
+        fs::write(job.at(name), "a, b and c").unwrap();
+        fs::rename(job.at(name), job.at("results")).unwrap();
+        job.resume(Vec::new()).unwrap();
+        assert_eq!(job.text("results"), "b's result");
+        assert_eq!(set_aside(&job), ["a, b and c"]);
+    }
+}
