@@ -5,7 +5,7 @@ use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -72,6 +72,7 @@ pub struct Shared {
     pub(crate) given: Given,
     pub(crate) streams: Streams,
     pub(crate) sockets: KeptSockets,
+    pub(crate) named_directories: OnceLock<Vec<PathBuf>>,
     directory: PathBuf,
     first_process: Table,
     /// Its name, and a lock that lasts as long as this launcher does.
@@ -142,6 +143,7 @@ impl Host {
             settings,
             streams: Streams::default(),
             sockets: KeptSockets::default(),
+            named_directories: OnceLock::new(),
             directory,
             first_process,
             last_tracker: Mutex::default(),

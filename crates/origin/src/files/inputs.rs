@@ -2,17 +2,19 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{self, Mode, OFlags};
 use tessellate_linux::Errno;
+use tessellate_sys::child::Settings;
 
 use super::resolve::Name;
 use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names};
+use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names, values_used};
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];
@@ -48,6 +50,16 @@ impl Files {
         }
     }
 
+    /// Other directories gain files all the time, and a program lists many that it takes nothing from.
+    pub fn will_list(&self, directory: &Description) {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return };
+        let named = host.named_directories.get_or_init(|| named_directories(host));
+        let location = if named.is_empty() { None } else { Location::of(directory) };
+        if let Some(location) = location.filter(|it| named.iter().any(|top| it.starts_with(top))) {
+            tracker.ledger.lock().inputs.add_listing(location);
+        }
+    }
+
     /// See [`Tracker::will_build_on`](crate::undo::Tracker::will_build_on).
     pub fn will_build_on(&self, file: &Description) -> Result<(), Errno> {
         match &self.rollback {
@@ -67,7 +79,7 @@ impl Files {
     }
 
     /// We do not see what a child opens, so we take its command and the job's at their word.
-    pub fn guess_inputs<'a>(&self, cwd: &Description, command: impl Iterator<Item = &'a [u8]>) {
+    pub fn guess_inputs(&self, cwd: &Description, child: &Settings) {
         let Some(rollback) = &self.rollback else { return };
         if let Ok(start) = std::env::current_dir() {
             let arguments = rollback.host.settings.arguments.iter();
@@ -75,11 +87,26 @@ impl Files {
             names.for_each(|name| guess(rollback, &start.join(name), false));
         }
         if let Some(cwd) = Location::of(cwd) {
+            let variables = Vec::from_iter(child.env.iter().map(|it| it.as_bytes()));
+            let words = child.args.iter().chain([&child.path]).map(|it| it.as_bytes());
+            let command = words.flat_map(|it| [values_used(it, &variables), vec![it]].concat());
             command
                 .flat_map(possible_names)
                 .for_each(|name| guess(rollback, &cwd.join(name), true));
         }
     }
+}
+
+/// Those that the job's command names, but for the working directory and those that all users share.
+fn named_directories(host: &Host) -> Vec<PathBuf> {
+    let start = std::env::current_dir().unwrap_or_default();
+    let names = host.settings.arguments.iter().flat_map(|it| possible_names(it.as_bytes()));
+    let is_apart = |path: &PathBuf| {
+        !start.starts_with(path)
+            && !Location::from(path).is_kernels()
+            && path.metadata().is_ok_and(|it| it.is_dir() && it.mode() & libc::S_ISVTX == 0)
+    };
+    names.flat_map(Path::canonicalize).filter(is_apart).collect()
 }
 
 fn is_given(host: &Host, file: &Description) -> bool {

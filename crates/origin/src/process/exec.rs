@@ -70,8 +70,7 @@ pub fn spawn(
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
-    let words = recipe.settings.args.iter().chain([&recipe.settings.path]);
-    job.files.guess_inputs(&recipe.cwd, words.map(|word| word.as_bytes()));
+    job.files.guess_inputs(&recipe.cwd, &recipe.settings);
     start(job, caller, recipe, embargo).map_err(|failure| match failure {
         Failure::Refused(errno) => Errno(errno),
         // The program would take an errno for the command's own failure, and go on without it.

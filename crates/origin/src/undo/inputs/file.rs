@@ -55,6 +55,7 @@ pub enum Complaint {
     Unreadable,
     Changed,
     Retargeted,
+    Added,
 }
 
 impl fmt::Display for Complaint {
@@ -64,6 +65,7 @@ impl fmt::Display for Complaint {
             Complaint::Unreadable => "cannot be read",
             Complaint::Changed => "has changed",
             Complaint::Retargeted => "has been pointed elsewhere",
+            Complaint::Added => "has been added",
         })
     }
 }
@@ -128,7 +130,7 @@ impl Version {
         &self,
         location: &Location,
         trusts_times: bool,
-        may_be_sealed: bool,
+        may_be_sealed: impl Fn() -> bool,
     ) -> Option<Complaint> {
         let Ok(status) = stat(&**location) else { return Some(Complaint::Missing) };
         let has_same_stamp = Stamp::of(&status) == self.stamp;
@@ -137,7 +139,7 @@ impl Version {
             _ if trusts_times && has_same_stamp && !self.is_provisional => true,
             Some(known) => match File::open(&**location).and_then(|file| hash(&file)) {
                 Ok(found) => found == known,
-                Err(it) if it.kind() == ErrorKind::PermissionDenied && may_be_sealed => {
+                Err(it) if it.kind() == ErrorKind::PermissionDenied && may_be_sealed() => {
                     has_same_stamp
                 }
                 Err(_) => return Some(Complaint::Unreadable),

@@ -6,6 +6,7 @@
 
 mod file;
 mod link;
+mod listing;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,8 @@ pub use self::file::Usage;
 use self::file::{Complaint, Input, Version};
 use self::link::Link;
 pub use self::link::links_along;
-pub use self::words::possible_names;
+use self::listing::Listing;
+pub use self::words::{possible_names, values_used};
 use super::identity::{Time, Translation};
 use super::saved::Location;
 use crate::files::{Inode, Kind};
@@ -37,6 +39,8 @@ pub struct Inputs {
     /// As the job first used them, if others have changed them since.
     former_files: BTreeMap<Location, Option<Version>>,
     former_links: BTreeMap<Location, Link>,
+    /// Directories that the command names, as the job first listed them.
+    listings: BTreeMap<Location, Listing>,
     first_child_at: Option<Time>,
 }
 
@@ -58,7 +62,11 @@ pub enum Occasion {
 
 impl Inputs {
     pub fn names(&self) -> impl Iterator<Item = &Location> {
-        self.files.keys().chain(self.links.keys()).chain(self.former_files.keys())
+        self.files
+            .keys()
+            .chain(self.links.keys())
+            .chain(self.former_files.keys())
+            .chain(self.listings.keys())
     }
 
     pub fn has(&self, location: &Location) -> bool {
@@ -96,6 +104,10 @@ impl Inputs {
             let is_new = lstat(&*location).is_ok_and(|status| self.is_new(&status));
             self.links.extend(Link::at(&location, is_new).map(|link| (location, link)));
         }
+    }
+
+    pub fn add_listing(&mut self, directory: Location) {
+        self.listings.entry(directory).or_insert_with_key(Listing::of);
     }
 
     /// Notes how the input or link of that name is now, if there is one.
@@ -159,6 +171,9 @@ impl Inputs {
         for location in Vec::from_iter(doubtful.cloned()) {
             self.look_again(&location, doings);
         }
+        for (directory, listing) in self.listings.iter_mut().filter(|_| doings.child_ran) {
+            *listing = Listing::of(directory);
+        }
         self.files.values_mut().for_each(|input| input.is_open = false);
         for (location, status) in open {
             self.add((location.clone(), &status), Usage::Held, true, doings);
@@ -218,7 +233,7 @@ impl Inputs {
                 _ => child_ran && (is_recovery || input.may_be_childs),
             };
             let may_be_missing = !input.is_open && (child_ran || input.usage != Usage::Read);
-            let look = || input.version.complaint(location, is_recovery, is_the_jobs(location));
+            let look = || input.version.complaint(location, is_recovery, || is_the_jobs(location));
             let complaint = (!is_excused).then(look)??;
             (complaint != Complaint::Missing || !may_be_missing).then_some((location, complaint))
         });
@@ -232,7 +247,7 @@ impl Inputs {
             return Ok(());
         }
         let files = self.former_files.iter().map(|(location, version)| match version {
-            Some(it) => (location, it.complaint(location, false, is_the_jobs(location))),
+            Some(it) => (location, it.complaint(location, false, || is_the_jobs(location))),
             None => (location, location.exists().then_some(Complaint::Changed)),
         });
         let links =
@@ -242,7 +257,12 @@ impl Inputs {
             let complaint = complaint.filter(|it| *it != Complaint::Missing)?;
             (!describes_machine(location)).then_some((location, complaint))
         });
-        complain(changes, " since it was read; `tessellate resume` goes on with what was read")
+        let listings = self.listings.iter().filter(|_| !child_ran);
+        let mut added =
+            Vec::from_iter(listings.flat_map(|(directory, it)| it.additions(directory)));
+        added.retain(|location| !is_the_jobs(location));
+        let changes = changes.chain(added.iter().map(|location| (location, Complaint::Added)));
+        complain(changes, " since the job looked; `tessellate resume` goes on with what it read")
     }
 }
 

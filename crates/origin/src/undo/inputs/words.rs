@@ -18,6 +18,22 @@ pub fn possible_names(argument: &[u8]) -> impl Iterator<Item = &Path> {
     parts.chain([argument]).map(|word| Path::new(OsStr::from_bytes(word)))
 }
 
+/// Those of the variables, each given as `NAME=VALUE`, that a shell would put in the argument.
+pub fn values_used<'a>(argument: &[u8], variables: &[&'a [u8]]) -> Vec<&'a [u8]> {
+    let value = |piece: &[u8]| {
+        let piece = piece.strip_prefix(b"{").unwrap_or(piece);
+        let name = piece.split(|it| !it.is_ascii_alphanumeric() && *it != b'_').next()?;
+        variables.iter().find_map(|it| it.strip_prefix(name)?.strip_prefix(b"="))
+    };
+    argument.split(|&byte| byte == b'$').skip(1).filter_map(value).collect()
+}
+
+#[test]
+fn a_shells_line_may_name_a_file_by_a_variable() {
+    let variables: [&[u8]; 4] = [b"AB=wrong", b"A=reads", b"B_1=more", b"cat=wrong"];
+    assert_eq!(values_used(b"cat $A \"${B_1}\" $C $", &variables), [&b"reads"[..], b"more"]);
+}
+
 #[test]
 fn a_shells_line_names_what_it_reads_and_not_what_it_writes() {
     let line = "gzip -dc <'a.gz' | sort --with=b,c >> log; cat d";

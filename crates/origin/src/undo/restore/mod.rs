@@ -264,7 +264,11 @@ impl<'a> Plan<'a> {
                     state.status.1.apply(way.open()?)?;
                 }
             }
-            image.inputs.check(occasion, self.child_ran, |it| self.names.contains_key(it))?;
+            let given = self.host.given.slots();
+            let is_the_jobs = |it: &Location| {
+                self.names.contains_key(it) || given.values().any(|slot| it.leads_to(slot.inode))
+            };
+            image.inputs.check(occasion, self.child_ran, is_the_jobs)?;
             let mut translation = image.translation.carried_over(&image.mounts)?;
             restored.tracker.ledger.lock().inputs.translate(&image.translation, &mut translation);
             restored.translation = Some(translation);
