@@ -81,8 +81,9 @@ impl Host {
         let fence = Arc::new(self.raise_fence(epoch)?);
         undo::Plan::check_traffic_since_start(self, &fence)?;
         undo::discard_undone(&fence, None)?;
+        Streams::forget(&fence, |number| !self.given.has_same_pipe(number))?;
         self.given.forget_originals();
-        Ok(Streams::forget_all(&fence)?)
+        Ok(())
     }
 }
 

@@ -174,6 +174,14 @@ impl Given {
         *self.originals.lock() = None;
     }
 
+    /// As when a shell tries the command again within one pipeline. A name would not show that.
+    pub fn has_same_pipe(&self, number: i32) -> bool {
+        let originals = self.originals.lock();
+        let original = originals.as_ref().and_then(|all| all.0.get(&number));
+        let pipe = original.filter(|it| it.sort == Sort::Stream && it.name.is_none());
+        pipe.is_some_and(|pipe| self.slots.lock().values().any(|slot| pipe.is_behind(slot)))
+    }
+
     /// Moves an offset back to where a job without a checkpoint first found it.
     pub fn rewind(&self, number: i32, offset: u64) -> Result<()> {
         let Ok(slot) = self.get(number) else { return Ok(()) };

@@ -136,10 +136,16 @@ impl Streams {
         self.inputs.lock().get(&number).cloned()
     }
 
-    /// For when the job's command is to be run again, and with it whatever is at their far ends.
-    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
-        ReplayedInput::forget_all(fence)?;
-        Progress::forget_all(fence)
+    /// For when the job's command is to be run again. If it has a new pipe, then whatever is at the
+    /// far end has started again too.
+    pub fn forget(fence: &Fence, is_new: impl Fn(i32) -> bool) -> std::io::Result<()> {
+        for prefix in [replayed::WAS_TAKEN, progress::PREFIX] {
+            let number = |name: &String| name.split('-').next()?.parse().ok();
+            for name in fence.list(prefix)?.iter().filter(|it| number(it).is_some_and(&is_new)) {
+                std::fs::remove_file(fence.own(format!("{prefix}{name}")))?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -268,9 +274,4 @@ fn events_now(file: impl AsFd, wanted: PollFlags) -> PollFlags {
     let mut watched = [PollFd::new(&file, wanted)];
     let _ = poll(&mut watched, Some(&Default::default()));
     watched[0].revents()
-}
-
-fn remove_all(fence: &Fence, prefix: &str) -> std::io::Result<()> {
-    let names = fence.list(prefix)?;
-    names.iter().try_for_each(|it| std::fs::remove_file(fence.own(format!("{prefix}{it}"))))
 }

@@ -15,7 +15,7 @@ use crate::Settings;
 use crate::host::boot_id;
 use crate::undo::{Fence, frame, unframe};
 
-const PREFIX: &str = "released-";
+pub const PREFIX: &str = "released-";
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -42,10 +42,6 @@ impl Progress {
         fence.sync_directory()?;
         let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0 };
         Ok(Progress { file, note, is_durable: fence.is_durable })
-    }
-
-    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
-        super::remove_all(fence, PREFIX)
     }
 
     /// The very byte at which earlier launchers stopped. If no note says, the user must.

@@ -22,7 +22,7 @@ use super::{Alarm, PAUSE, becomes_ready, stream_name};
 use crate::start_thread;
 use crate::undo::Fence;
 
-const WAS_TAKEN: &str = "taken-";
+pub const WAS_TAKEN: &str = "taken-";
 /// Nothing tells us when a child reads. So we look this soon, and less often while it does not.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(50);
 
@@ -63,11 +63,6 @@ struct State {
 }
 
 impl ReplayedInput {
-    /// For when the job's command is to be run again, and with it whatever wrote its input.
-    pub fn forget_all(fence: &Fence) -> std::io::Result<()> {
-        super::remove_all(fence, WAS_TAKEN)
-    }
-
     /// What an earlier launcher took is gone with it, which matters if the guest could read on.
     pub fn new(
         number: i32,
