@@ -4,7 +4,7 @@
 
 **Cause.** A node that had failed three times since a checkpoint was left out unless no other was up.
 
-**Fix.** Such a node is taken back if the others have too little memory. It also stays, for up to ten failures, if it did run threads and only one
+**Fix.** Such a node is taken back if the others have too little memory. It also stays, for up to six failures, if it did run threads and only one
 other would be left.
 
 **Test.** `tests/bugs/cases/third-lost-worker-halts-a-full-job`.

@@ -21,7 +21,7 @@ pub use local::{is_local, stores_in};
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
-const STRIKES_OF_LAST_RESORT: u32 = 10;
+const STRIKES_OF_LAST_RESORT: u32 = 2 * STRIKES;
 
 /// How a node is found: `HOST:PORT`, a store's directory in the job's, or a hired host.
 pub type Name = String;
