@@ -24,7 +24,7 @@ class Recorder:
         self.launchers, self.launcher, self.standby, self.native, self.services = [], None, None, None, []
         self.state, self.steps, self.received, self.options, self.moved = None, 0, 0, [], time.monotonic()
         self.mode, self.size, cpus, per = plan['mode'], plan['nodes'], plan['cpus'], plan['cores']
-        self.neighbour = None
+        self.neighbour, self.before_adoption = None, None
         make_router()
         shutil.copy(f'{guests}/false_clock.so', folder)
         if plan.get('user'):
@@ -100,6 +100,8 @@ class Recorder:
                 self.steps, self.moved = self.steps + 1, time.monotonic()
             elif line.startswith('tessellate') and isinstance(who, int):
                 self.launchers[who].said = line
+                if line.startswith('tessellate: adopted'):
+                    self.before_adoption = self.received  # No more comes until a checkpoint.
 
     def read_output(self, pipe, who):
         while data := os.read(pipe.fileno(), 1 << 16):
@@ -283,6 +285,7 @@ class Recorder:
         self.options += [o for o in ('--reset-connections', '--rerun-children') if o in said and o not in self.options]
         more += self.record if 'record in etcd' in said else []
         more += ['--output-received', self.received] if '--output-received' in said else []
+        more += ['--output-before-adoption', self.before_adoption] if '--output-received' in said and self.native else []
         more += ['--keep-new-files'] if '--keep-new-files' in said and str(self.cwd) not in said else []
         self.resume(*more, *(['--from-copies'] if not (self.job / 'record').exists() and self.salvaging else []))
 

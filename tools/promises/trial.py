@@ -153,6 +153,7 @@ class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
         time.sleep(.3); mark = self.steps; time.sleep(2)
         self.log('interrupted-adoption', status=probe.poll(), said=probe.said, steps=self.steps - mark)
         if self.steps == mark:
+            self.before_adoption = self.received
             return self.resume()
         sp.run([*self.front.user, self.binary, 'remove', self.job], capture_output=True); self.adopt()
 
