@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/signal-to-forked-child-is-lost`.
 
-**Cost.** A signal that could stop the job reaches a child a second late, and not at all if the job stops. A child from before a recovery still has no placeholder.
+**Cost.** A signal that could stop the job reaches a child a second late, and not at all if the job stops.

@@ -164,6 +164,7 @@ impl Origin {
             }
         };
         host.remember(tracker);
+        origin.0.take_placeholders(host);
         host.sockets.let_go();
         resets.inspect(|warning| origin.0.events.warn(warning));
         if let Some(image) = image {

@@ -1,5 +1,6 @@
 //! What the launcher was given, and keeps from one epoch to the next.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
@@ -73,6 +74,8 @@ pub struct Shared {
     pub(crate) streams: Streams,
     pub(crate) sockets: KeptSockets,
     pub(crate) named_directories: OnceLock<Vec<PathBuf>>,
+    /// Of the last epoch's forked children.
+    pub(crate) placeholders: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
     directory: PathBuf,
     first_process: Table,
     /// Its name, and a lock that lasts as long as this launcher does.
@@ -144,6 +147,7 @@ impl Host {
             streams: Streams::default(),
             sockets: KeptSockets::default(),
             named_directories: OnceLock::new(),
+            placeholders: Mutex::default(),
             directory,
             first_process,
             last_tracker: Mutex::default(),

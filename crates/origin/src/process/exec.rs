@@ -95,8 +95,8 @@ fn start(
     let known = job.reserved.lock().get(&caller.process).cloned();
     let placeholder = match known {
         Some(placeholder) => placeholder,
-        // A separate child's process does not outlive the epoch, as the child does. All of its
-        // threads must use the same new one.
+        // A child from a checkpoint may have lost its process. All of its threads must use the
+        // same new one.
         None => {
             let new = Placeholder::new(job, Some(caller.process)).map_err(unfit)?;
             let placeholder = job.reserved.lock().entry(caller.process).or_insert(new).clone();

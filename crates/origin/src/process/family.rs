@@ -69,7 +69,8 @@ impl Job {
             if !state.known.is_empty() {
                 state.last_ended = Some(Instant::now());
             }
-            state.known = mark.living();
+            let Ok(living) = mark.living() else { return true };
+            state.known = living;
             // One whose `execve` has failed has the mark too.
             let reserved = self.reserved.lock();
             state.known.retain(|&pid| reserved.values().all(|it| it.pid != pid));
@@ -106,7 +107,7 @@ impl Job {
 
     /// Returns when they have gone.
     pub(crate) fn kill_descendants(&self) {
-        self.reserved.lock().clear();
+        self.park_placeholders();
         let Some(_reaper) = self.family.state.lock().reaper.take() else { return };
         // If it fails, so does the next epoch's attempt, before any file is changed.
         if let Err(error) = self.family.mark.kill_all() {
@@ -130,7 +131,7 @@ impl Job {
                 return false;
             }
             if began.elapsed() > LAST_WAIT {
-                let living = self.family.mark.living();
+                let living = self.family.mark.living().unwrap_or_default();
                 let Some(reader) = living.iter().find(|&&pid| self.is_fed_by_us(pid)) else {
                     break;
                 };

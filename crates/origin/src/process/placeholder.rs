@@ -1,6 +1,8 @@
 //! A child's real process. It holds the child's pid, and later runs its program. Each has a thread.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -9,15 +11,23 @@ use tessellate_sys::child::{self, Bell, Event, Failure, News, Recipe, Reserved, 
 use tessellate_types::Tid;
 
 use super::outside::Sender;
-use crate::Job;
 use crate::files::{Description, Embargo};
+use crate::{Host, Job};
 
 /// The process goes when this does, unless it has been started.
 pub struct Placeholder {
     pub pid: i32,
     /// Locked for the whole of a start.
     way: Mutex<(mpsc::Sender<Start>, Bell)>,
+    owner: Owner,
+    /// It has tried to start a program, and so has its epoch's mark.
+    is_used: AtomicBool,
 }
+
+/// `None` between epochs.
+type Owner = Arc<Mutex<Option<Weak<Job>>>>;
+
+const PARKED_PAUSE: Duration = Duration::from_millis(20);
 
 struct Start {
     caller: Caller,
@@ -31,18 +41,20 @@ impl Placeholder {
     /// For the child with this id, or else for a new one, whose id will be its pid.
     pub fn new(job: &Arc<Job>, id: Option<Tid>) -> io::Result<Arc<Placeholder>> {
         let ((report, reserved), (starter, starts)) = (mpsc::channel(), mpsc::channel());
-        let job = Arc::downgrade(job);
+        let owner = Arc::new(Mutex::new(Some(Arc::downgrade(job))));
+        let shared = owner.clone();
         thread::Builder::new().name("origin-child".into()).spawn(move || {
             match Reserved::new() {
                 Ok((process, bell)) => {
                     let _ = report.send(Ok((process.pid(), bell)));
-                    keep(&job, id.unwrap_or(Tid(process.pid())), process, starts);
+                    keep(&shared, id.unwrap_or(Tid(process.pid())), process, starts);
                 }
                 Err(error) => drop(report.send(Err(error))),
             }
         })?;
         let (pid, bell) = reserved.recv().expect("the child's thread reports")?;
-        Ok(Arc::new(Placeholder { pid, way: Mutex::new((starter, bell)) }))
+        let way = Mutex::new((starter, bell));
+        Ok(Arc::new(Placeholder { pid, way, owner, is_used: false.into() }))
     }
 
     pub fn start(
@@ -51,6 +63,7 @@ impl Placeholder {
         recipe: Recipe<Arc<Description>>,
         embargo: Embargo,
     ) -> Result<(), Failure> {
+        self.is_used.store(true, Relaxed);
         let (outcome, started) = mpsc::channel();
         let (starter, bell) = &*self.way.lock();
         if starter.send(Start { caller, recipe, embargo, outcome }).is_ok() {
@@ -61,11 +74,22 @@ impl Placeholder {
     }
 }
 
-fn keep(job: &Weak<Job>, id: Tid, mut process: Reserved, starts: mpsc::Receiver<Start>) {
+/// `None` if there will be none.
+fn await_owner(owner: &Owner) -> Option<Arc<Job>> {
+    while Arc::strong_count(owner) > 1 {
+        if let Some(job) = &*owner.lock() {
+            return job.upgrade();
+        }
+        thread::sleep(PARKED_PAUSE);
+    }
+    None
+}
+
+fn keep(owner: &Owner, id: Tid, mut process: Reserved, starts: mpsc::Receiver<Start>) {
     let pid = process.pid();
     loop {
         let news = process.listen();
-        let Some(job) = job.upgrade() else { return };
+        let Some(job) = await_owner(owner) else { return };
         let is_in_use = job.reserved.lock().get(&id).is_some_and(|it| it.pid == pid);
         match news {
             None if is_in_use => {
@@ -145,6 +169,31 @@ fn watch(job: &Arc<Job>, id: Tid, pid: i32) {
 }
 
 impl Job {
+    /// Leaves them for the next epoch, so that children keep their pids through a recovery.
+    pub(super) fn park_placeholders(&self) {
+        let all = std::mem::take(&mut *self.reserved.lock());
+        let Some(rollback) = &self.files.rollback else { return };
+        for (id, placeholder) in all {
+            *placeholder.owner.lock() = None;
+            if !placeholder.is_used.load(Relaxed) {
+                rollback.host.placeholders.lock().insert(id, placeholder);
+            }
+        }
+    }
+
+    /// Those of children that the checkpoint does not have are dropped.
+    pub(crate) fn take_placeholders(self: &Arc<Job>, host: &Host) {
+        let parked = std::mem::take(&mut *host.placeholders.lock());
+        for (id, placeholder) in parked {
+            // If its thread has gone, so has its process.
+            if self.table.lock().is_guest(id) && Arc::strong_count(&placeholder.owner) > 1 {
+                self.reserved.lock().insert(id, placeholder.clone());
+                *placeholder.owner.lock() = Some(Arc::downgrade(self));
+                self.mirror_group(id);
+            }
+        }
+    }
+
     fn pass_on(&self, id: Tid, sent: Sent) {
         if sent.sender == std::process::id() as i32 {
             self.update(|table| table.post_from_outside(id, sent));

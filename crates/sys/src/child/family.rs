@@ -43,10 +43,10 @@ impl Mark {
 
     /// Whether this process has it, and has not ended.
     pub fn is_on(self, pid: i32) -> bool {
-        look_at(pid, &(self.0..=self.0)) == Found::Living
+        look_at(pid, &(self.0..=self.0)).is_ok_and(|found| found == Found::Living)
     }
 
-    pub fn living(self) -> Vec<i32> {
+    pub fn living(self) -> io::Result<Vec<i32>> {
         living(&(self.0..=self.0))
     }
 
@@ -54,7 +54,7 @@ impl Mark {
     pub fn kill_all(self) -> io::Result<()> {
         let began = Instant::now();
         loop {
-            let pids = living(&(self.0 & !EPOCH_MASK..=self.0));
+            let pids = living(&(self.0 & !EPOCH_MASK..=self.0))?;
             let Some(first) = pids.first() else { return Ok(()) };
             // None may see another end, and take half of its input for the whole.
             pids.iter().for_each(|&pid| drop(kill(pid, libc::SIGSTOP)));
@@ -77,37 +77,47 @@ enum Found {
 }
 
 /// A list of processes is not of one instant, so it is read until a second has no news.
-fn living(marks: &RangeInclusive<u64>) -> Vec<i32> {
+fn living(marks: &RangeInclusive<u64>) -> io::Result<Vec<i32>> {
     let (mut seen, mut found) = (HashSet::new(), Vec::new());
     loop {
         let mut may_have_missed = seen.is_empty();
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let entries = fs::read_dir("/proc")?.collect::<io::Result<Vec<_>>>()?;
+        let pids = entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         for pid in Vec::from_iter(pids.filter(|&pid| seen.insert(pid))) {
-            match look_at(pid, marks) {
+            match look_at(pid, marks)? {
                 Found::Stranger => {}
                 Found::Living => found.push(pid),
                 Found::Ended => may_have_missed = true,
             }
         }
         if !may_have_missed || !found.is_empty() || seen.is_empty() {
-            return found;
+            return Ok(found);
         }
     }
 }
 
-fn look_at(pid: i32, marks: &RangeInclusive<u64>) -> Found {
-    let read = |name| fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
-    let (limits, is_mark) =
-        (read("limits"), |word: &str| word.parse().is_ok_and(|it| marks.contains(&it)));
-    if !limits.is_empty() && !String::from_utf8_lossy(&limits).split_whitespace().any(is_mark) {
-        return Found::Stranger;
+fn look_at(pid: i32, marks: &RangeInclusive<u64>) -> io::Result<Found> {
+    let limits = read(pid, "limits")?;
+    let is_mark = |word: &str| word.parse().is_ok_and(|it| marks.contains(&it));
+    if !limits.is_empty() && !limits.split_whitespace().any(is_mark) {
+        return Ok(Found::Stranger);
     }
-    let status = read("status");
-    let status = String::from_utf8_lossy(&status);
+    let status = read(pid, "status")?;
     // A process whose first thread has left looks like a zombie.
     let is_zombie = status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
-    if limits.is_empty() || status.is_empty() || is_zombie { Found::Ended } else { Found::Living }
+    let has_ended = limits.is_empty() || status.is_empty() || is_zombie;
+    Ok(if has_ended { Found::Ended } else { Found::Living })
+}
+
+/// Empty if the process has gone, or is hidden from us.
+fn read(pid: i32, name: &str) -> io::Result<String> {
+    use libc::{EACCES, ENOENT, EPERM, ESRCH};
+    match fs::read(format!("/proc/{pid}/{name}")) {
+        Err(error) if matches!(error.raw_os_error(), Some(ENOENT | ESRCH | EACCES | EPERM)) => {
+            Ok(String::new())
+        }
+        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
+    }
 }
 
 /// A process that kills all that have a mark if we die, however that happens. Dropping it spares them.
