@@ -214,7 +214,9 @@ impl Origin {
     }
 
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
-        self.0.has_had_descendant_since(moment)
+        // No checkpoint is to be had while only orphans are left, either.
+        let has_orphans = self.0.table.lock().vigil.is_some();
+        has_orphans || self.0.has_had_descendant_since(moment)
     }
 
     /// Whether a pipe or a connection from outside the job may have come to its end since then.
