@@ -48,6 +48,7 @@ use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
 use tessellate_sys::child::{Mark, Sent};
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
+pub use undo::SET_ASIDE;
 
 use crate::cancel::Cancel;
 use crate::files::Files;

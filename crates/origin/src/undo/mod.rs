@@ -42,7 +42,7 @@ pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
-pub use restore::{Plan, Restored, is_left_by_restore};
+pub use restore::{Plan, Restored, SET_ASIDE, is_left_by_restore};
 use rustix::fs::{FileType, Statx, fstat};
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io;

@@ -23,7 +23,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use self::content::{Staged, Way};
 use self::scratch::Scratch;
-pub use self::scratch::is_left_by_restore;
+pub use self::scratch::{SET_ASIDE, is_left_by_restore};
 use self::survey::Survivor;
 use self::wanted::Wanted;
 use super::absences::Absences;

@@ -165,23 +165,33 @@ impl Plan<'_> {
         let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
         let Some(start) = start.filter(|_| wanted.is_appended) else { return Ok(()) };
         let Some(name) = Location::of(file) else { return Ok(()) };
-        let aside = self.scratch.aside(&name, key);
-        let copy = || {
-            let mut options = File::options();
-            options.write(true).create_new(true).mode(0o600);
-            let mut copy = options.open(self.fence.through(&aside))?;
-            let mut file = File::from(reopen_as_owner(file, OFlags::RDONLY)?);
-            file.seek(SeekFrom::Start(start))?;
-            io::copy(&mut file, &mut copy)?;
-            disk::sync(&copy)?;
-            self.fence.sync_directories(&name.parent().map(Location::from).into_iter().collect())
+        let beside = self.scratch.aside(&name, key);
+        // A temporary directory would take it along when it goes.
+        let in_job_dir = (self.fence.is_durable)
+            .then(|| self.scratch.aside(&self.fence.directory().into(), key));
+        // Without the log they are most likely the job's own, and do not belong among its results.
+        let (first, second) = match in_job_dir {
+            Some(it) if !self.has_log => (it, Some(beside)),
+            other => (beside, other),
         };
-        copy().context("others have appended to it, and that cannot be set aside")?;
+        let keep = |aside: Location| self.copy_end(file, start, &aside).map(|()| aside);
+        let aside = keep(first).or_else(|error| second.map_or(Err(error), keep));
+        let aside = aside.context("others have appended to it, and that cannot be set aside")?;
         events.warn(&format!(
             "others may have appended to {}, so the end that it loses is kept in {}",
             name.display(),
             aside.display()
         ));
         Ok(())
+    }
+
+    fn copy_end(&self, file: &File, start: u64, aside: &Location) -> io::Result<()> {
+        let mut file = File::from(reopen_as_owner(file, OFlags::RDONLY)?);
+        file.seek(SeekFrom::Start(start))?;
+        let fenced = self.fence.through(aside);
+        let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
+        let copied = io::copy(&mut file, &mut copy).and_then(|_| disk::sync(&copy));
+        copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
+        self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())
     }
 }

@@ -15,7 +15,7 @@ use crate::undo::log::{Log, Record};
 use crate::undo::saved::{Entry, Location, Mark, is_silly_name};
 
 const DRAFT: &str = ".tessellate-restoring-";
-const SET_ASIDE: &str = "tessellate-set-aside-";
+pub const SET_ASIDE: &str = "tessellate-set-aside-";
 
 /// Whether a name is one that a restore leaves behind, and so is not for the guest to list.
 pub fn is_left_by_restore(name: &[u8]) -> bool {
