@@ -9,4 +9,4 @@ last one saves the mappings and only then says that the job has finished.
 
 **Test.** `tests/bugs/cases/mapped-stores-lost-at-fatal-signal`.
 
-**Cost.** Such a job's end waits for every thread to leave its system call, and for a child of `vfork` to start its program.
+**Cost.** Such a job's end waits for every thread to leave its system call.

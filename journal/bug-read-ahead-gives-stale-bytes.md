@@ -4,8 +4,8 @@
 
 **Cause.** Loans for writing were recalled when the job told another process something, but those for reading were only checked every 20 ms.
 
-**Fix.** Before the origin answers a call that could bring news from outside, it waits for loans to come back. After a read of a stream, a poll or a
-signal that is all of those for reading, since a store through a mapping need not alter a file's times. After a look at a name or at another file, it
+**Fix.** Before the origin answers a call that could bring news from outside, it waits for loans to come back. After a read of a stream, a poll, a
+signal or a look at a name that is all of those for reading, since a store through a mapping need not alter a file's times. After a look at another open file, it
 is those whose size or time has changed. A file is not lent while a further change could leave its time the same.
 
 **Test.** `tests/bugs/cases/read-ahead-gives-stale-bytes`, and `read-ahead-misses-stores-to-a-mapping`.

@@ -34,6 +34,14 @@ pub struct Located {
     pub sample: ByteBuf,
 }
 
+/// When a mapping is saved. It is *patched* when one of the program's calls changes its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    Plain,
+    BeforePatch,
+    AfterPatch,
+}
+
 /// The file that a call is about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Subject {
@@ -159,9 +167,8 @@ pub enum FileCall {
     /// Gets `Bytes`, which are short at the end of the file. Pages that `will_be_saved` are
     /// remembered, so that the program's changes to them can be told from those of others.
     ReadMapped { file: FileId, offset: u64, len: u64, will_be_saved: bool },
-    /// Writes what the program has changed in these pages, and never extends the file. They are
-    /// patched if a call of its own has just changed both them and the file.
-    WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, are_patched: bool },
+    /// Writes what the program has changed in these pages, and never extends the file.
+    WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, occasion: Occasion },
     /// The pages with these bytes will not be saved again unless they are read again.
     ForgetMapped(FileId, Range<u64>),
     /// Gets the `Number` of bytes in the file.

@@ -24,28 +24,33 @@ pub(super) use answer;
 /// For a call that cannot block for long.
 pub fn ask(machine: &mut dyn Machine, caller: Caller, call: FileCall) -> Result<FileReply, Errno> {
     let reply = machine.call(caller, Call::File(call));
-    conclude(machine, caller, reply)
+    conclude(machine, caller, reply, NO_SEQUEL)
 }
 
 pub fn ask_number(machine: &mut dyn Machine, caller: Caller, call: FileCall) -> Result<u64, Errno> {
     Ok(answer!(ask(machine, caller, call)?, FileReply::Number(number) => number))
 }
 
+/// Takes the answer to a call's first message, sends any others, and returns the last answer.
+pub type Sequel<'a> = &'a dyn Fn(&mut dyn Machine, Reply) -> Reply;
+const NO_SEQUEL: Sequel = &|_, reply| reply;
+
 /// A call only comes back if it is on a regular file, so its second attempt cannot block.
 pub fn conclude(
     machine: &mut dyn Machine,
     caller: Caller,
     reply: Reply,
+    sequel: Sequel,
 ) -> Result<FileReply, Errno> {
-    match answer!(reply, Reply::File(reply) => reply) {
+    match answer!(sequel(machine, reply), Reply::File(reply) => reply) {
         FileReply::Failed(errno) => Err(errno),
         FileReply::Refused { what, errno } => {
             machine.warn(&format!("{what} is not supported"));
             Err(errno)
         }
-        FileReply::Overlaps(overlap, call) => {
-            mapped::turn(machine.job(), caller, |job| mapped::settle(job, caller, overlap, call))
-        }
+        FileReply::Overlaps(overlap, call) => mapped::turn(machine, caller, |machine| {
+            mapped::settle(machine, caller, overlap, call, sequel)
+        }),
         FileReply::NeedsSurvey(call) => {
             let survey = Survey {
                 usage: machine.usage(),
@@ -54,7 +59,7 @@ pub fn conclude(
                 heap: machine.heap(),
             };
             let reply = machine.call(caller, Call::FileAgain(Groundwork::Surveyed(survey), call));
-            conclude(machine, caller, reply)
+            conclude(machine, caller, reply, sequel)
         }
         reply => Ok(reply),
     }
@@ -66,6 +71,10 @@ impl Context<'_> {
     }
 
     pub(super) fn ask_blocking(&mut self, call: FileCall) -> SysResult<FileReply> {
+        self.ask_in_pieces(call, NO_SEQUEL)
+    }
+
+    pub(super) fn ask_in_pieces(&mut self, call: FileCall, sequel: Sequel) -> SysResult<FileReply> {
         let is_cut_short = call.is_cut_short();
         let reply = self.call_blocking(match self.progress.is_cut_short {
             true => {
@@ -73,7 +82,7 @@ impl Context<'_> {
             }
             false => Call::File(call),
         });
-        let reply = reply.map(|reply| conclude(self.machine, self.thread.caller(), reply));
+        let reply = reply.map(|reply| conclude(self.machine, self.thread.caller(), reply, sequel));
         self.progress.is_cut_short = match &reply {
             Ok(reply) => reply.as_ref().is_ok_and(|reply| is_cut_short(Some(reply))),
             Err(_) => is_cut_short(None),

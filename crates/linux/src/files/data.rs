@@ -5,9 +5,9 @@ use tessellate_types::{Access, Addr};
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
 use super::own_memory;
-use crate::Errno;
-use crate::calls::{CHUNK, Fd, FileCall, FileReply, Located, Position};
+use crate::calls::{CHUNK, Call, Fd, FileCall, FileReply, Located, Position, Reply};
 use crate::context::{Context, Stop, SysResult};
+use crate::{Errno, Machine};
 
 pub fn read(cx: &mut Context, fd: Fd, to: Addr, len: u64) -> SysResult {
     receive(cx, fd, Position::Current, &Buffers::one(to, len))
@@ -170,17 +170,19 @@ fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u6
         return Err(Errno::EFAULT.into());
     }
     let at = if let Position::At(offset) = at { Position::At(offset + skip) } else { at };
-    let mut reply = cx.ask_blocking(FileCall::Write { fd, at, bytes: bytes.into(), total })?;
-    if let FileReply::InMemory(start) = reply {
-        return own_memory::transfer(cx, (fd, at), start, buffers, skip, Access::Write);
-    }
-    loop {
-        let (count, more) = answer!(reply, FileReply::Written { count, more } => (count, more));
-        if !more {
-            return Ok(count);
+    let caller = cx.caller();
+    let send_rest = |machine: &mut dyn Machine, mut reply| {
+        while let Reply::File(FileReply::Written { count, more: true }) = reply {
+            let bytes = buffers.gather(machine, skip + count, CHUNK.min(total - count));
+            reply = machine.call(caller, Call::File(FileCall::WriteMore(bytes.into())));
         }
-        let bytes = buffers.gather(cx.machine, skip + count, CHUNK.min(total - count));
-        reply = cx.ask(FileCall::WriteMore(bytes.into()))?;
+        reply
+    };
+    match cx.ask_in_pieces(FileCall::Write { fd, at, bytes: bytes.into(), total }, &send_rest)? {
+        FileReply::InMemory(start) => {
+            own_memory::transfer(cx, (fd, at), start, buffers, skip, Access::Write)
+        }
+        reply => Ok(answer!(reply, FileReply::Written { count, .. } => count)),
     }
 }
 

@@ -17,9 +17,9 @@ use std::ops::Range;
 
 use tessellate_types::{Addr, Backing, FileId, Prot, Region, Sharing, Span, USER_SPACE};
 
-use super::ask::{answer, ask, ask_number, conclude};
+use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    CHUNK, Call, Caller, Fd, FileCall, FileReply, Groundwork, Overlap, ProcessCall, Reply,
+    CHUNK, Call, Caller, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap, ProcessCall, Reply,
 };
 use crate::context::query;
 use crate::{Errno, Machine};
@@ -93,7 +93,9 @@ pub fn write_back(machine: &mut dyn Machine, caller: Caller, span: Span) -> Resu
         return Ok(());
     }
     turn(machine, caller, |machine| {
-        views(machine, span).into_iter().try_for_each(|view| view.save(machine, caller, false))
+        views(machine, span)
+            .into_iter()
+            .try_for_each(|view| view.save(machine, caller, Occasion::Plain))
     })
 }
 
@@ -115,7 +117,7 @@ pub fn write_back_region(
     caller: Caller,
     region: Region,
 ) -> Result<(), Errno> {
-    View::of(region).map_or(Ok(()), |view| view.save(machine, caller, false))
+    View::of(region).map_or(Ok(()), |view| view.save(machine, caller, Occasion::Plain))
 }
 
 /// The region has been saved, and is about to lose its pages or its right to write.
@@ -133,11 +135,13 @@ pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Res
 
 /// Carries out a call that the origin handed back. The caller has its turn.
 pub(super) fn settle(
-    machine: &mut dyn Machine,
+    callers: &mut dyn Machine,
     caller: Caller,
     overlap: Overlap,
     call: Box<FileCall>,
+    sequel: Sequel,
 ) -> Result<FileReply, Errno> {
+    let machine = callers.job();
     let regions = machine.regions(USER_SPACE).into_iter();
     let of_file = Vec::from_iter(regions.filter(|it| it.mapping.file() == Some(overlap.file)));
     let follows = |&Region { mapping, .. }: &Region| {
@@ -148,21 +152,24 @@ pub(super) fn settle(
     let (views, copies): (Vec<_>, Vec<_>) = own.partition(follows);
     let views: Vec<View> = views.into_iter().filter_map(View::any).collect();
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
-    touched.iter().try_for_each(|view| view.save(machine, caller, false))?;
+    let occasion = if overlap.changes { Occasion::BeforePatch } else { Occasion::Plain };
+    touched.iter().try_for_each(|view| view.save(machine, caller, occasion))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
     let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
+    let reply = sequel(callers, reply);
+    let machine = callers.job();
     for view in touched {
         match reply {
             Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => continue,
             _ if !overlap.changes => continue,
             _ if !view.writable => view.discard_read_only(machine, &views),
-            Reply::File(FileReply::Written { count, .. }) => {
+            Reply::File(FileReply::Written { count, .. }) if count <= data.len() as u64 => {
                 view.patch(machine, overlap.bytes.start, &data[..count as usize])?;
             }
             _ => view.refresh(machine, caller)?,
         }
         // Or the origin would miss a store that puts the old bytes back.
-        view.save(machine, caller, true)?;
+        view.save(machine, caller, Occasion::AfterPatch)?;
     }
     let copies = copies.into_iter().filter(|_| overlap.changes);
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
@@ -172,7 +179,7 @@ pub(super) fn settle(
     if of_file.is_empty() {
         sweep(machine, caller);
     }
-    conclude(machine, caller, reply)
+    conclude(callers, caller, reply, sequel)
 }
 
 /// Guest memory that stands for some bytes of a file.
@@ -225,7 +232,7 @@ impl View {
         self,
         machine: &mut dyn Machine,
         caller: Caller,
-        are_patched: bool,
+        occasion: Occasion,
     ) -> Result<(), Errno> {
         if !self.writable {
             return Ok(());
@@ -233,7 +240,7 @@ impl View {
         for piece in machine.maybe_touched(self.span.page_aligned()) {
             for (start, bytes) in machine.read_touched(piece)? {
                 let (file, offset, bytes) = (self.file, self.offset_of(start), bytes.into());
-                ask(machine, caller, FileCall::WriteMapped { file, offset, bytes, are_patched })?;
+                ask(machine, caller, FileCall::WriteMapped { file, offset, bytes, occasion })?;
             }
         }
         Ok(())

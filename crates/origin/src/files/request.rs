@@ -167,8 +167,8 @@ impl Request<'_> {
             ReadMapped { file, offset, len, will_be_saved } => {
                 mapped.read(file, offset, len, will_be_saved)
             }
-            WriteMapped { file, offset, ref bytes, are_patched } => {
-                self.write_mapped(file, offset, bytes, are_patched)
+            WriteMapped { file, offset, ref bytes, occasion } => {
+                self.write_mapped(file, offset, bytes, occasion)
             }
             ForgetMapped(file, ref bytes) => {
                 mapped.baselines.lock().forget(file, bytes.clone());

@@ -32,10 +32,9 @@ impl Request<'_> {
         }
         self.files.will_send(&file)?;
         let len = bytes.len() as u64;
-        self.settle(file.kind, true, || destination(&file, at, len))?;
+        self.settle(file.kind, true, || destination(&file, at, total))?;
         // Otherwise the caller comes back with the rest, as a write of its own.
-        let is_long =
-            len < total && matches!(file.kind, Kind::Regular(_)) && self.settled.is_none();
+        let is_long = len < total && matches!(file.kind, Kind::Regular(_));
         if !is_long {
             let write = || match file.file_type {
                 FileType::Socket if at == Position::Current => {

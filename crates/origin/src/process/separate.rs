@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tessellate_linux::calls::{Caller, Errand, Fd, Layout, NewThread};
+use tessellate_linux::calls::{Caller, Errand, Fd, Layout, NewThread, SigInfo};
 use tessellate_types::{Addr, JobTime, Span, Tid};
 
+use super::signals::Pending;
 use super::table::{Notice, Process, Role, Table};
 use crate::Job;
 
@@ -65,6 +66,14 @@ impl Table {
             (deadline > now).then_some(deadline)
         });
         deadlines.min()
+    }
+
+    /// They end with the job. The threads that play them could otherwise keep it waiting for ever.
+    pub fn kill_stand_ins(&mut self) {
+        let played = self.processes.iter().filter(|(_, process)| process.is_played());
+        for id in Vec::from_iter(played.map(|(&id, _)| id)) {
+            let _ = self.post(id, None, Pending::new(SigInfo::from_kernel(libc::SIGKILL), None));
+        }
     }
 
     pub fn separate(&mut self, caller: Caller, layout: Layout, now: JobTime) -> NewThread {

@@ -306,15 +306,19 @@ impl Table {
 
     /// Ends the job, or tells a process's threads to go. The first fate stands.
     pub fn doom(&mut self, id: Tid, fate: Fate) {
-        if let (true, Fate::Ends(ending)) = (id == self.job && !self.saves_at_end, fate)
-            && !self.awaits_orphans(ending)
-            && self.process(id).fate.is_none()
-        {
-            self.finish(ending.shell_status());
-        } else if self.process(id).fate.is_none() {
-            self.process(id).fate = Some(fate);
-            self.poke_all(id);
+        if self.process(id).fate.is_some() {
+            return;
         }
+        if let (true, Fate::Ends(ending)) = (id == self.job, fate)
+            && !self.awaits_orphans(ending)
+        {
+            if !self.saves_at_end {
+                return self.finish(ending.shell_status());
+            }
+            self.kill_stand_ins();
+        }
+        self.process(id).fate = Some(fate);
+        self.poke_all(id);
     }
 
     /// The job's last thread has saved its mappings.

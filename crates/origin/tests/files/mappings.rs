@@ -1,6 +1,6 @@
 //! The files behind mappings.
 
-use tessellate_linux::calls::{Groundwork, Overlap};
+use tessellate_linux::calls::{Groundwork, Occasion, Overlap};
 use tessellate_types::FileId;
 
 use super::*;
@@ -32,7 +32,9 @@ fn a_mapped_file_outlives_its_descriptor_and_never_grows() {
 
     guest.number(FileCall::Close(fd)).unwrap();
     let bytes = b"AFTERWARDS".to_vec().into();
-    guest.number(FileCall::WriteMapped { file, offset: 2, bytes, are_patched: false }).unwrap();
+    guest
+        .number(FileCall::WriteMapped { file, offset: 2, bytes, occasion: Occasion::Plain })
+        .unwrap();
     assert_eq!(guest.content("data"), b"beAFTE");
     assert_eq!(
         guest.bytes(FileCall::ReadMapped { file, offset: 4, len: 4096, will_be_saved: false }),

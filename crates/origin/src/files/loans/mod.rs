@@ -124,9 +124,9 @@ impl Loans {
 /// How the answer to a call may tell the job that another process has made a file ready.
 #[derive(Clone, Copy, PartialEq)]
 pub enum News {
-    /// By way of the file system. Such calls are too common to cost loans whose files look the same.
+    /// By way of a file that is open. Such calls are too common to cost loans whose files look the same.
     Found,
-    /// By a message. Every loan for reading goes, since a store to a mapping may alter no time.
+    /// By a message or a name. Every loan for reading goes, since a store to a mapping may alter no time.
     Told,
 }
 
@@ -151,8 +151,9 @@ impl Files {
             Read { .. } | Copy { .. } | Device { .. } | Seek { whence: libc::SEEK_END, .. } => {
                 Some(News::Found)
             }
-            Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Found),
-            Status(_) | Access { .. } | Attribute { .. } => Some(News::Found),
+            Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Told),
+            Status(Subject::Open(_)) => Some(News::Found),
+            Status(_) | Access { .. } | Attribute { .. } => Some(News::Told),
             _ => None,
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tessellate_linux::calls::Occasion;
 use tessellate_types::{FileId, PAGE_SIZE};
 
 pub const PAGE: usize = PAGE_SIZE as usize;
@@ -28,7 +29,7 @@ enum Content {
     Hash([u8; 16]),
 }
 
-/// The program and another process have both changed a page, of which only a hash is left.
+/// The program and another process have both changed a page, and either version could lose data.
 #[derive(Debug, PartialEq)]
 pub struct Conflict;
 
@@ -38,25 +39,24 @@ impl Baselines {
         for (page, at) in bytes.chunks(PAGE).zip((offset..).step_by(PAGE)) {
             let page = padded(page);
             if !self.of(file, at).any(|it| it.is(&page)) {
-                self.add(file, at, &page);
+                self.add(file, at, &page, false);
             }
         }
     }
 
     /// The program's changes to the page `ours` are in the file.
-    pub fn note_saved(&mut self, file: FileId, at: u64, ours: &[u8]) {
+    pub fn note_saved(&mut self, file: FileId, at: u64, ours: &[u8], needs_copy: bool) {
         self.forget(file, at..at + 1);
-        self.add(file, at, &padded(ours));
+        self.add(file, at, &padded(ours), needs_copy);
     }
 
     /// The parts of the page `ours` that must be written over `theirs`, which is what the file has.
-    /// `is_patched` says that one of the program's own calls has just changed both.
     pub fn changes(
         &self,
         (file, at): (FileId, u64),
         ours: &[u8],
         theirs: &[u8],
-        is_patched: bool,
+        occasion: Occasion,
     ) -> Result<Vec<Range<usize>>, Conflict> {
         let known = Vec::from_iter(self.of(file, at));
         let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
@@ -64,14 +64,14 @@ impl Baselines {
             return Ok(Vec::new());
         }
         let all = || {
-            let runs = differences(ours, theirs.iter().copied());
+            let runs = differences(ours, theirs);
             Vec::from_iter(runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end))
         };
         match known[..] {
             _ if known.is_empty() || is_known(theirs) => Ok(all()),
-            [Content::Repeated(byte)] => Ok(differences(ours, std::iter::repeat(*byte))),
-            [Content::Copy(old)] => Ok(differences(ours, old.iter().copied())),
-            _ if is_patched => Ok(all()),
+            [Content::Repeated(byte)] => merge(&[*byte; PAGE], ours, theirs),
+            [Content::Copy(old)] => merge(old, ours, theirs),
+            _ if occasion == Occasion::AfterPatch => Ok(all()),
             _ => Err(Conflict),
         }
     }
@@ -86,10 +86,10 @@ impl Baselines {
         self.pages.range((file, at, 0)..(file, at + 1, 0)).map(|(_, content)| content)
     }
 
-    fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE]) {
+    fn add(&mut self, file: FileId, at: u64, page: &[u8; PAGE], needs_copy: bool) {
         let content = if *page == [page[0]; PAGE] {
             Content::Repeated(page[0])
-        } else if self.copies < MOST_COPIES {
+        } else if needs_copy || self.copies < MOST_COPIES {
             self.copies += 1;
             Content::Copy(page[..].into())
         } else {
@@ -121,9 +121,21 @@ fn hash(page: &[u8]) -> [u8; 16] {
     *blake3::hash(page).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-fn differences(new: &[u8], old: impl Iterator<Item = u8>) -> Vec<Range<usize>> {
+/// A store of the old value cannot be seen. So if both sides have written to the same bytes, nobody
+/// can say whether the program also stored over those that only the other has changed.
+fn merge(old: &[u8], ours: &[u8], theirs: &[u8]) -> Result<Vec<Range<usize>>, Conflict> {
+    let mut changed_there =
+        (0..ours.len()).filter(|&at| ![old[at], ours[at]].contains(&theirs[at]));
+    let is_changed_here = |at: usize| ours[at] != old[at];
+    if changed_there.clone().any(is_changed_here) && !changed_there.all(is_changed_here) {
+        return Err(Conflict);
+    }
+    Ok(differences(ours, old))
+}
+
+fn differences(new: &[u8], old: &[u8]) -> Vec<Range<usize>> {
     let mut runs: Vec<Range<usize>> = Vec::new();
-    for (at, _) in new.iter().zip(old).enumerate().filter(|(_, (new, old))| *new != old) {
+    for (at, _) in new.iter().zip(old).enumerate().filter(|(_, (new, old))| new != old) {
         match runs.last_mut() {
             Some(run) if run.end == at => run.end += 1,
             _ => runs.push(at..at + 1),
@@ -141,7 +153,7 @@ mod tests {
     /// What the file holds after a save of the page that was read as `abcd`.
     fn saved(baselines: &Baselines, ours: &[u8], theirs: &[u8]) -> Result<Vec<u8>, Conflict> {
         let mut file = theirs.to_vec();
-        for run in baselines.changes((FILE, 0), ours, theirs, false)? {
+        for run in baselines.changes((FILE, 0), ours, theirs, Occasion::Plain)? {
             file[run.clone()].copy_from_slice(&ours[run]);
         }
         Ok(file)
@@ -153,8 +165,16 @@ mod tests {
         baselines.note_read(FILE, 0, b"abcd");
         assert_eq!(saved(&baselines, b"abcd", b"aXcd").unwrap(), b"aXcd");
         assert_eq!(saved(&baselines, b"1bc2", b"aXcd").unwrap(), b"1Xc2");
-        baselines.note_saved(FILE, 0, b"1bc2");
+        baselines.note_saved(FILE, 0, b"1bc2", false);
         assert_eq!(saved(&baselines, b"abcd", b"1Xc2").unwrap(), b"aXcd");
+    }
+
+    #[test]
+    fn two_writes_to_the_same_bytes_are_never_mixed() {
+        let mut baselines = Baselines::default();
+        baselines.note_read(FILE, 0, b"abcd");
+        assert_eq!(saved(&baselines, b"123d", b"XYcd").unwrap(), b"123d");
+        assert_eq!(saved(&baselines, b"1b3d", b"XYcd"), Err(Conflict));
     }
 
     #[test]

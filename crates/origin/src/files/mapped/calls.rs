@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::fs::{Mode, SealFlags, fchmod, fcntl_get_seals, fstat};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Fd, FileReply, Overlap, Position};
+use tessellate_linux::calls::{Fd, FileReply, Occasion, Overlap, Position};
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::PAGE;
@@ -45,7 +45,7 @@ impl Request<'_> {
         id: FileId,
         offset: u64,
         bytes: &[u8],
-        are_patched: bool,
+        occasion: Occasion,
     ) -> Outcome {
         let mapped = self.files.mapped.known.read().files.get(&id).cloned();
         let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
@@ -56,7 +56,7 @@ impl Request<'_> {
         let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
         let pages = bytes[..stored.len()].chunks(PAGE).zip(stored.chunks(PAGE));
         for ((ours, theirs), at) in pages.zip((offset..).step_by(PAGE)) {
-            let Ok(changes) = baselines.changes((id, at), ours, theirs, are_patched) else {
+            let Ok(changes) = baselines.changes((id, at), ours, theirs, occasion) else {
                 self.job.events.halt(&format!(
                     "the program and another process have both changed the page at byte {at} of the \
                      mapped file {}, and their changes cannot be merged: give each its own pages",
@@ -64,13 +64,17 @@ impl Request<'_> {
                 ));
                 return Err(Errno(libc::EIO).into());
             };
+            let mut now = theirs.to_vec();
             for run in changes {
+                now[run.clone()].copy_from_slice(&ours[run.clone()]);
                 let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
                 if self.files.write(&writer, to, new)? < new.len() as u64 {
                     return Err(Errno(libc::ENOSPC).into());
                 }
             }
-            baselines.note_saved(id, at, ours);
+            // A hash could not tell the patch from the bytes that another process has changed.
+            let needs_copy = occasion == Occasion::BeforePatch && now != ours;
+            baselines.note_saved(id, at, ours, needs_copy);
         }
         // A write clears these bits, and a store does not. Only the owner can set them again.
         let set_id = Mode::SUID | Mode::SGID;

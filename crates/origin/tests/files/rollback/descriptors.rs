@@ -1,6 +1,8 @@
 //! What is not a file on disk: pipes, counters, locks, mappings, signals and timers.
 
-use tessellate_linux::calls::{EpollEvent, RangeLock, SigSet, TimerId, TimerReading, TimerSetting};
+use tessellate_linux::calls::{
+    EpollEvent, Occasion, RangeLock, SigSet, TimerId, TimerReading, TimerSetting,
+};
 
 use tessellate_linux::calls::SocketCall;
 
@@ -61,7 +63,7 @@ fn a_mapped_memfd_keeps_its_id_content_and_seals() {
         file,
         offset: 0,
         bytes: b"after!".to_vec().into(),
-        are_patched: false,
+        occasion: Occasion::Plain,
     })
     .unwrap();
     job.recover().unwrap();
