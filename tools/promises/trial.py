@@ -3,7 +3,7 @@
 import json, os, subprocess as sp, sys, time, traceback
 from functools import partial
 from pathlib import Path
-from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIG_DFL, SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGSTOP, SIGTERM, signal
 from cluster import Disk, both, cut, family, send, sh, stat
 from disk_faults import DiskFaults
 from launcher_faults import LauncherFaults
@@ -204,6 +204,8 @@ def leave():
 
 def main(plan, binary, guests, folder, history):
     background(lambda: (os.read(0, 1), leave()))  # Standard input ends when `check` does.
+    for sig in SIGHUP, SIGINT:  # Under `nohup`, or in a script's background, the jobs would inherit them ignored.
+        signal(sig, SIG_DFL)
     sh('mount', '-t', 'tmpfs', '-o', 'size=6G', 'trial', folder)
     sh('mount', '--make-rshared', folder)
     trial = Trial(json.loads(plan), binary, guests, Path(folder), history)
