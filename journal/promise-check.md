@@ -1,4 +1,56 @@
 # The promise check
 
 [The check](../tools/promises/README.md) runs jobs while their nodes fail, and holds what their clients saw against a frozen list of promises.
-At 13fc655, 89 of its 840 trials broke one.
+At 13fc655, 89 of its 840 trials broke one. It was repeated as the fixes came in, by someone who wrote none of them, with a load of 1 to 5 for each core.
+
+```sh
+scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
+```
+
+| Commit | Seed | Trials | Faults | Trials that broke a promise |
+|---|--:|--:|--:|---|
+| 25dc5f2 | 2701* | 26 | 103 | None |
+| 06dcfd3 | 2702† | 9 | 45 | 3: A, B and C |
+| 06dcfd3 | 2703* | 11 | 51 | None |
+| 2b252ee | 2705 | 35 | 146 | 2: A |
+| 3230314 | 2706 | 43 | 183 | 2: A |
+| c132023 | 2707* | 14 | 70 | 1: D |
+| c132023 | 2708† | 17 | 96 | None |
+| 1bc97e5 | 2710 | 46 | 233 | None |
+| aa9b577 | 2711 | 9 | 51 | None |
+
+\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones.
+
+- **A.** `halt`: a restore took an old write error for its own. That was a regression, [since fixed](bug-old-write-error-fails-the-restore.md).
+- **B.** `runs-again-soon`: 10.4 s after the launcher was killed, over ssh, with a load of 2.1. That is `resume-over-ssh-waits-out-a-dead-lease`, which was still open then.
+- **C.** The harness gave the second job an output file of root's. It no longer does.
+- **D.** `no-hang`: Ctrl-C did nothing, since the check had been started in a script's background, with SIGINT ignored. 13fc655 does the same. The harness now resets it, and that plan passes.
+
+## The fault campaign
+
+| Commit | Seed | Failed |
+|---|---|---|
+| 25dc5f2 | 9041, trial 46 of 48 | E |
+| 06dcfd3 | 2704, 32 trials | 12: E (30), F (8, 10, 24, 26), G (5, 7, 11, 16, 21, 23) and I (9) |
+| c132023 | 9041, trial 46 of 48 | H |
+| c132023 | 2704, trials 5, 8, 9, 10 and 11 | 3: G (5, 11) and I (9) |
+| c132023 | 2709, 16 trials | 4: G (0, 3, 11) and H (14) |
+| aa9b577 | 2704, trials 5 and 11 | None |
+
+- **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
+- **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
+- **G.** With the undo log lost, a restore left the end of the job's own journal in the working directory, as if others had appended it. That was a regression, fixed by aa9b577.
+- **H, still open.** An adopted program moves or deletes, after a checkpoint, what it had made before the adoption, and then the undo log is lost. The documents admit that this is not undone.
+  `resume` lists the new name, and the campaign's operator removes it as the job's own. Then the job halts over a missing file, or goes on and the program fails.
+  The message could tell what was only moved by its time of birth, and ask for it to be moved back.
+- **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
+  71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
+
+## What it has gained, and still lacks
+
+It now has two jobs in one directory, a file system that reports errors only at `close`, a heap that fills its nodes over a shaped link, 1,024 threads, a jump of the clock,
+and a search of the log for the program's data. It has no Slurm. Nothing holds the directory to 300,000 faults a second, searches the metrics for the program's data,
+or has a job halt for a processor's missing feature.
+
+On that file system, which is FUSE, a checkpoint fails with "Stale file handle" now and then while the program deletes files. The next one succeeds.
+After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s at 1bc97e5, where they took 0.8 s at 25dc5f2. That leaves 2 of the 10 s that are promised.
