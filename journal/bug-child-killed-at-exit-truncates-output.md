@@ -4,7 +4,7 @@
 
 **Cause.** Children were killed at the program's end, before its descriptors were closed.
 
-**Fix.** The descriptors are closed first. The job waits up to 5 s for all descendants, and then leaves them running, as Linux does. A small relay passes on what they still write to held output. One that may yet read piped input, which only the launcher can supply, is waited for.
+**Fix.** The descriptors are closed first. The job waits up to 5 s for all descendants, and then leaves them running, as Linux does. A small relay passes on what they still write to held output. [Another](bug-daemon-with-piped-input-keeps-job-from-ending.md) feeds them piped input.
 
 **Test.** `tests/bugs/cases/child-killed-at-exit-truncates-output`.
 

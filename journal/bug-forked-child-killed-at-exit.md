@@ -4,7 +4,7 @@
 
 **Cause.** The job ended with the program.
 
-**Fix.** The program's threads go, its files are closed, and its children become orphans. The job ends when they have, or when they have used under 5% of a core for 5 s and run no command. `idle-forked-child-is-killed-at-exit` stays open.
+**Fix.** The program's threads go, its files are closed, and its children become orphans. The job ends when they have, or when they have used under 5% of a core for 5 s, or [for 30 s if they wait for commands](bug-idle-loop-keeps-job-from-ending.md). `idle-forked-child-is-killed-at-exit` stays open.
 
 **Test.** `tests/bugs/cases/forked-child-killed-at-exit`.
 

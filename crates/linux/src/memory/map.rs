@@ -23,7 +23,7 @@ pub fn mmap(
     if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
         return Err(Errno::EINVAL.into());
     }
-    let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
+    let (exact_len, len) = (len, pages(Addr::NULL, len, Errno::ENOMEM)?.len());
     let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset)?;
     let mut replaced = Vec::new();
     let start = make(cx, addr, len, flags, mapping, &mut replaced);
@@ -31,7 +31,7 @@ pub fn mmap(
         Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
         Backing::Zeroes => note_unmapped(cx, &replaced),
     }
-    start
+    start.inspect(|&start| shared_files::fill_semaphore(cx, Addr(start), exact_len, mapping))
 }
 
 fn make(

@@ -102,6 +102,15 @@ pub fn warn_of_children(cx: &mut Context, new: Mapping) -> SysResult<()> {
     Ok(())
 }
 
+/// A named semaphore is read as soon as it is opened. Later a child might hold it, and the program,
+/// whose copy shows nobody else's stores, would never see it freed.
+pub fn fill_semaphore(cx: &mut Context, start: Addr, len: u64, mapping: Mapping) {
+    if len == size_of::<libc::sem_t>() as u64 && mapping.stores_to_file() {
+        // It fails if the file is still empty.
+        let _ = cx.machine.read(start, &mut [0]);
+    }
+}
+
 const NOT_COHERENT: &str = "mmap: sharing a mapped file with a child process is not supported: if \
     a child uses the file, neither sees the other's stores, and the child's can be lost";
 

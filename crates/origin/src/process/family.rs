@@ -16,6 +16,8 @@ use crate::{Job, start_thread};
 /// How long the job waits for them after the program's end. Some never end.
 const LAST_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
+/// The unit of times in `/proc`.
+const TICK: Duration = Duration::from_millis(10);
 
 pub struct Family {
     pub mark: Mark,
@@ -44,6 +46,17 @@ impl Family {
             state.reaper = Some(Reaper::new(self.mark)?);
         }
         Ok(())
+    }
+
+    /// That of those that live, with all that they have waited for.
+    pub fn cpu_time(&self) -> Duration {
+        let ticks = |pid| {
+            let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+            let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+            Some(fields.split_whitespace().skip(11).take(4).flat_map(str::parse::<u32>).sum())
+        };
+        let living = self.mark.living().unwrap_or_default();
+        living.into_iter().filter_map(ticks).map(|count: u32| TICK * count).sum()
     }
 
     /// From now on they may outlive the launcher.
@@ -150,6 +163,6 @@ impl Job {
         let Some(rollback) = &self.files.rollback else { return false };
         let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         let mut files = links.filter_map(|link| rustix::fs::stat(link.path()).ok());
-        files.any(|it| rollback.host.streams.is_feeding(Inode::of(&it)))
+        files.any(|it| rollback.host.streams.needs_launcher(Inode::of(&it)))
     }
 }

@@ -326,7 +326,7 @@ impl Job {
             table.ask_for_clocks(now),
             table.watch_stand_ins(now, self.has_room_for_copy()),
             table.post_repeats(now),
-            table.watch_orphans(now, self.usage().cpu),
+            table.watch_orphans(now, self.usage().cpu, &self.family),
         ];
         self.flush(table);
         deadlines.into_iter().flatten().min().map(|deadline| deadline.since(now))

@@ -8,18 +8,24 @@ use tessellate_linux::calls::Ending;
 use tessellate_protocol::loan::Scope;
 use tessellate_types::JobTime;
 
+use super::family::Family;
 use super::table::{Fate, Process, Role, Table};
 use crate::Job;
 
 /// They are killed once they have done next to nothing for this long. A watchdog may never end.
 const QUIET: Duration = Duration::from_secs(5);
 const LEAST_WORK: Duration = Duration::from_millis(250);
+/// How many times as long they have while they wait for commands, such as `sleep` in a loop.
+const QUIETS_WITH_COMMANDS: u32 = 6;
 
-/// When they are next looked at, and the job's CPU time when they last were.
+/// When they are next looked at, and their CPU time when they last were.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Vigil {
     until: JobTime,
     cpu: Duration,
+    /// How often in a row they have been found idle. No checkpoint is taken meanwhile.
+    #[serde(skip)]
+    quiets: u32,
 }
 
 impl Table {
@@ -28,32 +34,41 @@ impl Table {
         matches!(ending, Ending::Exited(_)) && self.processes.values().any(Process::is_separate)
     }
 
-    /// That of the job's threads, and of the runners that live.
+    /// That of the job's threads, of the runners that live, and of what those have waited for.
     fn cpu_time(&self, of_threads: Duration) -> Duration {
         let of_runner = |process: &Process| match &process.role {
-            Role::Separate(layout) => layout.cpu_time,
+            Role::Separate(layout) => {
+                layout.cpu_time + process.children_cpu.user + process.children_cpu.system
+            }
             Role::Job | Role::Played { .. } => Duration::ZERO,
         };
         of_threads + self.processes.values().map(of_runner).sum()
     }
 
     /// Ends the job when they have ended or gone quiet. Returns when to look again.
-    pub fn watch_orphans(&mut self, now: JobTime, cpu: Duration) -> Option<JobTime> {
+    pub fn watch_orphans(
+        &mut self,
+        now: JobTime,
+        cpu: Duration,
+        family: &Family,
+    ) -> Option<JobTime> {
         let vigil = self.vigil.filter(|_| !self.is_finished)?;
         let is_any_left = self.processes.len() > 1;
         if is_any_left && now < vigil.until {
             return Some(vigil.until);
         }
-        let cpu = self.cpu_time(cpu);
         let mut commands = self.children.values().filter(|child| child.running_pid().is_some());
-        let is_at_work =
-            cpu.abs_diff(vigil.cpu) >= LEAST_WORK || commands.any(|it| it.parent.is_some());
-        if !(is_any_left && is_at_work) {
+        let (cpu, most_quiets) = match commands.any(|it| it.parent.is_some()) {
+            true => (self.cpu_time(cpu) + family.cpu_time(), QUIETS_WITH_COMMANDS),
+            false => (self.cpu_time(cpu), 1),
+        };
+        let quiets = if cpu.abs_diff(vigil.cpu) >= LEAST_WORK { 0 } else { vigil.quiets + 1 };
+        if !is_any_left || quiets >= most_quiets {
             self.finish_saved();
             return None;
         }
         self.warn("the program has ended, but its forked children are still at work: waiting");
-        Some(self.vigil.insert(Vigil { until: now + QUIET, cpu }).until)
+        Some(self.vigil.insert(Vigil { until: now + QUIET, cpu, quiets }).until)
     }
 }
 
@@ -72,7 +87,7 @@ impl Job {
         self.files.close_every_descriptor(self.pid);
         self.update(|table| {
             let (until, cpu) = (self.events.now() + QUIET, table.cpu_time(self.usage().cpu));
-            table.vigil = Some(Vigil { until, cpu });
+            table.vigil = Some(Vigil { until, cpu, quiets: 0 });
             table.semaphores.undo(self.pid);
             table.send_death_signals(self.pid, None);
             table.orphan_children(self.pid);

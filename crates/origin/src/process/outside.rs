@@ -110,6 +110,14 @@ impl Table {
         self.post(id, None, pending(sent)).is_ok() && is_new
     }
 
+    /// The sender may have read the program's pid from a file. It will hardly mean to kill its
+    /// parent with a signal for which the program is ready.
+    fn is_rather_for_program(&self, parent: Tid, signal: i32) -> bool {
+        let program = &self.processes[&self.job];
+        let is_ready = program.awaited.contains(signal) || program.actions.get(signal).is_handler();
+        is_ready && self.vigil.is_none() && !self.processes[&parent].withstands(signal)
+    }
+
     /// Posts those that are due, and returns when the next is.
     pub fn post_repeats(&mut self, now: JobTime) -> Option<JobTime> {
         let owed = self.processes.iter().filter(|(_, it)| !it.repeats.is_empty());
@@ -187,6 +195,7 @@ impl crate::Job {
         }
         self.update(|table| {
             let parent = sender.map(|it| it.parent).filter(|&parent| table.is_guest(parent));
+            let parent = parent.filter(|&parent| !table.is_rather_for_program(parent, sent.signal));
             let sent = Sent { sender: sender.map_or(sent.sender, |it| it.id.0), ..sent };
             table.post_from_outside(child.or(parent).unwrap_or(table.job), sent)
         });

@@ -4,7 +4,8 @@
 //! left the guest's. Positions count bytes since the job began.
 
 use std::fs::File;
-use std::os::fd::OwnedFd;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -15,16 +16,15 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
+use tessellate_sys::child::leave_helper;
 
 use super::spool::Spool;
-use super::tap::{PIECE, Tap};
+use super::tap::{PIECE, SHORTEST_PAUSE, Tap};
 use super::{Alarm, PAUSE, becomes_ready, stream_name};
 use crate::start_thread;
 use crate::undo::Fence;
 
 pub const WAS_TAKEN: &str = "taken-";
-/// Nothing tells us when a child reads. So we look this soon, and less often while it does not.
-const SHORTEST_PAUSE: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedInput {
@@ -55,7 +55,7 @@ struct State {
     /// How much has gone into the guest's pipe.
     fed: u64,
     writer: Option<Arc<OwnedFd>>,
-    /// Only to ask how much is still in the pipe.
+    /// Only to ask how much is still in the pipe. `None` once a relay feeds it.
     reader: Option<OwnedFd>,
     pause: Duration,
     alarm: Alarm,
@@ -156,7 +156,8 @@ impl ReplayedInput {
 
     /// Returns how much the guest has read.
     fn take_read(&self, state: &mut State) -> Result<u64> {
-        let position = state.fed - ioctl_fionread(state.reader.as_ref().expect("it is attached"))?;
+        let Some(reader) = &state.reader else { return Ok(state.taken) };
+        let position = state.fed - ioctl_fionread(reader)?;
         if let Some(tap) = self.tap.as_ref().filter(|_| state.taken < position) {
             self.will_take(state)?;
             tap.take(&state.spool.read(state.taken, position - state.taken)?)?;
@@ -231,8 +232,29 @@ impl ReplayedInput {
         Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.spool.end() })
     }
 
-    pub fn is_feeding(&self) -> bool {
-        self.state.lock().writer.is_some()
+    /// Whether more may come that no relay could pass on.
+    pub fn needs_launcher(&self) -> bool {
+        let mut state = self.state.lock();
+        state.writer.is_some() && self.tap_for_relay(&mut state).is_none()
+    }
+
+    /// If all that the guest has yet to read is still in the real stream.
+    fn tap_for_relay(&self, state: &mut State) -> Option<&Tap> {
+        let tap = self.tap.as_ref().filter(|tap| !tap.is_blind() && state.failure.is_none())?;
+        self.take_read(state).is_ok_and(|position| position == state.taken).then_some(tap)
+    }
+
+    /// Has another process go on feeding the guest's pipe.
+    pub fn leave_relay(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        let Some(Tap { real, .. }) = self.tap_for_relay(&mut state) else { return Ok(()) };
+        let Some(writer) = state.writer.take() else { return Ok(()) };
+        let unread = state.spool.read(state.taken, state.fed - state.taken)?;
+        state.reader = None;
+        Ok(leave_helper(&[real.as_fd(), writer.as_fd()], || {
+            let fed = Tap::new(real.clone()).and_then(|tap| tap.feed(&writer, unread));
+            fed.map_err(io::Error::other)
+        })?)
     }
 
     pub fn has_ended_since(&self, moment: Instant) -> bool {

@@ -41,10 +41,9 @@ pub fn fork_helper(
 
 /// Leaves a process behind that copies a pipe to `to`, until either is closed at its far end.
 pub fn leave_relay(from: &OwnedFd, to: &OwnedFd) -> io::Result<()> {
-    let copy = |_| {
+    leave_helper(&[from.as_fd(), to.as_fd()], || {
         let (mut from, mut to) = (File::from(from.try_clone()?), File::from(to.try_clone()?));
         let mut bytes = vec![0; libc::PIPE_BUF];
-        replace_mask(0);
         loop {
             await_input([from.as_fd()])?;
             let mut rest = match from.read(&mut bytes)? {
@@ -56,12 +55,17 @@ pub fn leave_relay(from: &OwnedFd, to: &OwnedFd) -> io::Result<()> {
                 rest = &rest[to.write(rest)?..];
             }
         }
-    };
-    let without_our_handlers = |socket| {
+    })
+}
+
+/// Leaves a process behind that ignores signals. `life` may take no lock but the C allocator's.
+pub fn leave_helper(kept: &[BorrowedFd], life: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let without_our_handlers = |_| {
         crate::outsiders::ignore(&Vec::from_iter(1..=64));
-        copy(socket)
+        replace_mask(0);
+        life()
     };
-    fork_keeping(&[from.as_fd(), to.as_fd()], without_our_handlers).map(drop)
+    fork_keeping(kept, without_our_handlers).map(drop)
 }
 
 /// Only for a forked copy, where no other descriptor has an owner that will use it again.

@@ -1,0 +1,13 @@
+# Class: wrong answer
+# Promise: as on Linux, a call that waits keeps its file, whatever becomes of the descriptor
+# Shows: a thread waits in `flock`. Another puts a second file under that descriptor's number. After a checkpoint the call returns, with a lock on the
+#   second file, while the first is still held by its owner. `sendfile` goes by number in the same way.
+# Cause: only reads and writes keep their file when they are interrupted (crates/linux/src/files/ask.rs).
+# Limit: 60
+build waiter
+"$ts" run -n 2 --job-dir "$dir/job" -- "$dir/waiter" "$dir/go" >"$dir/said" & job=$!
+within 20 test -e ready || unsure "it did not start"
+checkpoint || unsure "no checkpoint"
+touch "$dir/go"; ends 30 $job || unsure "it did not end"
+[ "$(cat "$dir/said")" = waited ] && holds "it waited for its own file"
+bug "it said '$(cat "$dir/said")'"
