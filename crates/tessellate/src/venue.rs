@@ -14,7 +14,7 @@ use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use rustix::fs::{Access, access};
 use tessellate_hosts::{Search, slurm};
 use tessellate_launcher::{DEFAULT_JOB_DIRS, Nodes, Recipe, check_job_dir, tell_user};
-use tessellate_origin::{SET_ASIDE, ignored_signals};
+use tessellate_origin::{ignored_signals, is_set_aside};
 
 use crate::cli::{Launching, Stopping};
 
@@ -84,9 +84,7 @@ pub fn job_dir_for(recipe: &Recipe, parent: Option<&Path>) -> PathBuf {
 pub fn discard(job_dir: &Path, status: Option<&u8>) {
     let mut names = fs::read_dir(job_dir).into_iter().flatten().flatten().map(|it| it.file_name());
     // What a restore has set aside there is for the user to remove.
-    if check_job_dir(job_dir).is_err()
-        || names.any(|name| name.as_encoded_bytes().starts_with(SET_ASIDE.as_bytes()))
-    {
+    if check_job_dir(job_dir).is_err() || names.any(|name| is_set_aside(&name)) {
         return;
     }
     // Half of a record must never be found under its name.

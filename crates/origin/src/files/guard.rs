@@ -223,6 +223,9 @@ impl Files {
             for (name, _) in names.iter().filter(|(_, intent)| *intent == Intent::Alter) {
                 touch_nameless(&mut ledger, name)?;
             }
+            if let [(Some(name), Intent::Remove)] | [_, (Some(name), Intent::Move)] = &usual[..] {
+                tracker.move_out_set_aside(name)?;
+            }
             let renaming = record(&mut ledger, &usual)?;
             ledger.log.flush().map(|()| (renaming, usual))
         })?;

@@ -19,6 +19,7 @@ use super::file::{EVERYTHING, Spool, Tracked};
 use super::inputs::{Doings, Inputs};
 use super::ledger::Ledger;
 use super::log::{self, Log};
+use super::restore::list_home;
 use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
 use crate::files::Description;
 use crate::image::Sink;
@@ -47,6 +48,7 @@ impl Tracker {
         self.check()?;
         let spool = self.fence.scratch_file()?;
         let cut_at = fstat(&spool).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
+        let at_home = if self.fence.is_durable { list_home() } else { BTreeMap::new() };
         let mut ledger = self.ledger.lock();
         ensure!(!ledger.is_saving, "the last checkpoint is still being saved");
         ledger.refresh_names(open.saved.iter().flat_map(|(_, name)| name))?;
@@ -101,6 +103,7 @@ impl Tracker {
                 names: ledger.names.clone(),
                 files: described,
                 parents: BTreeSet::new(),
+                at_home,
                 inputs,
                 absences: ledger.absences.clone(),
                 translation: ledger.translation.clone(),

@@ -4,7 +4,8 @@
 //! cut, and applying the log twice is the same as applying it once.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,8 @@ use super::saved::{Entry, Key, Location, Mark, SavedFile};
 const PREFIX: &str = "log-";
 /// Holds the mark before which the log has been discarded, and the names of those that are left.
 const FLOOR: &str = "floor";
+/// Beside each log: how long it is at least. One that is cut short would pass for one that is torn.
+const LENGTH: &str = "length-";
 const CHECKSUM_LEN: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +59,8 @@ pub enum Deed {
 pub struct Log {
     fence: Arc<Fence>,
     pub mark: Mark,
-    file: Option<File>,
+    /// The log, and the note of its length.
+    file: Option<(File, File)>,
     unwritten: Vec<Record>,
 }
 
@@ -72,7 +76,7 @@ impl Log {
     /// The change that the records describe may be made once this has succeeded.
     pub fn flush(&mut self) -> Result<()> {
         if !self.unwritten.is_empty() {
-            let file = match &mut self.file {
+            let (file, length) = match &mut self.file {
                 Some(file) => file,
                 none => {
                     let path = self.fence.own(format!("{PREFIX}{}", self.mark));
@@ -83,13 +87,19 @@ impl Log {
                     if let Some(floor) = floor(&self.fence)? {
                         set_floor(&self.fence, floor, |_| true)?;
                     }
-                    none.insert(opened)
+                    let length = File::create(self.fence.own(format!("{LENGTH}{}", self.mark)))?;
+                    none.insert((opened, length))
                 }
             };
             file.write_all(&frame(&std::mem::take(&mut self.unwritten)))?;
             self.fence.sync(file)?;
+            let synced = file.stream_position()?;
             // Only the last batch can be torn. This shows that ours is not, should it be damaged.
             file.write_all(&frame(&Vec::<Record>::new()))?;
+            // No successor has sealed the log without these records. The note may lag, or be lost.
+            self.fence.check()?;
+            let _ = length.write_all_at(&frame(&synced), 0);
+            return Ok(());
         }
         self.fence.check()
     }
@@ -105,6 +115,7 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         ensure!(!is_needed || names.contains(&name), "the undo log {PREFIX}{name} is missing");
     }
     for name in names.into_iter().filter(|name| *name >= mark.to_string()) {
+        let note = fs::read(fence.own(format!("{LENGTH}{name}"))).unwrap_or_default();
         let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
         let mut rest = &bytes[..];
         while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
@@ -113,7 +124,8 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         }
         // The last batch may be torn, and then its change was never made.
         let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
-        ensure!(!more_follows, "the undo log {PREFIX}{name} is damaged");
+        let is_short = unframe::<usize>(&note).is_some_and(|it| it.0 > bytes.len() - rest.len());
+        ensure!(!more_follows && !is_short, "the undo log {PREFIX}{name} is damaged");
         replace(fence, &format!("{PREFIX}{name}"), &bytes[..bytes.len() - rest.len()])?;
     }
     Ok(records)
@@ -151,7 +163,7 @@ fn read_floor(fence: &Fence) -> Result<Option<(Mark, Vec<String>)>> {
 pub fn discard_before(fence: &Fence, mark: Mark) -> Result<()> {
     set_floor(fence, mark, |_| true)?;
     for name in fence.list(PREFIX)?.into_iter().filter(|name| *name < mark.to_string()) {
-        fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
+        remove(fence, &name)?;
     }
     Ok(())
 }
@@ -163,10 +175,15 @@ pub fn discard_undone(fence: &Fence, except: Option<Mark>) -> Result<()> {
         set_floor(fence, floor, |name| Some(name) == spared.as_ref())?;
     }
     for name in fence.list(PREFIX)?.into_iter().rev().filter(|it| Some(it) != spared.as_ref()) {
-        fs::remove_file(fence.own(format!("{PREFIX}{name}")))?;
+        remove(fence, &name)?;
         fence.sync_directory()?;
     }
     Ok(())
+}
+
+fn remove(fence: &Fence, name: &str) -> Result<()> {
+    remove_if_there(&fence.own(format!("{LENGTH}{name}")))?;
+    Ok(fs::remove_file(fence.own(format!("{PREFIX}{name}")))?)
 }
 
 /// A length, a checksum and the value.

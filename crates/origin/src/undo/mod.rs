@@ -42,7 +42,7 @@ pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
-pub use restore::{Plan, Restored, SET_ASIDE, is_left_by_restore};
+pub use restore::{Plan, Restored, is_left_by_restore, is_set_aside};
 use rustix::fs::{FileType, Statx, fstat};
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io;
@@ -209,6 +209,22 @@ impl Tracker {
         let is_kept = file.is_some_and(|file| ledger.kept.has_link(file.key));
         status.stx_nlink = status.stx_nlink.saturating_sub(is_kept.into());
         Ok(status)
+    }
+
+    /// The guest does not see what a restore has set aside, so that must not keep a directory from going.
+    pub fn move_out_set_aside(&self, directory: &Location) -> Result<()> {
+        if !directory.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory) {
+            return Ok(());
+        }
+        let names = std::fs::read_dir(&**directory).into_iter().flatten();
+        let aside = names.map(|it| it.ok().map(|it| it.file_name()).filter(|it| is_set_aside(it)));
+        for name in aside.collect::<Option<Vec<_>>>().unwrap_or_default() {
+            let (from, to) = (directory.join(&name), directory.with_file_name(&name));
+            if std::fs::rename(self.fence.through(&from), self.fence.through(&to)).is_ok() {
+                self.events.warn(&format!("{} is now {}", from.display(), to.display()));
+            }
+        }
+        Ok(())
     }
 
     pub fn unrepeatable(&self, what: String) -> Result<(), Errno> {

@@ -17,6 +17,10 @@ use super::saved::Location;
 use crate::disk;
 use crate::files::{Inode, Kind};
 
+/// In bytes, for a job whose user may yet say that its children can run again.
+const MOST_COPIED_IN_CASE: u64 = 256 << 20;
+const LEAST_COST_OF_A_COPY: u64 = 1 << 20;
+
 /// What a call will have done to names, if it succeeds.
 #[derive(Default)]
 pub struct Renaming {
@@ -93,8 +97,8 @@ impl Ledger {
         self.will_make(to, renaming)?;
         renaming.subject = self.will_move(from, to, renaming)?.map(|it| (it, to.clone()));
         let mark = self.log.mark;
-        let subject = renaming.subject.iter().filter(|(file, _)| !file.state.lock().is_written);
-        self.renamed.extend(subject.map(|(file, _)| (file.key, mark)));
+        let moved = renaming.gained.iter().filter(|(file, _)| !file.state.lock().is_written);
+        self.renamed.extend(moved.map(|(file, _)| (file.key, mark)));
         match is_exchange {
             true => self.will_move(to, from, renaming).map(drop),
             false => self.will_unlink(to, renaming),
@@ -196,9 +200,14 @@ impl Ledger {
                 needless.push(file);
             }
         }
-        let renamed = self.renamed.keys().filter(|&&key| may_run_again && !self.kept.has_copy(key));
-        for file in Vec::from_iter(renamed.filter_map(|key| self.named.get(key).cloned())) {
-            if let Some(found) = file.find().filter(|_| !file.state.lock().is_written) {
+        let mut allowance = if may_run_again { u64::MAX } else { MOST_COPIED_IN_CASE };
+        let renamed = self.renamed.keys().filter_map(|key| self.named.get(key).cloned());
+        for file in Vec::from_iter(renamed) {
+            let cost = file.state.lock().status.0.max(LEAST_COST_OF_A_COPY);
+            let Some(rest) = allowance.checked_sub(cost) else { continue };
+            allowance = rest;
+            let is_safe = self.kept.has_copy(file.key) || file.state.lock().is_written;
+            if let Some(found) = (!is_safe).then(|| file.find()).flatten() {
                 // Without room for it, the job is no worse off than if it had not moved the file.
                 let _ = self.keep_copy(&file, found.as_fd());
             }

@@ -179,6 +179,9 @@ pub struct SavedFiles {
     pub files: BTreeMap<Key, SavedFile>,
     /// The user's own directories above those names.
     pub parents: BTreeSet<Location>,
+    /// The first names in the working directory, with their inodes' numbers. If the undo log is
+    /// lost, they show what has only been moved.
+    pub at_home: BTreeMap<Location, u64>,
     pub inputs: Inputs,
     pub absences: Absences,
     pub translation: Arc<Translation>,

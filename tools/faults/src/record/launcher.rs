@@ -137,13 +137,21 @@ impl Job {
             resume(&[ASKS_FOR_RESET], ASKS_FOR_REMOVAL)?;
         } else if last_words.contains(ASKS_FOR_REMOVAL) {
             // They are quoted for a shell.
-            let remove = r#"eval "path=$1"; [[ $path != "$2"/* ]] || rm -r -- "$path""#;
-            for word in last_words.rsplit(": ").next().unwrap_or_default().split(", ") {
-                shell::run(
-                    Command::new("bash").args(["-c", remove, "bash", word]).arg(self.path(WORK)),
-                )?;
+            let script = r#"eval "path=$1 old=$2"; [[ $path = "$3"/* ]] || exit 0
+                if [[ $old ]]; then mv -T -- "$path" "$old"; else rm -r -- "$path"; fi"#;
+            let mut has_moved = false;
+            for item in last_words.rsplit(": ").next().unwrap_or_default().split(", ") {
+                let (word, old) = match item.split_once(" (was ") {
+                    Some((word, old)) => (word, old.trim_end_matches(')')),
+                    None if item.ends_with(" (older)") => continue,
+                    None => (item, ""),
+                };
+                has_moved |= !old.is_empty();
+                let words = ["-c", script, "bash", word, old];
+                shell::run(Command::new("bash").args(words).arg(self.path(WORK)))?;
             }
-            resume(&[ASKS_FOR_REMOVAL], ASKS_FOR_RESET)?;
+            // What is back in its place may hold more.
+            resume((!has_moved).then_some(ASKS_FOR_REMOVAL).as_slice(), ASKS_FOR_RESET)?;
         }
         Ok(())
     }

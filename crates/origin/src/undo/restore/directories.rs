@@ -136,6 +136,8 @@ impl Plan<'_> {
         self.names.extend(new.into_iter().map(|name| (name, Entry::Absent)));
         fs::rename(self.fence.through(from), self.fence.through(to))?;
         found.has_moved(from, to);
+        let adrift = Vec::from_iter(self.adrift.extract_if(from.below(), |_, _| true));
+        self.adrift.extend(adrift.into_iter().map(|(name, key)| (name.moved(from, to), key)));
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! back, then all content is checked, and only then is anything overwritten or removed. So a
 //! damaged checkpoint destroys nothing, and a file that the job has only moved always has a name.
 
+mod adrift;
 mod content;
 mod directories;
 mod given;
@@ -23,8 +24,9 @@ use anyhow::{Context, Result, bail, ensure};
 
 use self::content::{Staged, Way};
 use self::scratch::Scratch;
-pub use self::scratch::{SET_ASIDE, is_left_by_restore};
+pub use self::scratch::{is_left_by_restore, is_set_aside};
 use self::survey::Survivor;
+pub use self::unlogged::list_home;
 use self::wanted::Wanted;
 use super::absences::Absences;
 use super::appends::{self, Appends, Tail};
@@ -47,6 +49,8 @@ pub struct Plan<'a> {
     image: Option<&'a SavedFiles>,
     names: BTreeMap<Location, Entry>,
     files: BTreeMap<Key, Wanted>,
+    /// Others' files, in directories that were not there at the cut.
+    adrift: BTreeMap<Location, Key>,
     /// Those whose times the job has set since the cut.
     retimed: BTreeSet<Key>,
     /// Where each of the launcher's descriptors was before the job moved it.
@@ -166,15 +170,7 @@ impl<'a> Plan<'a> {
                 *entry = Entry::Absent;
             }
         }
-        // Others have put these in a directory that was not there at the cut.
-        let is_no_directory = |it| !matches!(names.get(&it), None | Some(Entry::Directory(_)));
-        let is_adrift =
-            |name: &Location| name.ancestors().skip(1).map(Location::from).any(is_no_directory);
-        let adrift =
-            names.iter().filter(|(name, entry)| **entry != Entry::Absent && is_adrift(name));
-        for name in Vec::from_iter(adrift.map(|(name, _)| name.clone())) {
-            names.remove(&name);
-        }
+        let adrift = adrift::take(&mut names);
         for (location, entry) in &names {
             if let Entry::File(key) = entry {
                 files.entry(*key).and_modify(|file| file.names.push(location.clone()));
@@ -186,6 +182,7 @@ impl<'a> Plan<'a> {
             image,
             names,
             files,
+            adrift,
             retimed,
             offsets,
             child_ran,
@@ -240,7 +237,9 @@ impl<'a> Plan<'a> {
         self.is_alone = self.is_recovery || self.is_only_launcher()?;
         self.check_parents(&*events)?;
         self.place_directories()?;
+        self.place_adrift(&*events)?;
         self.survivors = self.survey(last.as_deref())?;
+        self.forget_what_the_user_took();
         let mut staged = self.stage_all(source, &*events)?;
         self.place_all(&mut staged, &*events)?;
         appends::discard(self.fence)?;

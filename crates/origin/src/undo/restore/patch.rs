@@ -122,9 +122,13 @@ impl Plan<'_> {
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<()> {
-        self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events)?;
+        let mut aside =
+            self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events)?;
         if patch.changes_len {
+            // Others went on appending while the copy was synced.
+            aside.as_mut().map(|(file, copy)| io::copy(file, copy)).transpose()?;
             file.set_len(patch.len)?;
+            aside.map(|(_, copy)| disk::sync(&copy)).transpose()?;
         }
         for &index in &patch.surplus {
             file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
@@ -146,7 +150,8 @@ impl Plan<'_> {
         self.apply(&self.compare(file, key, wanted)?, file, (key, wanted), source, events)
     }
 
-    /// The file is about to lose whatever `patch` says differs, and maybe its end.
+    /// The file is about to lose whatever `patch` says differs, and maybe its end. Returns it and
+    /// the copy, if one was made, each open at its end.
     pub(super) fn spare_others_bytes(
         &self,
         file: &File,
@@ -154,7 +159,7 @@ impl Plan<'_> {
         loses_end: bool,
         (key, wanted): (Key, &Wanted),
         events: &dyn Events,
-    ) -> Result<()> {
+    ) -> Result<Option<(File, File)>> {
         let (len, end) =
             (file.metadata()?.len(), if wanted.is_new() { 0 } else { wanted.saved.len });
         let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(end));
@@ -163,8 +168,8 @@ impl Plan<'_> {
         let changed =
             patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
         let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
-        let Some(start) = start.filter(|_| wanted.is_appended) else { return Ok(()) };
-        let Some(name) = Location::of(file) else { return Ok(()) };
+        let Some(start) = start.filter(|_| wanted.is_appended) else { return Ok(None) };
+        let Some(name) = Location::of(file) else { return Ok(None) };
         let beside = self.scratch.aside(&name, key);
         // A temporary directory would take it along when it goes.
         let in_job_dir = (self.fence.is_durable)
@@ -174,24 +179,26 @@ impl Plan<'_> {
             Some(it) if !self.has_log => (it, Some(beside)),
             other => (beside, other),
         };
-        let keep = |aside: Location| self.copy_end(file, start, &aside).map(|()| aside);
-        let aside = keep(first).or_else(|error| second.map_or(Err(error), keep));
-        let aside = aside.context("others have appended to it, and that cannot be set aside")?;
+        let keep = |aside: Location| self.copy_end(file, start, &aside).map(|open| (aside, open));
+        let kept = keep(first).or_else(|error| second.map_or(Err(error), keep));
+        let (aside, open) =
+            kept.context("others have appended to it, and that cannot be set aside")?;
         events.warn(&format!(
             "others may have appended to {}, so the end that it loses is kept in {}",
             name.display(),
             aside.display()
         ));
-        Ok(())
+        Ok(Some(open))
     }
 
-    fn copy_end(&self, file: &File, start: u64, aside: &Location) -> io::Result<()> {
+    fn copy_end(&self, file: &File, start: u64, aside: &Location) -> io::Result<(File, File)> {
         let mut file = File::from(reopen_as_owner(file, OFlags::RDONLY)?);
         file.seek(SeekFrom::Start(start))?;
         let fenced = self.fence.through(aside);
         let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
         let copied = io::copy(&mut file, &mut copy).and_then(|_| disk::sync(&copy));
         copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
-        self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())
+        self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
+        Ok((file, copy))
     }
 }

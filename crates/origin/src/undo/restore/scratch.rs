@@ -4,6 +4,7 @@
 //! cut short, the next one finds what is there, and removes the name like any other of the job's.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -15,12 +16,16 @@ use crate::undo::log::{Log, Record};
 use crate::undo::saved::{Entry, Location, Mark, is_silly_name};
 
 const DRAFT: &str = ".tessellate-restoring-";
-pub const SET_ASIDE: &str = "tessellate-set-aside-";
+const SET_ASIDE: &str = "tessellate-set-aside-";
 
 /// Whether a name is one that a restore leaves behind, and so is not for the guest to list.
 pub fn is_left_by_restore(name: &[u8]) -> bool {
     [DRAFT, SET_ASIDE].iter().any(|it| name.starts_with(it.as_bytes()))
         || is_silly_name(std::os::unix::ffi::OsStrExt::from_bytes(name))
+}
+
+pub fn is_set_aside(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(SET_ASIDE.as_bytes())
 }
 
 pub struct Scratch {
@@ -50,6 +55,12 @@ impl Scratch {
         for name in names.into_iter().filter(|name| logged.insert(name.clone())) {
             log.add(Record::Name(name, Entry::Absent));
         }
+        log.flush()
+    }
+
+    pub fn will_place(&self, names: Vec<(Location, Entry)>) -> Result<()> {
+        let log = &mut self.log.lock().0;
+        names.into_iter().for_each(|(name, entry)| log.add(Record::Name(name, entry)));
         log.flush()
     }
 }

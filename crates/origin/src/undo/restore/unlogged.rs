@@ -1,16 +1,30 @@
 //! Without the undo log, nothing says which names the job made after its checkpoint. A program that
 //! met those again would see two moments at once, so we look for them, and let the user decide.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Result, bail};
-use rustix::fs::lstat;
+use rustix::fs::{FileType, Statx};
 
 use super::Plan;
 use crate::files::Inode;
+use crate::undo::identity::{Time, time};
 use crate::undo::saved::{Entry, Location, SavedFiles};
+
+/// Threads are stopped while they are listed.
+const MOST_AT_HOME: usize = 256;
+
+pub fn list_home() -> BTreeMap<Location, u64> {
+    let entries = env::current_dir().into_iter().flat_map(fs::read_dir).flatten();
+    entries
+        .map_while(Result::ok)
+        .take(MOST_AT_HOME)
+        .map(|it| (it.path().into(), it.ino()))
+        .collect()
+}
 
 impl Plan<'_> {
     /// It can look only where the job is known to have worked.
@@ -21,28 +35,90 @@ impl Plan<'_> {
             directories
                 .extend(matches!(entry, Entry::Directory(_)).then(|| location.to_path_buf()));
         }
-        let listings = directories.iter().flat_map(fs::read_dir).flatten().flatten();
         let is_searched = |path: &Path| directories.iter().any(|it| it.starts_with(path));
-        let new = listings.map(|entry| entry.path());
-        let new = new.filter(|path| !is_searched(path) && self.is_new(image, path));
-        let list = new.map(|path| shell_word(&path)).collect::<Vec<_>>().join(", ");
+        let mut to_search = Vec::from_iter(directories.iter().map(|it| (it.clone(), false)));
+        let (past, mut list, mut new) = (Past::of(image), Vec::new(), Vec::new());
+        while let Some((directory, is_in_new)) = to_search.pop() {
+            for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path())
+            {
+                let changed = self.if_changed(image, &path).filter(|_| !is_searched(&path));
+                let Some(status) = changed else { continue };
+                let is_directory = FileType::from_raw_mode(status.stx_mode.into()).is_dir();
+                let (word, is_only_copy) = (shell_word(&path), past.is_only_copy(&status));
+                match past.name_of(&path, &status) {
+                    Some(old) if old != path => {
+                        list.push(format!("{word} (was {})", shell_word(old)));
+                    }
+                    Some(_) if is_only_copy && is_directory => to_search.push((path, false)),
+                    _ if is_only_copy => list.push(format!("{word} (older)")),
+                    _ => {
+                        new.extend((!is_in_new).then_some(word));
+                        // Something older may have been moved into it.
+                        to_search.extend(is_directory.then_some((path, true)));
+                    }
+                }
+            }
+        }
+        list.append(&mut new);
         if list.is_empty() {
             return Ok(());
         }
         bail!(
             "the undo log is gone, and these appeared or changed after the last checkpoint; remove \
-             those that the job made, and keep any others with --keep-new-files: {list}"
+             those that the job made, but put back as they were any older ones that it moved or \
+             changed, and resume again; keep any others with --keep-new-files: {}",
+            list.join(", ")
         )
     }
 
-    fn is_new(&self, image: &SavedFiles, path: &Path) -> bool {
-        let (location, Ok(status)) = (Location::from(path), lstat(path)) else { return false };
+    fn if_changed(&self, image: &SavedFiles, path: &Path) -> Option<Statx> {
+        let location = Location::from(path);
+        let status = location.examine().ok()??;
         let is_known = image.names.contains_key(&location) || image.inputs.has(&location);
         let is_ours = self.host.is_on_way_to_undo(path)
-            || self.host.given.slots().values().any(|slot| slot.inode == Inode::of(&status));
+            || self.host.given.slots().values().any(|slot| slot.inode == Inode::of_statx(&status));
         // A rename, too, sets this time.
-        let changed = (status.st_ctime, status.st_ctime_nsec as i64);
-        !is_known && !is_ours && changed >= image.cut_at
+        (!is_known && !is_ours && time(status.stx_ctime) >= image.cut_at).then_some(status)
+    }
+}
+
+/// What was there at the cut, by its inode's number.
+struct Past<'a> {
+    cut_at: Time,
+    /// The files that the checkpoint can make again.
+    saved: BTreeSet<(u64, Time)>,
+    /// Of the rest, as far as they are known.
+    names: BTreeMap<u64, &'a Location>,
+}
+
+impl<'a> Past<'a> {
+    fn of(image: &'a SavedFiles) -> Past<'a> {
+        let saved = image.files.values().filter(|it| it.content.is_some());
+        let saved = saved.map(|it| (it.attributes.real.inode.number, it.attributes.real.born));
+        let number = |entry: &Entry| match entry {
+            Entry::Directory(it) => Some(it.real.inode.number),
+            Entry::File(key) => Some(image.files.get(key)?.attributes.real.inode.number),
+            _ => None,
+        };
+        let touched = image.names.iter().filter_map(|(name, entry)| Some((number(entry)?, name)));
+        let names = image.at_home.iter().map(|(name, &number)| (number, name)).chain(touched);
+        Past { cut_at: image.cut_at, saved: saved.collect(), names: names.collect() }
+    }
+
+    fn is_saved(&self, status: &Statx) -> bool {
+        self.saved.contains(&(status.stx_ino, time(status.stx_btime)))
+    }
+
+    fn is_only_copy(&self, status: &Statx) -> bool {
+        let born = time(status.stx_btime);
+        born != Time::default() && born < self.cut_at && !self.is_saved(status)
+    }
+
+    /// The name that it had, if that is known, and is this one or is free.
+    fn name_of(&self, path: &Path, status: &Statx) -> Option<&'a Path> {
+        let is_free = |it: &Location| it.status().is_ok_and(|status| status.is_none());
+        let old = *self.names.get(&status.stx_ino).filter(|it| ****it == *path || is_free(it))?;
+        (time(status.stx_btime) <= self.cut_at && !self.is_saved(status)).then_some(old)
     }
 }
 

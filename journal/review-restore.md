@@ -1,0 +1,15 @@
+# Review of the fixes to restoring
+
+**Tried.** Resuming without the undo log, in the fault campaign and by hand. Other processes that append during a restore and after a takeover, or put files in
+directories that the job has just made or moved. Logs that are cut short. Children that delete what the job renamed. Removing a directory in which something
+has been set aside. The matching of inodes without times of birth, or with numbers that are used again, was only read: no wrong answer was found there.
+
+**Broke, and fixed.** `lost-log-leaves-own-lines-among-results`, `set-aside-keeps-a-directory-from-going` and `child-deletes-renamed-file` came with the fixes.
+`rollback-deletes-others-file-from-new-directory`, `line-appended-while-end-is-set-aside-is-lost`, `undo-log-cut-short-goes-unnoticed` and
+`lost-log-invites-deleting-moved-data` had been missed.
+
+**Still open.** Five, in the README's known issues.
+
+**Changed tests**, all in `rollback/model.rs`, are as strict as they were. The fence is a directory now, and is removed at the same moments.
+`a_damaged_checkpoint_destroys_nothing` writes after the checkpoint, since a restore that has nothing to fetch no longer fails, and it checks that those
+bytes survive. The test of unknown links asks for the right content where it accepted a halt, and still asks for the halt while a launcher may wake.

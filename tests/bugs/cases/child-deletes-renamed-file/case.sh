@@ -1,0 +1,12 @@
+# Class: lost job
+# Promise: docs/promises.md, `Finishes`.
+# Shows: the job renames an input, and a child deletes it. Then the launcher is lost, and `resume --rerun-children` halts: the input is missing.
+# Limit: 90
+. "$here/steps.sh"
+echo old >file; mkdir in; echo too >in/b
+begin 'say one' 'await ../go' 'mv file taken' 'mv in work' 'sh cat taken work/b >copy; rm taken work/b' 'say two' 'await ../end'
+said two
+kill_launcher
+resume --rerun-children
+[ "$status $(xargs <copy)" = "0 old too" ] || bug "status $status"
+holds "it went on"
