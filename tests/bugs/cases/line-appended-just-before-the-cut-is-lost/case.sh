@@ -13,5 +13,5 @@ strace -f -o "$dir/trace" -P "$PWD/results" -e trace=ftruncate -e inject=ftrunca
 within 30 grep ftruncate "$dir/trace" || unsure "the file was not cut"
 echo late >>results
 ends 60 $job && [ $status = 0 ] || unsure "it did not end"
-grep -rq late . || bug "another's line is lost"
+grep -rqx late . || bug "another's line is lost"
 holds "nobody's lines were lost"

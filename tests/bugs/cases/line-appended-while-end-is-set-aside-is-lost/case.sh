@@ -14,5 +14,5 @@ strace -f -o "$dir/trace" -P "$PWD" -e trace=fsync -e inject=fsync:delay_enter=3
 within 30 sh -c 'grep early tessellate-set-aside-*' || unsure "nothing was set aside"
 echo late >>results
 ends 60 $job && [ $status = 0 ] || unsure "it did not end"
-grep -rq late . || bug "another's line is lost"
+grep -rqx late . || bug "another's line is lost"
 holds "nobody's lines were lost"

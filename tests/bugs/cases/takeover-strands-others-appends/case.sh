@@ -11,5 +11,5 @@ kill -STOP $job
 resume 5>&-
 [ $status = 0 ] || unsure "there was no takeover"
 echo late >&5
-grep -rq late . "$dir/job" || bug "another's line is lost"
+grep -rqx late . "$dir/job" || bug "another's line is lost"
 holds "nobody's lines were lost"
