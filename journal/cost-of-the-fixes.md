@@ -1,0 +1,20 @@
+# What the fixes cost
+
+13fc655 against 468fe12, which has the first 190 or so fixes. Three runs of each in turn, on a quiet host with 32 cores, as four nodes. Seconds, with the range.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in (`standin-lean`, `--size quick`, 32 threads) | 4.46 (4.26–4.64) | 4.66 (4.32–4.72) |
+| racon, the same | 6.93 (6.00–7.05) | 6.85 (6.78–7.22) |
+| Writing 512 MiB, and stopping on `SIGTERM` | 1.30 (1.18–1.32) | 2.35 (2.11–2.35) |
+| That, then `resume` and 512 MiB more | 3.85 (3.54–4.18) | 3.10 (2.86–3.18) |
+
+The first two are within their ranges, and are short runs. A stop now waits until the output is on disk. A resume no longer makes a second copy of the file.
+
+Other costs, measured on a loaded host:
+
+- When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](bug-refused-connection-is-taken-for-death.md).
+- 500 MB of piped input took 3.1 s, against 2.2 s (one run each).
+- Python's `subprocess.run` took about 24 ms, against 19.
+
+Each `bug-NAME.md` has what its fix changed in formats and behaviour, and [the changelog](../CHANGELOG.md) sums that up.
