@@ -177,6 +177,7 @@ impl Host {
             Err(error) if error.is::<Undelivered>() => {}
             released => released?,
         }
+        self.streams.outputs().iter().for_each(|output| output.check_reader());
         Ok(fs::remove_file(&self.sign_of_life.0)?)
     }
 

@@ -58,6 +58,17 @@ impl Files {
         Ok(())
     }
 
+    pub fn has_found_end(&self, file: &Description) -> Result<(), Errno> {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        match file.given.filter(|&it| host.given.get(it).is_ok_and(|slot| slot.is_mute)) {
+            Some(number) => Err(tracker.halt(format!(
+                "descriptor {number} was a terminal, and the program now reads it: go on with the \
+                 job at a terminal, or pipe in what it is to read"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         if file.file_type.is_fifo() {

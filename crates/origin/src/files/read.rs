@@ -84,6 +84,8 @@ impl Request<'_> {
         };
         if !bytes.is_empty() {
             self.files.has_read(&file)?;
+        } else if len > 0 && file.kind == Kind::Device {
+            self.files.has_found_end(&file)?;
         }
         Ok(FileReply::Data { bytes: bytes.into(), more: false })
     }

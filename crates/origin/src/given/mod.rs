@@ -45,6 +45,8 @@ pub struct Slot {
     pub was_locked: bool,
     /// It only stands in for one that this launcher was not given.
     is_missing: bool,
+    /// It is `/dev/null`, say, where the job had a terminal. So its end is not that of the input.
+    pub is_mute: bool,
     /// The job's file that this one stands for.
     pub key: Option<Key>,
 }
@@ -60,6 +62,7 @@ impl Slot {
             is_attached: false,
             was_locked: info.lines().any(|line| line.starts_with("lock:")),
             is_missing: false,
+            is_mute: false,
             key: None,
         })
     }
@@ -92,9 +95,13 @@ pub struct Given {
 
 impl Given {
     pub fn new(descriptors: Vec<(i32, OwnedFd)>, settings: &Settings) -> Result<Given> {
+        let mut slots = slots(descriptors, settings.output_is_log)?;
+        if let Some(originals) = settings.originals.as_ref().filter(|_| settings.is_standby) {
+            originals.set_logs_apart(&mut slots);
+        }
         Ok(Given {
             start: Start::of_launcher()?,
-            slots: slots(descriptors, settings.output_is_log)?.into(),
+            slots: slots.into(),
             originals: settings.originals.clone().into(),
         })
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{self, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, tell};
@@ -64,6 +65,21 @@ impl Originals {
         };
         slots.iter().map(describe).collect::<Result<_>>().map(Originals)
     }
+
+    /// Nobody looks for the job's output in a standby's own log, so that takes no file's place.
+    pub(super) fn set_logs_apart(&self, slots: &mut BTreeMap<i32, Slot>) {
+        for (number, original) in self.0.iter().filter(|(_, it)| it.role == Role::Written) {
+            let Some((name, own)) = original.name.as_ref().zip(slots.get(number)) else { continue };
+            let is_output = name.leads_to(own.inode) || name.once_led_to(&own.file);
+            if own.role == Role::Written && !is_output && name.parent().is_some_and(Path::is_dir) {
+                let inode = own.inode;
+                slots
+                    .values_mut()
+                    .filter(|it| it.inode == inode)
+                    .for_each(|it| it.role = Role::Passed);
+            }
+        }
+    }
 }
 
 impl Original {
@@ -76,12 +92,12 @@ impl Original {
     }
 
     fn is_behind(&self, slot: &Slot) -> bool {
-        let is_same_inode =
-            |now: FileIdentity| (now.inode, now.born) == (self.identity.inode, self.identity.born);
-        match &self.name {
-            Some(name) => name.leads_to(slot.inode),
-            None => examine(&slot.file).is_ok_and(|it| is_same_inode(FileIdentity::of(&it))),
-        }
+        self.name.as_ref().map_or_else(|| self.has_inode_of(slot), |it| it.leads_to(slot.inode))
+    }
+
+    fn has_inode_of(&self, slot: &Slot) -> bool {
+        let now = examine(&slot.file).map(|it| FileIdentity::of(&it));
+        now.is_ok_and(|now| (now.inode, now.born) == (self.identity.inode, self.identity.born))
     }
 
     fn open_again(&self, number: i32) -> Result<Slot> {
@@ -153,7 +169,7 @@ impl Original {
             (Sort::Stream, own) => {
                 own.filter(|it| it.role == Role::Passed && own_sort == Some(Sort::Stream))
             }
-            (_, own) => own,
+            (_, own) => own.map(|it| Slot { is_mute: own_sort == Some(Sort::Device), ..it }),
         })
     }
 }
@@ -174,12 +190,13 @@ impl Given {
         *self.originals.lock() = None;
     }
 
-    /// As when a shell tries the command again within one pipeline. A name would not show that.
+    /// As when a shell tries the command again within one pipeline. Nothing shows whether a
+    /// named pipe has a new writer, unless it has been made anew.
     pub fn has_same_pipe(&self, number: i32) -> bool {
         let originals = self.originals.lock();
         let original = originals.as_ref().and_then(|all| all.0.get(&number));
-        let pipe = original.filter(|it| it.sort == Sort::Stream && it.name.is_none());
-        pipe.is_some_and(|pipe| self.slots.lock().values().any(|slot| pipe.is_behind(slot)))
+        let pipe = original.filter(|it| it.sort == Sort::Stream);
+        pipe.is_some_and(|pipe| self.slots.lock().values().any(|slot| pipe.has_inode_of(slot)))
     }
 
     /// Moves an offset back to where a job without a checkpoint first found it.

@@ -29,7 +29,7 @@ const OPENING_LEN: usize = 64;
 /// While the reader is this far behind what it may have, the guest waits, as it would for a pipe.
 const MOST_BEHIND: u64 = 64 << 20;
 
-/// The bytes that had not been released when it was saved.
+/// The bytes that the reader had not taken when it was saved.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SavedOutput {
     pub start: u64,
@@ -177,7 +177,7 @@ impl HeldOutput {
 
     pub fn save(&self, end: u64, sink: &mut dyn Sink) -> Result<SavedOutput> {
         let mut state = self.state.lock();
-        let start = state.released.min(end);
+        let start = self.needed_from(&state).min(end);
         state.saving_from = Some(start);
         drop(state);
         let blocks = (start..end).step_by(BLOCK as usize).map(|at| {
@@ -187,9 +187,13 @@ impl HeldOutput {
         let blocks = blocks.collect::<Result<_, _>>();
         let mut state = self.state.lock();
         state.saving_from = None;
-        state.forget_released();
+        self.forget_released(&mut state);
         let opening = state.opening.iter().take(end as usize).copied().collect();
         Ok(SavedOutput { start, end, blocks: blocks?, opening })
+    }
+
+    pub(super) fn forget_released(&self, state: &mut State) {
+        state.spool.forget_before(state.saving_from.unwrap_or(self.needed_from(state)));
     }
 
     pub fn commit(self: &Arc<Self>, end: u64) {
@@ -212,10 +216,6 @@ impl HeldOutput {
 }
 
 impl State {
-    pub fn forget_released(&mut self) {
-        self.spool.forget_before(self.saving_from.unwrap_or(self.released));
-    }
-
     /// The guest finds out at its next write that the reader has gone, as it would have.
     fn shut_inlet(&mut self, inlet: &OwnedFd) -> Result<()> {
         self.inlet = Inlet::Shut(reopen(inlet, OFlags::WRONLY | OFlags::NONBLOCK)?);

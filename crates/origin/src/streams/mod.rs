@@ -169,14 +169,14 @@ impl Host {
             let input = match known.entry(number) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
+                    // A standby has not started again whatever wrote to the pipe.
+                    let real = self.given.input(number).filter(|_| !self.settings.is_standby);
                     ensure!(
-                        !self.settings.is_rerun || saved.position == 0,
+                        !self.settings.is_rerun || saved.is_true_of(real.as_deref()),
                         "{} was a pipe, and may not be the same now: if it is, go on with \
                          `tessellate resume`",
                         stream_name(number)
                     );
-                    // A standby has not started again whatever wrote to the pipe.
-                    let real = self.given.input(number).filter(|_| !self.settings.is_standby);
                     let is_open = image.is_none_or(|it| it.process.descriptors.uses_stream(number));
                     entry.insert(ReplayedInput::new(number, real, fence, saved, is_open)?)
                 }

@@ -1,6 +1,8 @@
 //! Passing committed output on to its reader, in the background, because that may be slow.
 
 use std::fmt;
+use std::fs::File;
+use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,12 +10,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::MutexGuard;
 use rustix::event::PollFlags;
-use rustix::fs::{FileType, fstat};
-use rustix::io::Errno;
-use rustix::pipe::PIPE_BUF;
+use rustix::fs::{FileType, OFlags, fstat};
+use rustix::io::{Errno, ioctl_fionread};
+use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size};
 
 use super::held::{BLOCK, HeldOutput, State};
-use super::{PAUSE, becomes_ready, stream_name};
+use super::{PAUSE, becomes_ready, events_now, stream_name};
+use crate::files::reopen;
 use crate::terminal::{inode_of, make_way};
 use crate::undo::Fence;
 use crate::{disk, start_thread};
@@ -67,7 +70,7 @@ impl HeldOutput {
             && self.progress.lock().note(before, before, before).is_ok()
         {
             state.released = before;
-            state.forget_released();
+            self.forget_released(state);
         }
         state.committed = before.max(end);
         if state.released < state.committed
@@ -114,7 +117,7 @@ impl HeldOutput {
                 state.release = Release::Idle;
                 break;
             }
-            let bytes = state.spool.read(from, (limit - from).min(PIPE_BUF as u64));
+            let bytes = state.spool.read(from, (limit - from).min(self.room()));
             let write = || self.release_some(&bytes?, from, limit, &fence);
             match MutexGuard::unlocked(&mut state, write) {
                 Ok(Step::Reached(position)) => state.released = position,
@@ -127,16 +130,63 @@ impl HeldOutput {
                     state.release = Release::Lost(format!("cannot write: {error}"))
                 }
                 Ok(Step::HungUp) => state.release = Release::HungUp,
-                Ok(Step::NoReader) => state.release = Release::NoReader,
+                Ok(Step::NoReader) => {
+                    state.release = Release::NoReader;
+                    let _ = self.take_back(&mut state);
+                }
                 Err(error) => state.release = Release::Failed(format!("{error:#}")),
             }
             if from / BLOCK != state.released / BLOCK {
-                state.forget_released();
+                self.forget_released(&mut state);
                 self.has_released.notify_all();
             }
         }
-        state.forget_released();
+        self.forget_released(&mut state);
         self.has_released.notify_all();
+    }
+
+    /// What a write can have without waiting. Output that fits into an empty pipe must go as one,
+    /// or a reader such as `head` could leave between its parts.
+    fn room(&self) -> u64 {
+        let empty = self.real.as_ref().filter(|_| self.unread() == 0);
+        empty.and_then(|real| fcntl_getpipe_size(real).ok()).unwrap_or(PIPE_BUF) as u64
+    }
+
+    /// How much is waiting in the reader's pipe, if that is a pipe.
+    fn unread(&self) -> u64 {
+        let pipe = self.real.as_ref().filter(|real| fcntl_getpipe_size(real).is_ok());
+        pipe.and_then(|pipe| ioctl_fionread(pipe).ok()).unwrap_or(0)
+    }
+
+    /// The first byte that the reader may not have. What is still in its pipe would go with it.
+    pub(super) fn needed_from(&self, state: &State) -> u64 {
+        state.released.saturating_sub(self.unread()).max(state.spool.start())
+    }
+
+    /// For a launcher that stops, and so may never try another write.
+    pub fn check_reader(&self) {
+        let mut state = self.state.lock();
+        let has_gone = |real| events_now(real, PollFlags::OUT).contains(PollFlags::ERR);
+        if state.release == Release::Idle && self.real.as_ref().is_some_and(has_gone) {
+            state.release = Release::NoReader;
+            let _ = self.take_back(&mut state);
+        }
+    }
+
+    /// What a reader has left in its pipe was not delivered, unless others' bytes hide how much.
+    fn take_back(&self, state: &mut State) -> Result<()> {
+        let from = self.needed_from(state);
+        let Some(real) = self.real.as_ref().filter(|_| from < state.released) else {
+            return Ok(());
+        };
+        let ours = state.spool.read(from, state.released - from)?;
+        let mut left = vec![0; self.unread() as usize];
+        File::from(reopen(real, OFlags::RDONLY | OFlags::NONBLOCK)?).read_exact(&mut left)?;
+        if left == ours {
+            self.progress.lock().note(from, from, from)?;
+            state.released = from;
+        }
+        Ok(())
     }
 
     /// The write is small enough not to wait, so that we are seldom between the two notes.

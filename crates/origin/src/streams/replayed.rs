@@ -25,6 +25,8 @@ use crate::start_thread;
 use crate::undo::Fence;
 
 pub const WAS_TAKEN: &str = "taken-";
+/// So many brief waits give a writer 10 s to close an empty pipe, as `srun` does.
+const WAITS_FOR_END: u32 = 200;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedInput {
@@ -32,6 +34,17 @@ pub struct SavedInput {
     pub position: u64,
     /// That was all.
     is_exhausted: bool,
+}
+
+impl SavedInput {
+    /// Whether the guest has learnt nothing that might not be so of this new pipe.
+    pub fn is_true_of(self, real: Option<&OwnedFd>) -> bool {
+        let is_empty = |real| {
+            (0..WAITS_FOR_END).any(|_| becomes_ready(real, PollFlags::IN))
+                && ioctl_fionread(real) == Ok(0)
+        };
+        self.position == 0 && (!self.is_exhausted || real.is_none_or(is_empty))
+    }
 }
 
 pub struct ReplayedInput {

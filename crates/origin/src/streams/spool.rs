@@ -40,6 +40,10 @@ impl Spool {
         Spool { file, start, file_start, memory_start, memory: Vec::new(), was_full: false }
     }
 
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
     pub fn end(&self) -> u64 {
         self.memory_start + self.memory.len() as u64
     }

@@ -12,7 +12,7 @@ use rustix::fs::{FileType, fstat};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::net::sockopt::socket_type;
 use rustix::net::{RecvFlags, SocketType, recv};
-use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, tee};
+use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, splice, tee};
 
 use super::{PAUSE, events_now};
 
@@ -63,16 +63,16 @@ impl Tap {
             return Ok((!has_ended).then(Vec::new));
         }
         let mut bytes = Vec::with_capacity(PIECE as usize);
-        let room = spare_capacity(&mut bytes);
         let count = match &self.way {
             Way::Pipe(reader, writer) => {
                 tee(&self.real, writer, PIECE as usize, SpliceFlags::NONBLOCK)
-                    .and_then(|count| if count == 0 { Ok(0) } else { read(reader, room) })
+                    .and_then(|count| read_all(reader, count, &mut bytes))
             }
             Way::Socket => {
-                recv(&self.real, room, RecvFlags::PEEK | RecvFlags::DONTWAIT).map(|it| it.0)
+                let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+                recv(&self.real, spare_capacity(&mut bytes), flags).map(|it| it.0)
             }
-            Way::Blind => read(&self.real, room),
+            Way::Blind => read(&self.real, spare_capacity(&mut bytes)),
         };
         match count {
             Err(Errno::AGAIN | Errno::INTR) => Ok(Some(Vec::new())),
@@ -82,10 +82,16 @@ impl Tap {
 
     /// Takes the bytes that were seen first.
     pub fn take(&self, seen: &[u8]) -> Result<()> {
-        let mut bytes = vec![0; seen.len()];
-        let is_same = ioctl_fionread(&self.real)? >= seen.len() as u64
-            && read(&self.real, &mut bytes)? == seen.len()
-            && bytes == seen;
+        let mut bytes = Vec::with_capacity(seen.len());
+        let count = match &self.way {
+            // A read would throw away the rest of a packet.
+            Way::Pipe(reader, writer) => {
+                splice(&self.real, None, writer, None, seen.len(), SpliceFlags::NONBLOCK)
+                    .and_then(|count| read_all(reader, count, &mut bytes))
+            }
+            _ => recv(&self.real, spare_capacity(&mut bytes), RecvFlags::DONTWAIT).map(|it| it.0),
+        };
+        let is_same = count != Err(Errno::AGAIN) && count? == seen.len() && bytes == seen;
         ensure!(is_same, "another process is reading it too: give the job an input of its own");
         Ok(())
     }
@@ -111,4 +117,12 @@ impl Tap {
             pause = PAUSE.min(2 * pause);
         }
     }
+}
+
+/// A pipe of packets gives only one at a time.
+fn read_all(pipe: &OwnedFd, count: usize, bytes: &mut Vec<u8>) -> rustix::io::Result<usize> {
+    while bytes.len() < count {
+        read(pipe, spare_capacity(bytes))?;
+    }
+    Ok(count)
 }

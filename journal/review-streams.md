@@ -1,0 +1,16 @@
+# Review of the fixes to streams
+
+**Tried, and held.** Output that only a child wrote, before and after a checkpoint. A script's header and footer around a retry, with and without a checkpoint. A resume that empties a file which the
+job had not written, and one with `/dev/null`. `>log 2>&1` across a stop. What is left for the shell in a pipe and in a file after a recovery, also with a child that reads. A socket as input. A retry in a pipeline whose
+input was only handed to a child.
+
+**Broke, and fixed.** Two were new: [`head`](bug-head-fails-output-that-fits-its-pipe.md) and [a pipe of packets](bug-pipe-of-packets-halts-the-job.md). The rest were older:
+[an empty pipe](bug-rerun-keeps-the-end-of-an-empty-pipe.md), [a named pipe](bug-retry-reads-on-in-a-named-pipe.md), [a standby's log](bug-standby-takes-its-log-for-the-output.md),
+[a terminal](bug-resume-ends-the-terminals-input.md) and [a dead reader's pipe](bug-bytes-left-in-a-dead-readers-pipe-are-lost.md).
+
+**Still open.** `resume-ends-a-childs-terminal-input`, `rollback-cuts-others-lines-in-shared-output` and `kill-during-release-to-log-stops-requeue`. Each case's head says why.
+
+**Left as it is.** A piped job that is resumed with `>/dev/null` sends the rest there, as asked. After `| head` has cut off a job that has a directory, the same command is refused until the job is removed.
+
+**Changed tests.** No case's body had changed. The test of a signal to an adopted process now asks for a halt without its pipe and for the old status with one, which is stricter. The origin's rollback harness only
+hands on the record of descriptors, as a launcher does. The fault recorder's new count cannot hide a fault, since the output is still compared.
