@@ -67,6 +67,9 @@ impl Decoded {
         let size = instruction.memory_size().size() as u32;
         let operands = [0, 1, 2].map(|number| operand(&instruction, number));
         let in_memory = operands.iter().position(|&it| it == Operand::Memory);
+        // With a REX.B prefix, AMD's CPUs take it for `xchg rax, r8`, and Intel's do not.
+        let may_swap = instruction.mnemonic() == Mnemonic::Pause && instruction.len() > 2;
+        let swapped = if may_swap { 1 | 1 << 8 } else { 0 };
         Decoded {
             instruction,
             mnemonic: instruction.mnemonic(),
@@ -87,7 +90,7 @@ impl Decoded {
             access: in_memory.and_then(|number| access_of(info.op_access(number as u32))),
             writes: written
                 .filter_map(|it| part(it.register()))
-                .fold(0, |set, it| set | 1 << it.number),
+                .fold(swapped, |set, it| set | 1 << it.number),
             sets_flags: instruction.rflags_modified() != RflagsBits::NONE,
         }
     }
