@@ -6,7 +6,7 @@
 
 **Fix.** So is a change to any mapped file. If its private mappings have never been writable, their pages are dropped. Otherwise only *clean* pages
 are, and a writable private mapping is now filled without the right to write, so that its pages start clean. That loses no store, but is not exact: a
-page that was fetched for writing on a guess, filled while it was read-only or moved by `mremap` keeps its old bytes, as POSIX allows.
+page that was filled while it was read-only, moved by `mremap` or being fetched at that moment keeps its old bytes, as POSIX allows.
 
 **Test.** `tests/bugs/cases/private-mapping-misses-own-writes`, and `tests/guests/map_file_saved.c`.
 

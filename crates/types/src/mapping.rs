@@ -71,6 +71,11 @@ pub struct Mapping {
 }
 
 impl Mapping {
+    /// Whether a page shows its file until it is first stored to, and is then a copy.
+    pub fn copies_on_write(self) -> bool {
+        self.file().is_some() && self.sharing == Sharing::Private && self.prot.covers(Prot::WRITE)
+    }
+
     pub fn anonymous(prot: Prot) -> Mapping {
         Mapping { prot, backing: Backing::Zeroes, sharing: Sharing::Private }
     }

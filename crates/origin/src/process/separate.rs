@@ -72,8 +72,25 @@ impl Table {
     pub fn kill_stand_ins(&mut self) {
         let played = self.processes.iter().filter(|(_, process)| process.is_played());
         for id in Vec::from_iter(played.map(|(&id, _)| id)) {
-            let _ = self.post(id, None, Pending::new(SigInfo::from_kernel(libc::SIGKILL), None));
+            self.kill(id);
         }
+    }
+
+    pub fn warn_of_orphans(&mut self) {
+        if self.processes.values().any(Process::outlives_job) {
+            self.warn("forked children that outlive the program are not supported, and are killed");
+        }
+    }
+
+    pub fn kill_orphans(&mut self) {
+        self.warn_of_orphans();
+        for id in Vec::from_iter(self.processes.keys().copied().filter(|&id| id != self.job)) {
+            self.kill(id);
+        }
+    }
+
+    fn kill(&mut self, id: Tid) {
+        let _ = self.post(id, None, Pending::new(SigInfo::from_kernel(libc::SIGKILL), None));
     }
 
     pub fn separate(&mut self, caller: Caller, layout: Layout, now: JobTime) -> NewThread {

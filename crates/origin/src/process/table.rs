@@ -326,6 +326,10 @@ impl Table {
         let Some(Fate::Ends(ending)) = self.process(self.job).fate else {
             panic!("the job has lost its threads for no reason")
         };
+        // Children that have run on may have stored since. They save that as they go.
+        if self.saves_at_end && self.vigil.is_some() && self.processes.len() > 1 {
+            return self.kill_orphans();
+        }
         self.finish(ending.shell_status());
     }
 
@@ -334,9 +338,7 @@ impl Table {
         if std::mem::replace(&mut self.is_finished, true) {
             return;
         }
-        if self.processes.values().any(Process::outlives_job) {
-            self.warn("forked children that outlive the program are not supported, and are killed");
-        }
+        self.warn_of_orphans();
         self.send_death_signals(self.job, None);
         self.outbox.push(Notice::Finished(status));
     }

@@ -11,9 +11,7 @@ use tessellate_policy::contention::Streak;
 use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{
-    Access, Addr, Backing, Extent, Mapping, Page, PageSet, Prot, Region, Sharing,
-};
+use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
 
 use super::Parts;
 use super::miss::{Miss, Refusal};
@@ -311,11 +309,8 @@ impl Pinner {
         let region = memory.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
 
         // Clean pages can be evicted, and be read again once the program has written to their file.
-        let Mapping { backing, sharing, prot } = region.mapping;
-        let may_be_copied =
-            backing != Backing::Zeroes && sharing == Sharing::Private && prot.covers(Prot::WRITE);
-        let is_worth_refilling =
-            may_be_copied || is_large_input(region, link.plan.memory_budget_bytes);
+        let is_worth_refilling = region.mapping.copies_on_write()
+            || is_large_input(region, link.plan.memory_budget_bytes);
 
         let (region, want, content) = match region.mapping.backing {
             Backing::Zeroes => {

@@ -122,10 +122,17 @@ impl Prefetcher {
         drop(predictor);
 
         let ahead = Span::at(page.addr(), guess.pages * PAGE_SIZE);
-        // No store can follow there, and a page that is fetched for one can no longer be dropped.
-        let access = if is_writable { guess.access } else { fault.access };
+        // A page that is fetched for a store can no longer be dropped, and stops following its file.
+        let (copies, is_hot) = (region.mapping.copies_on_write(), hot.contains(page.slot()));
+        let access = match () {
+            () if is_writable && (!copies || is_hot) => guess.access,
+            () if copies => access,
+            () => fault.access,
+        };
+        let is_exact = copies && access == Access::Write;
+        let ahead = if is_exact { page.span() } else { ahead };
         let mut plan = self.plan_access(PageFault { access, ..fault }, region, ahead);
-        if guess.is_table {
+        if guess.is_table && !is_exact {
             // Stores that have been busy in part of an extent leave the rest to whoever is writing it.
             let is_part = access == Access::Write && visit == Visit::Dense;
             let pages = if is_part { has.held } else { PageSet::ALL };
@@ -133,7 +140,7 @@ impl Prefetcher {
         }
         // If the page has been asked for already, so has whatever lies just beyond it.
         let registers = (!is_on_its_way).then_some(*registers);
-        FaultPlan { registers, is_hot: hot.contains(page.slot()), ..plan }
+        FaultPlan { registers, is_hot, ..plan }
     }
 
     /// An allocator grows a heap by making its next pages writable, and touches them at once.

@@ -3,7 +3,7 @@
 use antidote::Mutex;
 use tessellate_policy::prefetch::{Amount, Predictor, Pressure, Touch, Visit};
 use tessellate_runahead::{Interpreter, Miss, Peek, Present};
-use tessellate_types::{Addr, Extent, PageSet, Registers};
+use tessellate_types::{Access, Addr, Extent, PageSet, Registers};
 
 use crate::link::Link;
 use crate::mailbox::Mailbox;
@@ -93,9 +93,19 @@ impl Runahead<'_> {
         }
         match self.memory.cached_mappings.region(page.addr()) {
             Some(region) if !region.mapping.prot.allows(access) => return false,
+            // Its pages would stop following their file.
+            Some(region) if region.mapping.copies_on_write() && access == Access::Write => {
+                return false;
+            }
             Some(region) => pages &= extent.pages_in(region.span),
             // Otherwise the thread would still wait for a round trip.
-            None => self.mappings.send_for_rights(page.addr()),
+            None => {
+                self.mappings.send_for_rights(page.addr());
+                // It may turn out to be such a mapping.
+                if access == Access::Write {
+                    return false;
+                }
+            }
         }
         !self.memory.prefetch(extent, access.into(), pages).is_empty()
     }

@@ -2,8 +2,8 @@
 # Promise: as on Linux, where a page of a private mapping shows the file until the program stores to that page
 # Shows: a page that was never stored to keeps its old bytes after the program's own `pwrite`, if the file has also had a writable private mapping;
 #   and after the program's stores to a shared mapping of the file, even once they are synced. The status is 0.
-# Cause: only pages that are known to be clean can be dropped. One that was filled while it was read-only, fetched for writing on a guess or moved by
-#   `mremap` is not. And saving a shared mapping drops nothing (linux/src/files/mapped.rs).
+# Cause: only pages that are known to be clean can be dropped. One that was filled while it was read-only or moved by `mremap` is not, and one that
+#   another thread is fetching at that moment is missed (worker/src/discard.rs). And saving a shared mapping drops nothing (linux/src/files/mapped.rs).
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job
