@@ -1,6 +1,6 @@
 # idle-loop-keeps-job-from-ending
 
-**Showed.** A script that left `while :; do sleep 1; done &` behind never ended.
+**Showed.** A script that left `while :; do sleep 200; done &` behind did not end.
 
 **Cause.** A forked child that waited for any command counted as being at work.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The call was made again by its number.
 
-**Fix.** When a transfer on a pipe or socket is cut short, the origin keeps the file in a hidden slot for that thread, which checkpoints hold. The call goes on with it, or says that it gives up. Waits for locks, `poll` and `sendfile` still go by number.
+**Fix.** When a transfer on a pipe or socket is cut short, the origin keeps the file in a hidden slot for that thread, which checkpoints hold. The call goes on with it, or says that it gives up. [So do waits for locks](bug-restarted-lock-uses-another-file.md). `poll` and `sendfile` still go by number.
 
 **Test.** `tests/bugs/cases/restarted-call-uses-another-file`.
 

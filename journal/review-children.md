@@ -7,9 +7,10 @@ That daemon is spared, since the mark comes from the job's random id.
 **Broke, and is fixed.** All four were worse than at 13fc655:
 [a semaphore that a child held](bug-childs-hold-on-semaphore-never-ends.md), [an idle loop in the background](bug-idle-loop-keeps-job-from-ending.md),
 [a daemon with piped input](bug-daemon-with-piped-input-keeps-job-from-ending.md) and [a signal by a pid from a file](bug-signal-for-program-kills-subshell.md).
+An older one is fixed too: [a wait for a lock went on with another file](bug-restarted-lock-uses-another-file.md).
 
 **Broke, and is open.** `spinning-orphan-keeps-job-from-ending` and `unhandled-signal-for-program-kills-subshell` are the price of fixes: at 13fc655 every orphan was killed,
-and every signal went to the program. `restarted-lock-uses-another-file` and `forked-child-cannot-be-signalled-after-resume` are what the fixes did not reach.
+and every signal went to the program. `restarted-sendfile-uses-another-file` and `forked-child-cannot-be-signalled-after-resume` are what the fixes did not reach.
 In a child, `ulimit -x unlimited` now fails.
 
 **Changed tests.** The bodies of the original cases are unchanged. Two Rust tests only follow new signatures, and one of `execve` now waits for the doomed threads.

@@ -193,12 +193,13 @@ pub enum Groundwork {
 }
 
 impl FileCall {
-    /// The descriptor that a transfer may wait for.
+    /// The descriptor that a transfer or a lock may wait for.
     pub fn transfers_on(&self) -> Option<Fd> {
         match *self {
             FileCall::Read { fd, .. } | FileCall::Write { fd, .. } | FileCall::Socket(fd, _) => {
                 Some(fd)
             }
+            FileCall::LockFile { fd, .. } | FileCall::LockRange { fd, .. } => Some(fd),
             _ => None,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{
@@ -80,7 +81,12 @@ impl Request<'_> {
         let is_posix = matches!(command, libc::F_SETLK | libc::F_SETLKW);
         let file = self.with_table(|table| {
             table.has_posix_locks |= is_posix;
-            table.get(fd)
+            match (&self.stream, table.get(fd)) {
+                (Some(kept), _) if !is_posix => Ok(kept.clone()),
+                // As on Linux. To close the descriptor has given up the process's locks.
+                (Some(kept), Ok(named)) if !Arc::ptr_eq(kept, &named) => Err(Errno::EBADF),
+                (_, named) => named,
+            }
         })?;
         if let Some(tracker) = self.files.tracker().filter(|_| is_posix) {
             tracker.or_halt(|| file.will_lock(tracker))?;

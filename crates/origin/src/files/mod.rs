@@ -164,6 +164,7 @@ impl Files {
         };
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
+        let is_lock = matches!(call, FileCall::LockFile { .. } | FileCall::LockRange { .. });
         let never = Cancel::default();
         let (Asker::Near(node) | Asker::Far(node)) = asker;
         let request = Request {
@@ -177,7 +178,7 @@ impl Files {
             settled,
             survey,
             deadline,
-            stream: stream.filter(|file| file.kind == Kind::Stream),
+            stream: stream.filter(|file| file.kind == Kind::Stream || is_lock),
         };
         let outcome = match call {
             FileCall::Open { .. } | FileCall::Change(_) => {

@@ -72,7 +72,7 @@ pub struct Request<'a> {
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,
     pub deadline: Option<JobTime>,
-    /// The pipe or socket of a transfer. Its number may no longer lead to it.
+    /// The file of a transfer or a lock. Its number may no longer lead to it.
     pub stream: Option<Arc<Description>>,
 }
 

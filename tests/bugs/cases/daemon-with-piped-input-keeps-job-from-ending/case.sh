@@ -8,7 +8,7 @@ build job
 late="until [ -e $dir/go ]; do sleep .1; done; head -c 300000 >$dir/middle; touch $dir/read"
 { seq 100000; within 60 test -e "$dir/read"; } | {
   timeout 30 "$ts" run -n 2 -- "$dir/job" "$late" >"$dir/start"; echo $? >"$dir/go"
-  within 20 test -e "$dir/read"; sleep 3; cat >"$dir/end"
+  within 20 test -e "$dir/read" || touch "$dir/read"; sleep 3; cat >"$dir/end"
 }
 [ "$(cat "$dir/go")" = 0 ] || bug "status $(cat "$dir/go")"
 [ "$(stat -c %s "$dir/middle")" = 300000 ] || bug "the daemon's input was cut short"

@@ -1,8 +1,8 @@
 # Class: wrong answer
 # Promise: as on Linux, a call that waits keeps its file, whatever becomes of the descriptor
-# Shows: a thread waits in `flock`. Another puts a second file under that descriptor's number. After a checkpoint the call returns, with a lock on the
-#   second file, while the first is still held by its owner. `sendfile` goes by number in the same way.
-# Cause: only reads and writes keep their file when they are interrupted (crates/linux/src/files/ask.rs).
+# Shows: a thread waits for a lock. Another puts a second file under that descriptor's number. After a checkpoint the call returns, with a lock on the
+#   second file, while the first is still held by its owner.
+# Seen: at bf8a7ac.
 # Limit: 60
 build waiter
 "$ts" run -n 2 --job-dir "$dir/job" -- "$dir/waiter" "$dir/go" >"$dir/said" & job=$!
