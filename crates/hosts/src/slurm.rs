@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -39,6 +39,24 @@ pub fn is_in_allocation() -> bool {
 pub fn has_several_nodes() -> bool {
     let names = env::var("SLURM_JOB_NODELIST").ok().and_then(|list| hostlist::expand(&list));
     is_in_allocation() && names.is_some_and(|names| names.len() > 1)
+}
+
+/// `None` unless this process is a batch script, or has one among its ancestors.
+pub fn script_began() -> Option<Instant> {
+    env::var_os("ENVIRONMENT").filter(|it| it == "BATCH" && is_in_allocation())?;
+    let mut pid = String::from("self");
+    let hundredths: f64 = loop {
+        let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let mut fields = status.rsplit_once(") ")?.1.split(' ');
+        pid = fields.nth(1)?.into();
+        if fs::read(format!("/proc/{pid}/comm")).ok()? == b"slurmstepd\n" {
+            break fields.nth(17)?.parse().ok()?;
+        }
+    };
+    let uptime: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+    // Both are rounded, and the clock that stamps files may be a tick behind.
+    let age = Duration::try_from_secs_f64(uptime - hundredths / 100.0 + 0.03).ok()?;
+    Instant::now().checked_sub(age)
 }
 
 /// The files that Slurm opened for the batch script's output, as far as it will say.

@@ -4,7 +4,10 @@
 //! directory by a command with another key. So nothing is changed until both have been looked at.
 
 use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -51,6 +54,9 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
             refuse_other_parameters(&it, recipe, job_dir)?;
+            if !site.output_is_log {
+                refuse_other_values(&it, recipe, job_dir)?;
+            }
             Way::Unfinished(version, it.into())
         }
         Some(it) => {
@@ -128,6 +134,38 @@ fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, job_dir: &Path) ->
         );
     }
     Ok(())
+}
+
+/// Nothing shows where a pipe leads. So it gets no answer that was begun with another value of a
+/// variable that the program seems to know.
+fn refuse_other_values(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
+    let is_piped = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
+    if !is_piped || earlier.standing.saved.is_none() {
+        return Ok(());
+    }
+    let has_changed = |(name, value): &&(OsString, OsString)| {
+        may_be_parameter(name)
+            && earlier.recipe.env.iter().any(|it| it.0 == *name && it.1 != *value)
+    };
+    if let Some((name, _)) = now.env.iter().filter(has_changed).find(|it| mentions(now, &it.0)) {
+        bail!(
+            "the unfinished job in {} has another ${}: {REMEDIES}",
+            job_dir.display(),
+            name.display()
+        );
+    }
+    Ok(())
+}
+
+/// Whether the word is in the command, in its program, or in a script that it names.
+fn mentions(recipe: &Recipe, word: &OsStr) -> bool {
+    const LARGEST_SCRIPT: u64 = 1 << 20;
+    let is_script = |name: &&OsString| {
+        fs::metadata(name).is_ok_and(|it| it.is_file() && it.len() <= LARGEST_SCRIPT)
+    };
+    let files = recipe.args.iter().filter(is_script).chain([&recipe.program]).flat_map(fs::read);
+    let mut texts = recipe.args.iter().map(|it| it.as_bytes().to_vec()).chain(files);
+    texts.any(|text| text.windows(word.len().max(1)).any(|it| it == word.as_bytes()))
 }
 
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.

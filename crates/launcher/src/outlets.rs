@@ -122,6 +122,7 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         is_standby: site.is_standby,
         originals: site.is_successor.then_some(originals),
         arguments: recipe.args.iter().skip(1).cloned().collect(),
+        script_began: tessellate_hosts::slurm::script_began(),
     };
     if let (None, Some(original)) = (&site.adoptee, &recipe.original)
         && original.end_leftover()?

@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -51,6 +52,8 @@ pub struct Settings {
     pub originals: Option<Originals>,
     /// Those of the job's command. They may name inputs that only its children open.
     pub arguments: Vec<OsString>,
+    /// When the scheduler started the batch script that has started us.
+    pub script_began: Option<Instant>,
 }
 
 /// Why the job's directory is taken to be up to date.

@@ -1,5 +1,6 @@
 //! Tells the undo tracker what the job reads, and by which names.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -14,7 +15,9 @@ use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names, values_used};
+use crate::undo::{
+    Location, Roles, Usage, is_name_cache, links_along, possible_names, values_used,
+};
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];
@@ -81,18 +84,31 @@ impl Files {
     /// We do not see what a child opens, so we take its command and the job's at their word.
     pub fn guess_inputs(&self, cwd: &Description, child: &Settings) {
         let Some(rollback) = &self.rollback else { return };
+        let mut written = Vec::new();
         if let Ok(start) = std::env::current_dir() {
             let arguments = rollback.host.settings.arguments.iter();
             let names = arguments.flat_map(|argument| possible_names(argument.as_bytes()));
             names.for_each(|name| guess(rollback, &start.join(name), false));
+            let arguments = rollback.host.settings.arguments.iter().map(|it| it.as_bytes());
+            written
+                .extend(Roles::in_command(arguments).written.iter().map(|name| start.join(name)));
         }
         if let Some(cwd) = Location::of(cwd) {
             let variables = Vec::from_iter(child.env.iter().map(|it| it.as_bytes()));
             let words = child.args.iter().chain([&child.path]).map(|it| it.as_bytes());
             let command = words.flat_map(|it| [values_used(it, &variables), vec![it]].concat());
-            command
-                .flat_map(possible_names)
-                .for_each(|name| guess(rollback, &cwd.join(name), true));
+            let roles = Roles::in_command(child.args.iter().map(|it| it.as_bytes()));
+            let read = BTreeSet::from_iter(roles.read.iter().map(PathBuf::as_path));
+            for name in command.flat_map(possible_names) {
+                guess(rollback, &cwd.join(name), !read.contains(name));
+            }
+            written.extend(roles.written.iter().map(|name| cwd.join(name)));
+        }
+        for path in written {
+            let link = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+            for name in [link(), path.canonicalize().ok()].into_iter().flatten() {
+                rollback.tracker.ledger.lock().inputs.leave_to_child(&name.into());
+            }
         }
     }
 }
@@ -106,7 +122,12 @@ fn named_directories(host: &Host) -> Vec<PathBuf> {
             && !Location::from(path).is_kernels()
             && path.metadata().is_ok_and(|it| it.is_dir() && it.mode() & libc::S_ISVTX == 0)
     };
-    names.flat_map(Path::canonicalize).filter(is_apart).collect()
+    names.map(before_wildcards).flat_map(|it| it.canonicalize()).filter(is_apart).collect()
+}
+
+/// Some programs take a pattern, and look for its files themselves.
+fn before_wildcards(name: &Path) -> PathBuf {
+    name.iter().take_while(|it| !it.as_bytes().iter().any(|byte| b"*?".contains(byte))).collect()
 }
 
 fn is_given(host: &Host, file: &Description) -> bool {

@@ -4,6 +4,7 @@
 //! there, and is dated from a time when, by the directory's account, the job was not running.
 
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::fs::fstat;
@@ -19,10 +20,15 @@ use crate::files::Kind;
 pub struct Absences(Vec<(Time, Time)>);
 
 impl Absences {
-    /// The image's, and the one that ends now.
-    pub fn until_now(image: &SavedFiles, fence: &Fence) -> Result<Absences> {
-        let now = fstat(fence.scratch_file()?).map(|it| (it.st_ctime, it.st_ctime_nsec as i64))?;
-        Ok(Absences([&image.absences.0[..], &[(image.cut_at, now)]].concat()))
+    /// The image's, and the one that has just ended. What a batch script of that age has written
+    /// before it started us is no forgotten run's.
+    pub fn until_now(image: &SavedFiles, fence: &Fence, script_age: Duration) -> Result<Absences> {
+        let now = fstat(fence.scratch_file()?)?;
+        let clock = Duration::new(now.st_ctime as u64, now.st_ctime_nsec as u32);
+        let time = |it: Duration| (it.as_secs() as i64, it.subsec_nanos().into());
+        let start = Some(time(clock.saturating_sub(script_age))).filter(|it| *it > image.cut_at);
+        let absence = (image.cut_at, start.unwrap_or(time(clock)));
+        Ok(Absences([&image.absences.0[..], &[absence]].concat()))
     }
 
     fn include(&self, time: Time) -> bool {

@@ -37,7 +37,7 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
-pub use inputs::{Usage, is_name_cache, links_along, possible_names, values_used};
+pub use inputs::{Roles, Usage, is_name_cache, links_along, possible_names, values_used};
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};

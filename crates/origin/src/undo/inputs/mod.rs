@@ -22,7 +22,7 @@ use self::file::{Complaint, Input, Version};
 use self::link::Link;
 pub use self::link::links_along;
 use self::listing::Listing;
-pub use self::words::{possible_names, values_used};
+pub use self::words::{Roles, possible_names, values_used};
 use super::identity::{Time, Translation};
 use super::saved::Location;
 use crate::files::{Inode, Kind};
@@ -106,6 +106,12 @@ impl Inputs {
         }
     }
 
+    /// A child has been told to write it.
+    pub fn leave_to_child(&mut self, location: &Location) {
+        self.files.get_mut(location).into_iter().for_each(|it| it.may_be_childs = true);
+        self.links.get_mut(location).into_iter().for_each(|it| it.may_be_childs = true);
+    }
+
     pub fn add_listing(&mut self, directory: Location) {
         self.listings.entry(directory).or_insert_with_key(Listing::of);
     }
@@ -173,6 +179,10 @@ impl Inputs {
         }
         for (directory, listing) in self.listings.iter_mut().filter(|_| doings.child_ran) {
             *listing = Listing::of(directory);
+        }
+        for location in doings.touched {
+            let listing = location.parent().and_then(|it| self.listings.get_mut(&it.into()));
+            listing.into_iter().for_each(|it| it.forget(location));
         }
         self.files.values_mut().for_each(|input| input.is_open = false);
         for (location, status) in open {
@@ -258,11 +268,24 @@ impl Inputs {
             (!describes_machine(location)).then_some((location, complaint))
         });
         let listings = self.listings.iter().filter(|_| !child_ran);
-        let mut added =
-            Vec::from_iter(listings.flat_map(|(directory, it)| it.additions(directory)));
-        added.retain(|location| !is_the_jobs(location));
-        let changes = changes.chain(added.iter().map(|location| (location, Complaint::Added)));
+        let mut listed = Vec::from_iter(listings.flat_map(|(directory, it)| it.changes(directory)));
+        listed.retain(|(location, complaint)| {
+            let was_used = *complaint == Complaint::Missing
+                && (self.has(location) || self.former_files.contains_key(location));
+            !was_used && !is_the_jobs(location) && !self.is_foreign_log(location)
+        });
+        let changes = changes.chain(listed.iter().map(|(location, it)| (location, *it)));
         complain(changes, " since the job looked; `tessellate resume` goes on with what it read")
+    }
+
+    /// A scheduler makes one for each submission, and numbers it.
+    fn is_foreign_log(&self, name: &Location) -> bool {
+        let stem = name.file_stem().unwrap_or_default().as_encoded_bytes();
+        let is_alike =
+            |it: &Location| it.extension() == name.extension() && it.parent() == name.parent();
+        name.extension().is_some_and(|it| ["out", "err", "log"].iter().any(|kind| it == *kind))
+            && stem.iter().any(u8::is_ascii_digit)
+            && !self.files.iter().any(|(it, input)| input.usage == Usage::Read && is_alike(it))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// What stands around a name in a shell's line, a list, or an option's value.
 const SEPARATORS: &[u8] = b" \t\n<|;&()'\"`=,:@";
@@ -10,12 +10,51 @@ const SEPARATORS: &[u8] = b" \t\n<|;&()'\"`=,:@";
 /// The argument itself, and each word in it but those that a shell would write to.
 pub fn possible_names(argument: &[u8]) -> impl Iterator<Item = &Path> {
     let pieces = argument.split(|&byte| byte == b'>').enumerate();
-    let words = pieces.flat_map(|(place, piece)| {
-        let words = piece.split(|byte| SEPARATORS.contains(byte)).filter(|it| !it.is_empty());
-        words.skip(place.min(1))
-    });
+    let words = pieces.flat_map(|(place, piece)| words(piece).skip(place.min(1)));
     let parts = words.filter(move |word| *word != argument);
     parts.chain([argument]).map(|word| Path::new(OsStr::from_bytes(word)))
+}
+
+/// The words of a command that name what it reads and writes, by the usual ways of saying so.
+#[derive(Default)]
+pub struct Roles {
+    pub read: Vec<PathBuf>,
+    pub written: Vec<PathBuf>,
+}
+
+impl Roles {
+    pub fn in_command<'a>(command: impl Iterator<Item = &'a [u8]>) -> Roles {
+        let line = Vec::from_iter(command).join(&b' ');
+        let (mut read, mut written) = (Vec::new(), Vec::new());
+        for simple in line.split(|byte| b"\n|;&()`".contains(byte)) {
+            let after = |sign| simple.split(move |&it| it == sign).skip(1).flat_map(first_word);
+            read.extend(after(b'<'));
+            written.extend(after(b'>'));
+            let words = Vec::from_iter(words(simple));
+            for (place, word) in words.iter().enumerate() {
+                let rest = &words[place + 1..];
+                match word.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
+                    b"-cd" | b"-dc" | b"cat" | b"bzcat" | b"xzcat" | b"zcat" | b"zstdcat" => {
+                        read.extend(rest)
+                    }
+                    b"-o" | b"--out" | b"--output" => written.extend(rest.first()),
+                    b"cp" | b"ln" | b"mv" => written.extend(rest.last()),
+                    b"rm" | b"tee" | b"touch" => written.extend(rest),
+                    _ => {}
+                }
+            }
+        }
+        let paths = |all: Vec<&[u8]>| all.iter().map(|it| OsStr::from_bytes(it).into()).collect();
+        Roles { read: paths(read), written: paths(written) }
+    }
+}
+
+fn first_word(text: &[u8]) -> Option<&[u8]> {
+    words(text).next()
+}
+
+fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|byte| SEPARATORS.contains(byte)).filter(|it| !it.is_empty())
 }
 
 /// Those of the variables, each given as `NAME=VALUE`, that a shell would put in the argument.
@@ -39,4 +78,12 @@ fn a_shells_line_names_what_it_reads_and_not_what_it_writes() {
     let line = "gzip -dc <'a.gz' | sort --with=b,c >> log; cat d";
     let names = Vec::from_iter(possible_names(line.as_bytes()).flat_map(Path::to_str));
     assert_eq!(names, ["gzip", "-dc", "a.gz", "sort", "--with", "b", "c", "cat", "d", line]);
+}
+
+#[test]
+fn the_usual_commands_say_what_they_read_and_write() {
+    let line = ["sh", "-c", "/bin/gzip -dc a | sort -o b c; tr x y <d >>'e' && ln -sf f g"];
+    let Roles { read, written } = Roles::in_command(line.iter().map(|it| it.as_bytes()));
+    assert_eq!(read, ["a", "d"].map(Path::new));
+    assert_eq!(written, ["b", "e", "g"].map(Path::new));
 }

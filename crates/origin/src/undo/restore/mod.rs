@@ -282,7 +282,8 @@ impl<'a> Plan<'a> {
             (_, None, _) | (.., Trust::Vouched) => Absences::default(),
             // A child's files are not undone, and could not be told from a forgotten run's.
             (_, Some(image), Trust::Unwitnessed) if !self.child_ran => {
-                Absences::until_now(image, self.fence)?
+                let script_age = self.host.settings.script_began.map(|it| it.elapsed());
+                Absences::until_now(image, self.fence, script_age.unwrap_or_default())?
             }
             (_, Some(image), _) => image.absences.clone(),
         })

@@ -1,0 +1,24 @@
+// Takes the steps in $STEPS, one a line, and at the end prints what it has read.
+//   read FILE | update FILE | count PATTERN | remove FILE | run COMMAND | wait FILE
+#include <fcntl.h>
+#include <glob.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static char answer[9999];
+static void take(FILE *file) { if (file) fread(answer + strlen(answer), 1, 99, file); }
+int main(void) {
+  for (char *steps = strdup(getenv("STEPS")), *rest; (rest = strsep(&steps, "\n"));) {
+    char *verb = strsep(&rest, " ");
+    FILE *file;
+    glob_t found = {0};
+    if (!strcmp(verb, "read") && (file = fopen(rest, "r"))) take(file), fclose(file);
+    if (!strcmp(verb, "update") && (file = fopen(rest, "r+"))) take(file), fclose(file);
+    if (!strcmp(verb, "run")) take(file = popen(rest, "r")), pclose(file);
+    if (!strcmp(verb, "remove")) unlink(rest);
+    if (!strcmp(verb, "count")) glob(rest, 0, 0, &found), sprintf(answer, "%zu", found.gl_pathc);
+    if (!strcmp(verb, "wait")) for (fputs("waiting\n", stderr); access(rest, F_OK);) usleep(20000);
+  }
+  puts(answer);
+}
