@@ -40,11 +40,12 @@ pub enum Stop {
     Other,
 }
 
-/// `None` once there is no tracee and no child.
+/// `None` once there is no tracee. `__WCLONE` takes in every tracee, and leaves out the children
+/// that a shell had before it became us, which may be waiting for our end.
 pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
     let mut status = 0;
     // SAFETY: the pointer is to a live number.
-    let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WALL) }) {
+    let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WCLONE) }) {
         Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(None),
         Err(error) if error.kind() == io::ErrorKind::Interrupted => return next_stop(),
         id => id?,

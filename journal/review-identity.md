@@ -1,0 +1,18 @@
+# Review of the fixes to a job's identity
+
+**Tried, and held.** An input that is opened for update, renamed by the job, linked, given another mode, or moved behind a link. A program behind a link that is pointed
+elsewhere. A correction just after a child has ended. A child that unpacks its input in place. `--stats` and `--report` in a listed directory. `remove` of a running job
+through a link, a copy and a tree of hard links, and of a folder that only looks like a job's. A refused `run` and two refused `resume`s on a job that had been moved.
+The fixes that involve etcd, sssd, a full disk or a store from a backup were read, and their cases run, but no variants were tried.
+
+**Broke, and fixed.** Three refusals that the fixes had brought to ordinary jobs: `childs-old-output-stops-rerun`, `log-among-inputs-stops-rerun` and
+`staged-file-is-taken-for-a-forgotten-run`. Three wrong answers that they had missed: `piped-loop-over-a-variable-shares-one-job`, `rerun-ignores-change-while-child-reads` and
+`rerun-ignores-other-files-for-a-pattern`. One old hang: `binary-run-waits-for-the-shells-tee`.
+
+**Broke, and open.** `rerun-ignores-file-that-was-not-there`, `rerun-ignores-edit-that-keeps-size-and-time` and `childs-edit-of-an-input-stops-resume`.
+
+**Refusals that stay.** An input that is only touched before the first checkpoint has no hash yet, so it counts as changed. Another job's results in a listed directory count as
+new inputs. `tessellate resume` goes on after both.
+
+**Changed tests.** `only_the_owner_can_read_anything` counts one more file, the store's seal, and checks its mode too. `another_builds_job_is_resumed_unless_its_format_differs`
+and `run-forgets-job-whose-record-is-in-etcd` have only gained checks.
