@@ -181,7 +181,7 @@ impl Claim {
             let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
             ensure!(!is_over, "the job has already finished, but could not record its status");
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
-            predecessor.wait_out(made_at, opened.are_all_within_reach);
+            predecessor.wait_out(made_at, opened.are_all_within_reach, opened.deserted_epoch);
             let recipe = Recipe { nodes: pool.nodes(), ..*recipe };
             keeper.update(|record| (record.recipe, record.may_have_rival) = (recipe, false))?;
             Ok(opened)

@@ -19,6 +19,7 @@ use rustix::process::{
 };
 use tessellate_net::{Credentials, Gate, Hatch, Purpose, Seat, Session};
 use tessellate_store::Store;
+use tessellate_sys::process::pid_space;
 
 use crate::child;
 use crate::tenancy::{Claim, Ending, GRACE, Processes, SILENCE_LIMIT, Started};
@@ -108,8 +109,7 @@ impl Daemon {
         tenant.connections.fetch_add(1, Ordering::SeqCst);
         tenant.seconds_alone.store(0, Ordering::SeqCst);
         let (daemon_pid, worker_pid) = (process::id(), tenant.pid);
-        let own =
-            Processes { node, daemon_pid, worker_pid, pid_space: crate::tenancy::pid_space() };
+        let own = Processes { node, daemon_pid, worker_pid, pid_space: pid_space() };
         let started = tenant.wards.start(&claim, &self.credentials, own);
         if started.is_err() {
             self.evict(&tenant);

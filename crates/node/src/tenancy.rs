@@ -12,18 +12,15 @@
 //! A daemon cannot tell a broken connection from a dead holder, except by waiting: a living one
 //! dials again, and repeats its claim. So does the launcher, where the tree has broken.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::fd::OwnedFd;
-use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{fs, io, process, thread};
+use std::{io, thread};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::getuid;
 use serde::{Deserialize, Serialize};
 use tessellate_net::{Credentials, Error, Membership, Purpose, Session};
 use tessellate_types::{JobTime, NodeId, Span};
@@ -65,21 +62,8 @@ pub struct Processes {
 impl Processes {
     /// Whether the worker is. False if that cannot be told from here.
     pub fn is_known_dead(&self) -> bool {
-        let is_gone = match fs::read_to_string(format!("/proc/{}/stat", self.worker_pid)) {
-            Ok(stat) => stat.contains(") Z "),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        is_gone && self.pid_space.is_some() && self.pid_space == pid_space()
+        tessellate_sys::process::is_known_dead(self.worker_pid, self.pid_space)
     }
-}
-
-/// Names this kernel, namespace and user. `/proc` may hide another user's processes.
-pub(crate) fn pid_space() -> Option<u64> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    let (namespace, user) = (fs::read_link("/proc/self/ns/pid").ok()?, getuid().as_raw());
-    let is_our_proc = fs::read_link("/proc/self").ok()? == Path::new(&process::id().to_string());
-    let hasher = BuildHasherDefault::<DefaultHasher>::default();
-    is_our_proc.then(|| hasher.hash_one((boot, namespace, user)))
 }
 
 /// The node that could not be started, and why.

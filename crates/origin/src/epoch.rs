@@ -3,7 +3,7 @@
 //! The launcher drives one checkpoint at a time: [`Origin::cut`], [`Cut::save`], and then either
 //! [`Origin::committed`] or nothing at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
@@ -201,6 +201,11 @@ impl Origin {
         self.0.files.room.borrow()
     }
 
+    /// Each is the size of a file system that has a store.
+    pub fn note_store_disks(&self, disks: &BTreeSet<u64>) {
+        self.0.files.room.note_store_disks(disks);
+    }
+
     /// The pids of the real children that are running, and the CPU time of those that were waited for.
     pub fn children(&self) -> (Vec<i32>, std::time::Duration) {
         let table = self.0.table.lock();
@@ -234,7 +239,7 @@ impl Origin {
             self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
         }
         host.commit_streams(image);
-        self.0.files.room.note_commit(tracker.fence.device().ok());
+        self.0.files.room.note_commit();
     }
 
     /// The job is over for good. Returns once all its output has been released.

@@ -60,7 +60,7 @@ impl Origin {
             if !is_recorded {
                 return Ok(Outputs::default());
             }
-            disk::sync_unknown_writes(std::iter::empty())?;
+            disk::sync_unknown_writes(std::iter::empty(), |it| self.0.events.warn(it))?;
             return Ok(Outputs::of_standard_output());
         };
         self.shut();

@@ -79,6 +79,10 @@ pub struct Inventory {
     pub is_ledger_damaged: bool,
     /// It has come back from a backup since its last mark.
     pub is_copy: bool,
+    /// The daemon that served it in this epoch is known to be dead, and so is that one's worker.
+    pub deserted_epoch: Option<Epoch>,
+    /// The size of its file system, by which any machine may know that again.
+    pub disk_bytes: u64,
     /// With the size of each.
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.

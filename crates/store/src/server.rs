@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_net::{Credentials, Session, encode};
@@ -174,6 +174,8 @@ impl Store {
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
             is_copy: self.directory.job(job).is_copy(),
+            deserted_epoch: self.directory.job(job).deserted_epoch(),
+            disk_bytes: statvfs(self.path()).map_or(0, |disk| disk.f_blocks * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
         })

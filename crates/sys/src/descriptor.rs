@@ -9,6 +9,13 @@ use crate::checked;
 
 const MOST_BLOCKED: u64 = 1024;
 
+/// Fails if a write to the file has, and this description has yet to hear of it. It waits for nothing.
+pub fn take_write_error(file: BorrowedFd) -> io::Result<()> {
+    let (far_off, flags) = (i64::MAX / 2, libc::SYNC_FILE_RANGE_WAIT_BEFORE);
+    // SAFETY: it takes no pointers.
+    checked(unsafe { libc::sync_file_range(file.as_raw_fd(), far_off, 1, flags) }).map(drop)
+}
+
 /// Keeps this process's own files off the numbers that a program usually has. The two have one pid,
 /// so `/proc/PID/fd/N` would lead the program's children to the wrong file. Now it leads nowhere.
 pub fn block_low_numbers() -> io::Result<()> {

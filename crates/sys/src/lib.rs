@@ -35,6 +35,7 @@ mod mapped;
 pub mod memory;
 pub mod ours;
 pub mod outsiders;
+pub mod process;
 pub mod resolver;
 mod revalidate;
 mod self_test;

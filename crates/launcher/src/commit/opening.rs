@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tessellate_store::{self as store, Catalog, Client, Reader};
-use tessellate_types::Segment;
+use tessellate_types::{Epoch, Segment};
 
 use super::roll_call::roll_call;
 use super::witness::{self, Outdated};
@@ -32,6 +32,8 @@ pub struct Opened {
     pub damaged: BTreeSet<(Segment, String)>,
     /// Whether every member of the last epoch answered.
     pub are_all_within_reach: bool,
+    /// Set if all of them were last served in this epoch, by daemons that are known to be dead.
+    pub deserted_epoch: Option<Epoch>,
 }
 
 /// The first epoch has nothing to fence or to read.
@@ -39,8 +41,16 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
     keeper.trust();
     let client = client(pool, &keeper.record());
     let scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
-    let (catalog, damaged) = Default::default();
-    Opened { scribe, catalog, damaged, manifest: None, ending: None, are_all_within_reach: true }
+    let (catalog, damaged, manifest, ending, deserted_epoch) = Default::default();
+    Opened {
+        scribe,
+        catalog,
+        damaged,
+        manifest,
+        ending,
+        deserted_epoch,
+        are_all_within_reach: true,
+    }
 }
 
 /// Any later epoch. It fails only if the job cannot go on.
@@ -139,12 +149,18 @@ fn open(
     let answered = answered().filter(|it| pool.stand_in(&it.name).is_none());
     let answered: BTreeSet<_> = answered.map(|it| it.store.clone()).collect();
     let are_all_within_reach = record.standing.stores().is_subset(&answered);
+    let deserted = |store: &String| {
+        present.values().find(|(it, _)| it.store == *store).and_then(|(_, it)| it.deserted_epoch)
+    };
+    let epochs = BTreeSet::from_iter(record.standing.stores().iter().map(deserted));
+    let deserted_epoch = epochs.first().copied().flatten().filter(|_| epochs.len() == 1);
+    let disks = present.values().map(|(_, inventory)| inventory.disk_bytes).collect();
     let formers = present.values().map(|(it, _)| it.clone());
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
     catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();
     let machines = present.into_values().map(|(_, it)| (it.identity, it.machine)).collect();
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
-    scribe.turn = attempt;
+    (scribe.turn, scribe.disks) = (attempt, disks);
     scribe.open()?;
     keeper.trust();
     Ok(Opened {
@@ -154,6 +170,7 @@ fn open(
         ending,
         damaged: reader.damaged(),
         are_all_within_reach,
+        deserted_epoch,
     })
 }
 

@@ -29,6 +29,8 @@ pub struct Scribe {
     keeper: Arc<Keeper>,
     leader: Leader<Identity, Block>,
     machines: BTreeMap<Identity, Machine>,
+    /// The size of each file system that has a store.
+    pub disks: BTreeSet<u64>,
     /// Moves on after each failure, so that a full or distant store is not chosen again and again.
     pub turn: usize,
     /// The last thing that went wrong in the current task.
@@ -51,7 +53,7 @@ impl Scribe {
     ) -> Scribe {
         let names = members.iter().map(|member| member.store.clone()).collect();
         let leader = Leader::new(keeper.record().standing, names, needs);
-        let (turn, complaint, has_warned_of) = Default::default();
+        let (disks, turn, complaint, has_warned_of) = Default::default();
         Scribe {
             client,
             members,
@@ -59,6 +61,7 @@ impl Scribe {
             keeper,
             leader,
             machines,
+            disks,
             turn,
             complaint,
             has_warned_of,
@@ -87,6 +90,7 @@ impl Scribe {
             if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
                 warn_user(&format!("the store at {} has damaged segments", member.address));
             }
+            self.disks.insert(inventory.disk_bytes);
             self.machines.insert(member.store.clone(), inventory.machine);
         }
         Ok(self.replica_for(0).is_some())

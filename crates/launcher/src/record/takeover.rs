@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tessellate_record::{Entry, Error, Version};
+use tessellate_types::Epoch;
 use tessellate_wire::LEASE;
 
 use super::keeper::{BEAT, TERM};
@@ -25,6 +26,8 @@ pub struct Predecessor {
     dead_by: Option<Instant>,
     /// Whether a daemon that answers would have ended its worker. A hired one is new, and has not.
     has_same_daemons: bool,
+    /// Its last. It had waited out the workers of any other.
+    epoch: Epoch,
 }
 
 impl Predecessor {
@@ -33,7 +36,11 @@ impl Predecessor {
         let is_dead = version != Version::NONE && record.is_abandoned() && !record.may_have_rival;
         let were_hired = matches!(record.recipe.nodes, Nodes::Hired(_));
         let has_same_daemons = record.holder.is_none() || !were_hired;
-        Predecessor { dead_by: is_dead.then(Instant::now), has_same_daemons }
+        Predecessor {
+            dead_by: is_dead.then(Instant::now),
+            has_same_daemons,
+            epoch: record.standing.epoch,
+        }
     }
 
     /// Whether it or its threads may be running, for all that the daemons could say.
@@ -42,9 +49,15 @@ impl Predecessor {
     }
 
     /// Returns once neither it nor its threads can be running.
-    pub fn wait_out(&self, claimed_at: Instant, are_all_within_reach: bool) {
+    pub fn wait_out(
+        &self,
+        claimed_at: Instant,
+        are_all_within_reach: bool,
+        deserted: Option<Epoch>,
+    ) {
         let leases_end = match self.dead_by {
             Some(_) if self.has_same_daemons && are_all_within_reach => return,
+            Some(_) if deserted == Some(self.epoch) => return,
             Some(dead_by) => dead_by + LEASE + DRIFT,
             None => claimed_at + TERM,
         };

@@ -25,7 +25,9 @@ impl Files {
         let write = |at, bytes| self.with_room(file, || self.write_once(file, at, bytes));
         let mut count = write(at, bytes)?;
         // A disk that fills cuts a write short.
-        while count < bytes.len() as u64 && file.file_type.is_file() && self.room.may_be_taken(file)
+        while count < bytes.len() as u64
+            && file.file_type.is_file()
+            && self.may_have_taken_room(file)
         {
             let at = if let Position::At(start) = at { Position::At(start + count) } else { at };
             let Ok(more @ 1..) = write(at, &bytes[count as usize..]) else { break };

@@ -180,12 +180,7 @@ impl Files {
             deadline,
             stream: stream.filter(|file| file.kind == Kind::Stream || is_lock),
         };
-        let outcome = match call {
-            FileCall::Open { .. } | FileCall::Change(_) => {
-                self.room.wait_for(|| request.serve(&call))
-            }
-            _ => request.serve(&call),
-        };
+        let outcome = request.serve_with_room(&call);
         if !self.writes.lock().contains_key(&caller.thread) {
             self.mapped.end_change(caller.thread);
         }

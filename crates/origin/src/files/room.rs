@@ -1,16 +1,25 @@
 //! Checkpoints may share a disk, or a quota, with the program's files. It must not be told that
 //! there is no room when they are the reason: few programs check, and the others would give up.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, fstat, fstatvfs, openat};
 use rustix::process::{Resource, getrlimit};
+use tessellate_linux::calls::{Change, FileCall};
 
-use super::request::{Outcome, Stop};
+use super::request::{Outcome, Request, Stop};
 use super::{Description, Files, Kind};
 use crate::disk::is_full;
+use crate::epoch::Rollback;
+use crate::undo::Location;
 
 /// What a store has dropped takes a moment to be free.
 const FREEING_TIME: Duration = Duration::from_secs(2);
@@ -23,8 +32,9 @@ pub struct Room(Arc<Mutex<State>>);
 struct State {
     is_borrowed: bool,
     returned_at: Option<Instant>,
-    /// Of the job's directory, once a checkpoint has been committed.
-    shared_device: Option<u64>,
+    has_committed: bool,
+    /// The sizes of the stores' file systems. A device's number means nothing on another machine.
+    store_disks: BTreeSet<u64>,
     is_closed: bool,
 }
 
@@ -44,20 +54,17 @@ impl Room {
         BorrowedRoom(self.0.clone())
     }
 
-    pub fn note_commit(&self, device: Option<u64>) {
-        self.0.lock().shared_device = device;
+    pub fn note_commit(&self) {
+        self.0.lock().has_committed = true;
+    }
+
+    pub fn note_store_disks(&self, disks: &BTreeSet<u64>) {
+        self.0.lock().store_disks.extend(disks.iter().filter(|&&bytes| bytes > 0));
     }
 
     /// The epoch is over, so nothing waits any more.
     pub fn close(&self) {
         self.0.lock().is_closed = true;
-    }
-
-    /// Whether a checkpoint may be why a write was cut short. Past a limit on its size, another would
-    /// raise a signal.
-    pub fn may_be_taken(&self, file: &Description) -> bool {
-        let is_shared = self.0.lock().shared_device == Some(file.inode.device);
-        (is_shared || self.may_return()) && getrlimit(Resource::Fsize).current.is_none()
     }
 
     fn may_return(&self) -> bool {
@@ -67,7 +74,7 @@ impl Room {
     }
 
     /// `call` must have no effect if it fails, and no lock may be held that a save needs.
-    pub fn wait_for<T>(&self, mut call: impl FnMut() -> Outcome<T>) -> Outcome<T> {
+    fn wait_for<T>(&self, mut call: impl FnMut() -> Outcome<T>) -> Outcome<T> {
         loop {
             match call() {
                 outcome if lacks_room(&outcome) && self.may_return() => thread::sleep(RETRY_PAUSE),
@@ -78,24 +85,91 @@ impl Room {
 }
 
 impl Files {
-    /// As [`Room::wait_for`]. If a committed checkpoint may be what is in the way, the job halts.
+    /// As [`Room::wait_for`]. If what we keep may be in the way for good, the job halts.
     pub fn with_room<T>(
         &self,
         file: &Description,
         mut change: impl FnMut() -> Outcome<T>,
     ) -> Outcome<T> {
-        let (Some(tracker), Kind::Regular(inode)) = (self.tracker(), file.kind) else {
+        if !matches!(file.kind, Kind::Regular(_)) {
             return change();
-        };
+        }
         let outcome = self.room.wait_for(change);
-        if lacks_room(&outcome) && self.room.0.lock().shared_device == Some(inode.device) {
-            tracker.halt(format!(
-                "there is no room for {} beside the job's checkpoint: make some, and go on",
-                String::from_utf8_lossy(&file.path().unwrap_or_default())
-            ));
+        if lacks_room(&outcome) {
+            self.halt_if_crowded(file);
         }
         outcome
     }
+
+    /// Whether we may be why a write was cut short. Past a limit on its size, another would raise a signal.
+    pub fn may_have_taken_room(&self, file: &Description) -> bool {
+        (self.room.may_return() || self.is_crowded(file))
+            && getrlimit(Resource::Fsize).current.is_none()
+    }
+
+    fn halt_if_crowded(&self, file: impl AsFd) {
+        if let Some(tracker) = self.tracker().filter(|_| self.is_crowded(&file)) {
+            tracker.halt(format!(
+                "there is no room for {} beside what the job keeps to recover: make some, and go on",
+                Location::shown(file.as_fd()).display()
+            ));
+        }
+    }
+
+    /// Whether its file system may hold a checkpoint, files that are kept for a rollback, or a stream.
+    fn is_crowded(&self, file: impl AsFd) -> bool {
+        let Some(Rollback { host, tracker }) = &self.rollback else { return false };
+        let has_committed = self.room.0.lock().has_committed;
+        let has_store =
+            disk_bytes(&file).is_some_and(|it| self.room.0.lock().store_disks.contains(&it));
+        let has_undo = fstat(&file).is_ok_and(|it| tracker.fence.device().ok() == Some(it.st_dev));
+        has_committed && (has_store || has_undo)
+            || has_undo && (host.streams.takes_room() || !tracker.ledger.lock().kept.is_empty())
+    }
+}
+
+impl Request<'_> {
+    /// As [`Files::with_room`], for the calls that make a file or set room aside.
+    pub fn serve_with_room(&self, call: &FileCall) -> Outcome {
+        if !matches!(call, FileCall::Open { .. } | FileCall::Change(_)) {
+            return self.serve(call);
+        }
+        let outcome = self.files.room.wait_for(|| self.serve(call));
+        if lacks_room(&outcome) {
+            self.find_crowding(call);
+        }
+        outcome
+    }
+
+    fn find_crowding(&self, call: &FileCall) -> Option<()> {
+        match call {
+            // What could never fit is not our doing.
+            FileCall::Change(Change::Allocate { fd, len, .. }) => {
+                let file = self.file(*fd).ok()?;
+                (*len <= disk_bytes(&file)?).then(|| self.files.halt_if_crowded(&file))
+            }
+            FileCall::Open { path, .. }
+            | FileCall::Change(
+                Change::MakeDirectory { path, .. }
+                | Change::MakeNode { path, .. }
+                | Change::Symlink { path, .. }
+                | Change::Link { path, .. }
+                | Change::Rename { to: path, .. },
+            ) => {
+                let name = self.entry(path).ok()?;
+                let whole = Path::new(OsStr::from_bytes(&name.path));
+                let parent = Path::new(".").join(whole.parent()?);
+                let flags = OFlags::PATH | OFlags::CLOEXEC;
+                self.files.halt_if_crowded(openat(&name.from, parent, flags, Mode::empty()).ok()?);
+                Some(())
+            }
+            _ => None,
+        }
+    }
+}
+
+fn disk_bytes(file: impl AsFd) -> Option<u64> {
+    fstatvfs(file).ok().map(|disk| disk.f_blocks * disk.f_frsize)
 }
 
 fn lacks_room<T>(outcome: &Outcome<T>) -> bool {

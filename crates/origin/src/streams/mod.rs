@@ -97,6 +97,13 @@ impl Streams {
         self.outputs.lock().values().cloned().collect()
     }
 
+    /// Whether any has bytes in the undo directory.
+    pub fn takes_room(&self) -> bool {
+        let inputs = Vec::from_iter(self.inputs.lock().values().cloned());
+        inputs.iter().any(|input| input.takes_room())
+            || self.outputs().iter().any(|output| output.state.lock().spool.takes_room())
+    }
+
     /// See [`HeldOutput::let_flow`].
     pub fn let_flow(&self, is_flowing: bool) {
         self.outputs().iter().for_each(|output| output.let_flow(is_flowing));

@@ -270,6 +270,10 @@ impl ReplayedInput {
         })?)
     }
 
+    pub fn takes_room(&self) -> bool {
+        self.state.lock().spool.takes_room()
+    }
+
     pub fn has_ended_since(&self, moment: Instant) -> bool {
         self.state.lock().ended_at.is_some_and(|ended| ended >= moment)
     }

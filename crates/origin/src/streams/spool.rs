@@ -48,6 +48,10 @@ impl Spool {
         self.memory_start + self.memory.len() as u64
     }
 
+    pub fn takes_room(&self) -> bool {
+        self.memory_start > self.file_start
+    }
+
     pub fn add(&mut self, bytes: &[u8]) {
         self.memory.extend_from_slice(bytes);
     }

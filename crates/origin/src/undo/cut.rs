@@ -21,6 +21,7 @@ use super::ledger::Ledger;
 use super::log::{self, Log};
 use super::restore::list_home;
 use super::saved::{Entry, Key, Location, Mark, SavedFile, SavedFiles};
+use crate::disk::may_be_remote;
 use crate::files::Description;
 use crate::image::Sink;
 
@@ -39,6 +40,8 @@ pub struct FilesCut {
     /// Without new content or hashes.
     image: SavedFiles,
     changed: Vec<(Arc<Tracked>, RangeSet<u64>)>,
+    /// The guest's own descriptions of those, where a write can be refused late.
+    writers: Vec<Weak<Description>>,
     sparse: BTreeSet<Segment>,
     unsynced: BTreeSet<Location>,
 }
@@ -95,6 +98,9 @@ impl Tracker {
         ledger.has_posix_locks |= open.has_posix_locks;
         self.moved_offsets.lock().clear();
         self.has_lost_write.store(false, SeqCst);
+        let inodes = BTreeSet::from_iter(changed.iter().map(|(file, _)| file.inode));
+        let writers = open.saved.iter().map(|(description, _)| description);
+        let writers = writers.filter(|it| inodes.contains(&it.inode) && may_be_remote(it));
         Ok(FilesCut {
             tracker: self.clone(),
             image: SavedFiles {
@@ -110,6 +116,7 @@ impl Tracker {
                 mounts: Default::default(),
             },
             changed,
+            writers: writers.map(Arc::downgrade).collect(),
             sparse: ledger.sparse.clone(),
             unsynced: ledger.unsynced.clone(),
         })
@@ -242,6 +249,7 @@ impl FilesCut {
             file.state.lock().stop_saving();
             self.changed.pop();
         }
+        self.writers.iter().for_each(|writer| self.tracker.ask_of_writes(writer));
         self.tracker.check_syncs()?;
         self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;

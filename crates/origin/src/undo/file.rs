@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
-use rustix::fs::{OFlags, SeekFrom, fstat, seek};
+use rustix::fs::{FileType, OFlags, SeekFrom, fstat, seek};
 use tessellate_types::Segment;
 
 use super::appends::Tail;
@@ -369,7 +369,11 @@ impl Drop for Held {
 impl Tracked {
     /// Marks the file, if one of its names leads to it. They must not change meanwhile.
     pub fn find(&self) -> Option<OwnedFd> {
-        let is_it = |found: &OwnedFd| fstat(found).is_ok_and(|it| Inode::of(&it) == self.inode);
+        // A child may have removed it, and made something else that got its number.
+        let is_file = |mode| FileType::from_raw_mode(mode).is_file();
+        let is_it = |found: &OwnedFd| {
+            fstat(found).is_ok_and(|it| Inode::of(&it) == self.inode && is_file(it.st_mode))
+        };
         let names = &mut self.state.lock().names;
         while let Some(name) = names.last() {
             match name.find() {

@@ -83,6 +83,10 @@ impl Kept {
         self.files.insert(key, Item { linked, has_copy, is_doubted: false, last_needed: now });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.files.values().all(|item| item.linked.is_none() && !item.has_copy)
+    }
+
     pub fn has_link(&self, key: Key) -> bool {
         self.files.get(&key).is_some_and(|item| item.linked.is_some())
     }

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
+use tessellate_sys::descriptor::take_write_error;
 
 use super::Tracker;
 use super::cut::parents;
 use super::file::Tracked;
 use super::saved::Location;
 use crate::disk;
+use crate::files::Description;
 use crate::outputs::{Output, Outputs};
 
 /// Beyond this many files, it is quicker to sync their whole file systems first.
@@ -23,7 +26,7 @@ impl Tracker {
     pub fn let_guest_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let _under_way = self.syncs.read();
         sync().inspect_err(|error| {
-            if error.raw_os_error().is_some_and(|it| it == libc::EIO || disk::is_full(it)) {
+            if is_lost_write(error) {
                 self.has_lost_write.store(true, SeqCst);
             }
         })
@@ -44,11 +47,25 @@ impl Tracker {
         let Some(opened) = opened else { return Ok(()) };
         let _under_way = self.syncs.read();
         if let Err(error) = disk::sync(&opened) {
-            let what = "a write that the program was told had succeeded has failed";
-            self.halt(format!("{}: {what}: {error}", Location::shown(&opened).display()));
+            self.halt_for_lost_write(&opened, &error);
         }
         file.close_after_sync(opened);
         self.check()
+    }
+
+    /// If another process's sync was told of a lost write first, only older descriptions still know.
+    pub(super) fn ask_of_writes(&self, writer: &Weak<Description>) {
+        if let Some(writer) = writer.upgrade()
+            && let Err(error) = take_write_error(writer.as_fd())
+            && is_lost_write(&error)
+        {
+            self.halt_for_lost_write(&writer, &error);
+        }
+    }
+
+    fn halt_for_lost_write(&self, file: impl AsFd, error: &io::Error) {
+        let what = "a write that the program was told had succeeded has failed";
+        self.halt(format!("{}: {what}: {error}", Location::shown(file).display()));
     }
 
     /// Fails if any sync since the cut has, even one that another thread is still in.
@@ -69,22 +86,22 @@ impl Tracker {
         let directory =
             |file: &Arc<Tracked>| Some(file.state.lock().names.last()?.parent()?.into());
         disk::sync_file_systems(BTreeSet::from_iter(files.filter_map(directory)).into_iter())
-            .map(|()| true)
+            .map(|_| true)
     }
 
     /// No image holds what a child wrote, or what an adopted process had written and closed.
     pub(super) fn sync_unknown_writes(&self) -> Result<()> {
-        let ledger = self.ledger.lock();
-        if !ledger.has_unknown_writes || !self.fence.is_durable {
+        let mut ledger = self.ledger.lock();
+        // Cleared first, since a child may start while a checkpoint that was given up is still here.
+        if !std::mem::take(&mut ledger.has_unknown_writes) || !self.fence.is_durable {
             return Ok(());
         }
         let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.names());
         let directories = BTreeSet::from_iter(parents(names));
         drop(ledger);
-        disk::sync_unknown_writes(directories.iter().map(|it| &**it))
-            .context("syncing what other processes wrote for the job")?;
-        self.ledger.lock().has_unknown_writes = false;
-        Ok(())
+        disk::sync_unknown_writes(directories.iter().map(|it| &**it), |it| self.events.warn(it))
+            .inspect_err(|_| self.ledger.lock().has_unknown_writes = true)
+            .context("syncing what other processes wrote for the job")
     }
 
     /// For when the program has ended, and nothing can write its files any more.
@@ -115,4 +132,8 @@ impl Tracker {
         let outputs = written.iter().filter(|_| self.fence.is_durable).filter_map(describe);
         Ok(Outputs::new(outputs.collect::<io::Result<_>>().context("reading the job's output")?))
     }
+}
+
+fn is_lost_write(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|it| it == libc::EIO || disk::is_full(it))
 }

@@ -9,11 +9,13 @@ use std::path::PathBuf;
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
+use tessellate_sys::process::{is_known_dead, pid_space};
 use tessellate_types::{Epoch, JobId, Segment};
 
 use super::{Directory, format, names};
 use crate::{Cause, seal};
 
+const DAEMON: &str = "daemon";
 const LEDGER: &str = "ledger";
 const LOCK: &str = "lock";
 
@@ -55,8 +57,24 @@ impl JobShelf<'_> {
         if before.mark < Some(mark) {
             // If this fails, the last seal still tells a copy from the original.
             let _ = seal::renew(&self.path);
+            let _ = self.sign(mark.epoch);
         }
         Ok(())
+    }
+
+    /// Without it, a successor only has longer to wait.
+    fn sign(&self, epoch: Epoch) -> io::Result<()> {
+        let note = postcard::to_stdvec(&(epoch, std::process::id(), pid_space()));
+        let mut draft = self.store.draft()?;
+        draft.write_all(&note.expect("it is plain data"))?;
+        Ok(draft.persist(self.path.join(DAEMON)).map(drop)?)
+    }
+
+    /// The epoch of the last mark, if the daemon that took it is known to be dead.
+    pub fn deserted_epoch(&self) -> Option<Epoch> {
+        let note = fs::read(self.path.join(DAEMON)).ok()?;
+        let (epoch, pid, space) = postcard::from_bytes(&note).ok()?;
+        is_known_dead(pid, space).then_some(epoch)
     }
 
     /// Whether it has come back from a backup since its last mark, and so may have forgotten others.
@@ -84,6 +102,7 @@ impl JobShelf<'_> {
         let ledger = self.load()?.unwrap_or_default();
         self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)?;
         let _ = seal::remove(&self.path);
+        let _ = fs::remove_file(self.path.join(DAEMON));
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 //! JOB/lock                      held for each step of the ledger, and what follows from it
 //! JOB/ledger                    the fence and the commit mark
 //! JOB/seal                      made anew with each mark, to tell a copy from the original
+//! JOB/daemon                    who took the last mark
 //! JOB/EPOCH-CHECKPOINT-AUTHOR   a segment
 //! ```
 //!

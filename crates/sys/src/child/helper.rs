@@ -5,6 +5,8 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
+use rustix::fs::syncfs;
+
 use crate::checked;
 use crate::signals::replace_mask;
 
@@ -66,6 +68,19 @@ pub fn leave_helper(kept: &[BorrowedFd], life: impl FnOnce() -> io::Result<()>) 
         life()
     };
     fork_keeping(kept, without_our_handlers).map(drop)
+}
+
+/// Syncs the file system of `directory` in a helper. A thread that was stuck in that would
+/// keep our process from ending.
+pub fn sync_at_a_distance(directory: BorrowedFd) -> io::Result<()> {
+    let (pid, mut socket) = fork_keeping(&[directory], |mut socket| {
+        // The first call also reports any write that ever failed there, whoever made it.
+        syncfs(directory).or_else(|_| syncfs(directory))?;
+        socket.write_all(&[0])
+    })?;
+    let synced = socket.read_exact(&mut [0]);
+    super::reap(pid);
+    synced
 }
 
 /// Only for a forked copy, where no other descriptor has an owner that will use it again.

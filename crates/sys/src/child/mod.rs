@@ -13,7 +13,7 @@ use std::{io, mem, ptr};
 
 pub use family::{Mark, Reaper};
 use helper::{await_input, close_all_but, fork_helper};
-pub use helper::{leave_helper, leave_relay};
+pub use helper::{leave_helper, leave_relay, sync_at_a_distance};
 pub use reserved::{Bell, Failure, News, Recipe, Reserved, Settings};
 use serde::{Deserialize, Serialize};
 

@@ -32,6 +32,7 @@ impl Rounds {
         let wish = order.map_or(&Wish::Checkpoint, |order| &order.wish);
         let change = order.filter(|_| matches!(wish, Wish::Drain(_) | Wish::Join(_)));
         let has_two_machines = self.scribe.check_machines()?;
+        self.job.origin().note_store_disks(&self.scribe.disks);
         // A job that is down to one machine can only gain by a second, even if it must go back.
         if !has_two_machines && matches!(wish, Wish::Join(_)) {
             return Ok(());

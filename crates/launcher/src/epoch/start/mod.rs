@@ -53,6 +53,7 @@ pub fn start(
         }
     };
     let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
+    job.origin().note_store_disks(&scribe.disks);
     driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
     driver.begin_running(job)?;
     match hands {

@@ -1,0 +1,10 @@
+# Attempts to break the fixes to commits and takeovers
+
+Each case was run again, and the takeover's waits, the stand-in stores, the strikes, the stamps and the record's second key were read for holes. None was found by reading.
+
+`resume-over-ssh-waits-out-a-dead-lease` had under 2 s to spare. [The wait is now skipped](bug-resume-over-ssh-waits-out-a-dead-lease.md) where the old daemons are seen to be dead.
+
+Broke, and open: `killed-resume-ties-job-to-the-wrong-nodes`, and `checkpoints-are-not-placed-by-free-space`. The second is what is left of
+`disks-of-the-advised-size-hold-no-checkpoint`: the advice and `doctor` are now right, but a job needs as much room as it did.
+
+Changed tests: `doctor`'s now want a fault where they wanted a warning, which is stricter. Their healthy disk grew to 380 GiB, and a new test pins the limit on the old one of 100 GiB. No case had its body changed.
