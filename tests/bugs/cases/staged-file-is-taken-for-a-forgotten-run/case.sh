@@ -24,7 +24,7 @@ id=$(sbatch --parsable job) && within 30 grep -q waiting log || unsure "the job 
 within 20 "$ts" checkpoint .tessellate/* || unsure "the job took no checkpoint"
 scontrol requeuehold $id
 within 40 eval '[ "$(squeue -h -j $id -o %T)" = PENDING ]' || unsure "the job did not stop"
-touch gate; scontrol release $id; scontrol update job $id starttime=now
+touch gate; scontrol release $id
 within 60 has_left $id || unsure "the job did not end"
 cat log
 grep -q 'going on from' log || unsure "the job had no checkpoint"
