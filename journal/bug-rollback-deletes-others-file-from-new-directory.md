@@ -6,6 +6,6 @@ rollback, and one that it appended to got its line twice.
 **Cause.** Names under a directory that was not there at the cut were dropped from the plan, and their files with them.
 
 **Fix.** Such a file goes back with a directory that is moved back, and otherwise is set aside, as it was before the job changed it (`restore/adrift.rs`).
-Not once a child has run, which is taken to have made it.
+Once a child has run, that is taken to have made any that is newer than the checkpoint.
 
 **Test.** `tests/bugs/cases/rollback-deletes-others-file-from-new-directory`.

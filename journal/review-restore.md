@@ -13,3 +13,13 @@ has been set aside. The matching of inodes without times of birth, or with numbe
 **Changed tests**, all in `rollback/model.rs`, are as strict as they were. The fence is a directory now, and is removed at the same moments.
 `a_damaged_checkpoint_destroys_nothing` writes after the checkpoint, since a restore that has nothing to fetch no longer fails, and it checks that those
 bytes survive. The test of unknown links asks for the right content where it accepted a halt, and still asks for the halt while a launcher may wake.
+
+## A second look, at the fixes above
+
+**Tried, and held.** 26 kills at random moments of a job that makes, moves and removes 300 directories, and of its restores: none was taken for a log cut short. Nor was a note of the length that is garbage.
+By reading, a power cut cannot put the note ahead of the log. Inputs that are renamed twice, around one child, and deleted by another. Others' files in nested new directories. Chains of renames without the log.
+The fixes for what is set aside were only read, and their cases run.
+
+**Broke.** [An older file, once a child has run](bug-rollback-after-a-child-deletes-older-file.md), which is fixed, and `rollback-after-a-child-deletes-others-new-file`, which is open.
+
+**Changed tests.** The fault campaign's operator does only what the halt says, and what judges the result is unchanged, so it is as strict.

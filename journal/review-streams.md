@@ -14,3 +14,14 @@ input was only handed to a child.
 
 **Changed tests.** No case's body had changed. The test of a signal to an adopted process now asks for a halt without its pipe and for the old status with one, which is stricter. The origin's rollback harness only
 hands on the record of descriptors, as a launcher does. The fault recorder's new count cannot hide a fault, since the output is still compared.
+
+## A second look, at the fixes above
+
+**Tried, and held.** Packets of odd sizes in pipes of 4 KiB and 1 MiB, and as output. `2>&1 | head -1` with output that fits. A rerun with a file, a socket or `/dev/null` where the pipe had been empty.
+A standby with `>>log 2>&1`, with and without a checkpoint, and with the job's own file. The fix for a named pipe was only read, and its case run.
+
+**Broke, and fixed.** [The `/dev/null` that `nohup` really gives](bug-nohup-ends-the-terminals-input.md), and [a dead reader's pipe that others write to](bug-dead-readers-bytes-are-lost-among-others.md).
+
+**Still open.** `rerun-is-refused-after-head`. Users would expect it to run again, but that would discard the output of a finished program whose reader failed.
+
+**Changed tests.** `tools/promises` has the same promises and limits as the list that it began with, and only adds workloads, faults and checks. Its new workloads take a share of a run's trials, and a seed draws other plans.

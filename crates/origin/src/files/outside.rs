@@ -58,7 +58,8 @@ impl Files {
         Ok(())
     }
 
-    pub fn has_found_end(&self, file: &Description) -> Result<(), Errno> {
+    /// Before the read, since `nohup`'s `/dev/null` gives an error, which most programs take for the end.
+    pub fn will_read_device(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         match file.given.filter(|&it| host.given.get(it).is_ok_and(|slot| slot.is_mute)) {
             Some(number) => Err(tracker.halt(format!(

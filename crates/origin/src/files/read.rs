@@ -61,6 +61,9 @@ impl Request<'_> {
             return Ok(FileReply::Data { bytes, more: false });
         }
         self.files.will_read(&file)?;
+        if len > 0 && file.kind == Kind::Device {
+            self.files.will_read_device(&file)?;
+        }
         if let (Some(Made::Timer(schedule)), Position::Current) = (&file.made, at) {
             return self.read_timer(&file, schedule, len);
         }
@@ -84,8 +87,6 @@ impl Request<'_> {
         };
         if !bytes.is_empty() {
             self.files.has_read(&file)?;
-        } else if len > 0 && file.kind == Kind::Device {
-            self.files.has_found_end(&file)?;
         }
         Ok(FileReply::Data { bytes: bytes.into(), more: false })
     }

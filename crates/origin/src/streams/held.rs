@@ -52,6 +52,7 @@ pub(super) struct State {
     pub spool: Spool,
     pub released: u64,
     pub committed: u64,
+    pub last_write_len: usize,
     pub release: Release,
     pub fence: Arc<Fence>,
     /// The guest has had the error that Linux gives, so what it does about that stands.
@@ -97,6 +98,7 @@ impl HeldOutput {
             spool,
             released,
             committed: released,
+            last_write_len: 0,
             opening: saved.opening.clone(),
             release: Release::Idle,
             fence: fence.clone(),

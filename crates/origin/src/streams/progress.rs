@@ -60,8 +60,9 @@ impl Progress {
                 let span = if settings.was_adopted { "since the adoption" } else { "in all" };
                 ensure!(
                     least == most,
-                    "the last launcher died while releasing {name}: its reader got between {least} \
-                     and {most} bytes {span}; say how many it has had with --output-received"
+                    "a pipe broke or the last launcher died while releasing {name}: its reader got \
+                     between {least} and {most} bytes {span}; say how many it has had with \
+                     --output-received"
                 );
                 least
             }

@@ -23,6 +23,8 @@ use crate::{disk, start_thread};
 
 /// How long a launcher that has been told to end waits for a reader that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// So much of a write is looked for among others' bytes.
+const END_LEN: usize = 64;
 
 #[derive(PartialEq)]
 pub enum Release {
@@ -120,7 +122,10 @@ impl HeldOutput {
             let bytes = state.spool.read(from, (limit - from).min(self.room()));
             let write = || self.release_some(&bytes?, from, limit, &fence);
             match MutexGuard::unlocked(&mut state, write) {
-                Ok(Step::Reached(position)) => state.released = position,
+                Ok(Step::Reached(position)) if position == from => {}
+                Ok(Step::Reached(position)) => {
+                    (state.released, state.last_write_len) = (position, (position - from) as usize);
+                }
                 // Perhaps by our own next epoch, which commits again.
                 Ok(Step::Fenced) if Arc::ptr_eq(&fence, &state.fence) => {
                     state.release = Release::Idle;
@@ -173,7 +178,8 @@ impl HeldOutput {
         }
     }
 
-    /// What a reader has left in its pipe was not delivered, unless others' bytes hide how much.
+    /// What a reader has left in its pipe was not delivered. If others' bytes hide how much that
+    /// is, the next launcher is left a range, and asks.
     fn take_back(&self, state: &mut State) -> Result<()> {
         let from = self.needed_from(state);
         let Some(real) = self.real.as_ref().filter(|_| from < state.released) else {
@@ -182,8 +188,10 @@ impl HeldOutput {
         let ours = state.spool.read(from, state.released - from)?;
         let mut left = vec![0; self.unread() as usize];
         File::from(reopen(real, OFlags::RDONLY | OFlags::NONBLOCK)?).read_exact(&mut left)?;
-        if left == ours {
-            self.progress.lock().note(from, from, from)?;
+        let last_write = &ours[ours.len().saturating_sub(state.last_write_len)..];
+        if left == ours || may_have_end_of(&left, last_write) {
+            let most = if left == ours { from } else { state.released };
+            self.progress.lock().note(from, most, most)?;
             state.released = from;
         }
         Ok(())
@@ -216,6 +224,13 @@ impl HeldOutput {
         let _ = progress.note(done, done, limit);
         step.context("cannot write")
     }
+}
+
+/// If not, the reader took all of that write, and so all that came before it.
+fn may_have_end_of(left: &[u8], write: &[u8]) -> bool {
+    let end = &write[write.len().saturating_sub(END_LEN)..];
+    (0..end.len()).any(|at| left.starts_with(&end[at..]))
+        || !end.is_empty() && left.windows(end.len()).any(|it| it == end)
 }
 
 fn is_character_device(file: &OwnedFd) -> bool {

@@ -11,6 +11,7 @@ use super::Plan;
 use super::content::has_directory;
 use super::scratch::is_set_aside;
 use crate::Events;
+use crate::undo::identity::Time;
 use crate::undo::log::Deed;
 use crate::undo::saved::{Entry, Key, Location};
 
@@ -34,13 +35,14 @@ pub fn take(names: &mut BTreeMap<Location, Entry>) -> BTreeMap<Location, Key> {
 impl Plan<'_> {
     /// Directories are in place. Each name is logged, so that the next restore keeps to it.
     pub(super) fn place_adrift(&mut self, events: &dyn Events) -> Result<()> {
-        // They are most likely a child's, which will make them again.
-        let adrift = std::mem::take(&mut self.adrift).into_iter().filter(|_| !self.child_ran);
         let mut homes = Vec::new();
-        for (name, key) in adrift {
+        for (name, key) in std::mem::take(&mut self.adrift) {
             let wanted = self.files.get_mut(&key).expect("a name leads to a file of the plan");
             let is_changed = wanted.has_copy() || wanted.deeds.contains(&Deed::Moved);
-            if !is_changed || !wanted.names.is_empty() {
+            // One that is newer than the cut is most likely a child's, which will make it again.
+            let born = wanted.saved.attributes.real.born;
+            let is_old = born != Time::default() && self.image.is_some_and(|it| born < it.cut_at);
+            if !is_changed || self.child_ran && !is_old || !wanted.names.is_empty() {
                 continue;
             }
             let lost = lost_ancestor(&self.names, &name);

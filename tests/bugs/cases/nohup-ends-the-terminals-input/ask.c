@@ -1,0 +1,1 @@
+../resume-ends-the-terminals-input/ask.c
