@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result};
 use procfs::process::{FDTarget, Process};
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major, minor};
 use rustix::net::{SocketAddrUnix, SocketType, getpeername, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tessellate_linux::calls::Fd;
@@ -25,8 +25,6 @@ pub struct Descriptors {
     pub close_on_exec: Vec<Fd>,
     pub non_blocking: Vec<Fd>,
     pub has_locks: bool,
-    /// The streams on which a call waits until it has moved all of its bytes.
-    pub blocking: BTreeSet<i32>,
 }
 
 struct Open {
@@ -46,8 +44,6 @@ pub fn take(process: &Process, obstacles: &mut Obstacles) -> Result<Descriptors>
         let inode = fstat(&file).map(|status| (status.st_dev, status.st_ino))?;
         if fcntl_getfl(&file)?.contains(OFlags::NONBLOCK) {
             descriptors.non_blocking.push(Fd(number));
-        } else if is_stream(&file)? {
-            descriptors.blocking.insert(number);
         }
         all.push(Open { number, file, target, inode });
         descriptors.note(process.pid, number, obstacles)?;
@@ -109,10 +105,28 @@ fn leads_outside(Open { number, file, target, .. }: &Open) -> Result<Option<bool
     })
 }
 
-fn is_stream(file: &OwnedFd) -> Result<bool> {
-    Ok(FileType::from_raw_mode(fstat(file)?.st_mode).is_fifo()
-        || sockopt::socket_type(file) == Ok(SocketType::STREAM)
-        || file.is_terminal())
+pub fn take_one(pid: Pid, number: i32) -> Option<OwnedFd> {
+    pidfd_getfd(pidfd_open(pid, PidfdFlags::empty()).ok()?, number, PidfdGetfdFlags::empty()).ok()
+}
+
+/// Whether it is `/dev/zero`, `/dev/full`, `/dev/random` or `/dev/urandom`.
+pub fn is_endless(file: OwnedFd) -> bool {
+    is_memory_device(&file).unwrap_or(false)
+        && fstat(&file).is_ok_and(|it| [5, 7, 8, 9].contains(&minor(it.st_rdev)))
+}
+
+/// Whether a call on it waits until it has moved all of its bytes.
+pub fn is_blocking_stream(file: OwnedFd) -> bool {
+    let is_stream = fstat(&file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
+        || sockopt::socket_type(&file) == Ok(SocketType::STREAM)
+        || file.is_terminal();
+    is_stream && fcntl_getfl(&file).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
+}
+
+/// The same for `sendfile`, which gives a pipe only what fits.
+pub fn takes_whole_file(file: OwnedFd) -> bool {
+    let kind = fstat(&file).map(|it| FileType::from_raw_mode(it.st_mode));
+    kind.is_ok_and(|kind| kind.is_file() || !kind.is_fifo() && is_blocking_stream(file))
 }
 
 fn is_memory_device(file: &OwnedFd) -> Result<bool> {

@@ -89,13 +89,13 @@ pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     let left_behind = semaphores::check(&original, &mut obstacles)?;
     // Only now is it safe to have it make system calls.
     obstacles.check()?;
-    original.plant_errand()?;
+    original.plant_code()?;
 
     let (adopted, heap) = process::read(&process, &mut original, left_behind, &mut obstacles)?;
     layout.extend_stack(adopted.limits[libc::RLIMIT_STACK as usize][0]);
     let mut pages = Pages::find(&process, File::try_clone(&original.memory)?, &layout)?;
     vdso::replace(&original, &mut layout, &mut pages)?;
-    let threads = threads::read(&process, &mut original, &descriptors.blocking, &mut pages)?;
+    let threads = threads::read(&process, &mut original, &mut pages)?;
     let high_spans = layout.high_spans(heap, &mut obstacles);
     obstacles.check()?;
 

@@ -1,6 +1,6 @@
 //! The native process, while all of its threads stand still.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use procfs::process::{MMapPath, Process};
 use rustix::process::{Pid, Signal, kill_process};
-use tessellate_sys::frozen::{ERRAND, Freezing, Frozen, WayBack};
+use tessellate_sys::frozen::{ERRAND, Freezing, Frozen, REST, WayBack};
 use tessellate_types::{Addr, RED_ZONE, Span};
 use zerocopy::{FromBytes, IntoBytes};
+
+use crate::transfers::{self, Transfer};
 
 /// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
 const MOST_NUDGES: u32 = 5000;
@@ -22,6 +24,8 @@ pub struct Original {
     pub(crate) pid: Pid,
     /// The main one is first.
     pub(crate) threads: Vec<Frozen>,
+    /// By thread. Its own registers are set to finish the call.
+    pub(crate) transfers: BTreeMap<i32, Transfer>,
     pub(crate) memory: File,
     pub(crate) vdso: Span,
     is_held_back: bool,
@@ -36,24 +40,27 @@ impl Original {
         let mut original = Original {
             pid: Pid::from_raw(process.pid).expect("it exists"),
             threads: Vec::new(),
+            transfers: BTreeMap::new(),
             memory,
             vdso: Span { start: Addr(start), end: Addr(end) },
             is_held_back: false,
         };
 
         // Until the last has stopped, threads may make more.
-        let (mut seen, mut new) = (BTreeSet::new(), vec![process.pid]);
+        let (mut seen, mut new, mut failure) = (BTreeSet::new(), vec![process.pid], None);
         while !new.is_empty() {
             seen.extend(new.iter().copied());
             // All at once, or each would wait for a core behind those that still run.
             let stopping = Vec::from_iter(new.iter().map(|&id| (id, Freezing::begin(id))));
             for (id, thread) in stopping {
-                match thread.and_then(|thread| original.leave_vdso(thread.finish()?)) {
-                    Ok(thread) => original.threads.push(thread),
+                match thread.and_then(|thread| original.hold(thread.finish()?)) {
+                    Ok(()) => {}
                     Err(_) if id != process.pid && has_ended(process, id) => {}
-                    Err(error) => return Err(explain(error)),
+                    // The others have been told to stop, so their calls need mending too.
+                    Err(error) => failure = failure.or(Some(error)),
                 }
             }
+            failure.take().map_or(Ok(()), |error| Err(explain(error)))?;
             let all = process.tasks()?.flatten().map(|task| task.tid);
             new = all.filter(|id| !seen.contains(id)).collect();
         }
@@ -61,9 +68,18 @@ impl Original {
         Ok(original)
     }
 
+    fn hold(&mut self, thread: Frozen) -> io::Result<()> {
+        let mut thread = self.leave_vdso(thread)?;
+        let transfer = transfers::mend(self, &mut thread)?;
+        self.transfers.extend(transfer.map(|it| (thread.id, it)));
+        self.threads.push(thread);
+        Ok(())
+    }
+
     /// The kernel's vDSO cannot come along, so no thread may be in the middle of it.
     fn leave_vdso(&self, mut thread: Frozen) -> io::Result<Frozen> {
         for _ in 0..MOST_NUDGES {
+            transfers::take_back(self, &mut thread)?;
             if !self.vdso.contains(Addr(thread.registers().rip)) {
                 return Ok(thread);
             }
@@ -77,6 +93,10 @@ impl Original {
         self.memory.read_exact_at(&mut bytes, span.start.0).map(|()| bytes)
     }
 
+    pub(crate) fn write(&self, at: Addr, bytes: &[u8]) -> io::Result<()> {
+        self.memory.write_all_at(bytes, at.0)
+    }
+
     /// Room for a call's arguments, where a signal's frame would go.
     pub(crate) fn scratch(&self, thread: usize, len: usize) -> Span {
         let top = self.threads[thread].registers().rsp - RED_ZONE;
@@ -88,11 +108,20 @@ impl Original {
         self.vdso.end - ERRAND.len() as u64
     }
 
+    /// Where it has the code that finishes a transfer.
+    pub(crate) fn rest(&self) -> Addr {
+        self.errand() - REST.len() as u64
+    }
+
     /// An earlier attempt may have left it there.
-    pub(crate) fn plant_errand(&self) -> Result<()> {
-        let found = self.read(Span { start: self.errand(), end: self.vdso.end })?;
-        ensure!(found == ERRAND || found.iter().all(|&it| it == 0), "its vDSO has no room left");
-        self.memory.write_all_at(ERRAND, self.errand().0).context("its vDSO cannot be written")
+    pub(crate) fn plant_code(&self) -> io::Result<()> {
+        let code = [REST, ERRAND].concat();
+        let found = self.read(Span { start: self.rest(), end: self.vdso.end })?;
+        if found != code && found.iter().any(|&it| it != 0) {
+            return Err(io::Error::other("its vDSO has no room left"));
+        }
+        let written = self.write(self.rest(), &code);
+        written.map_err(|error| io::Error::other(format!("its vDSO cannot be written: {error}")))
     }
 
     /// Has a thread make a call that only fills in a `T`, whose address `arguments` is given.
@@ -118,12 +147,12 @@ impl Original {
         let answer = Span { start: scratch.start + size_of::<WayBack>() as u64, ..scratch };
         let before = self.read(scratch).context("a thread's stack is full")?;
         let (way_back, errand) = (self.threads[thread].way_back()?, self.errand());
-        self.memory.write_all_at(way_back.as_bytes(), scratch.start.0)?;
+        self.write(scratch.start, way_back.as_bytes())?;
         let result = self.threads[thread]
             .call((errand, scratch.start), number, &arguments(answer.start.0))
             .with_context(|| format!("it could not make system call {number}"))?;
         let answer = self.read(answer)?;
-        self.memory.write_all_at(&before, scratch.start.0)?;
+        self.write(scratch.start, &before)?;
         Ok((result, answer))
     }
 

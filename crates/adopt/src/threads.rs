@@ -1,7 +1,5 @@
 //! Each thread's registers, and what the kernel keeps for it.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, anyhow};
 use procfs::process::Process;
 use tessellate_linux::calls::{Caller, SigSet};
@@ -12,7 +10,7 @@ use tessellate_wire::ThreadImage;
 
 use crate::layout::Layout;
 use crate::process::cpu_time;
-use crate::{Obstacles, Original, Pages, transfers, vdso};
+use crate::{Obstacles, Original, Pages, vdso};
 
 /// A field of a thread's area for restartable sequences.
 const RSEQ_SEQUENCE: u64 = 8;
@@ -40,11 +38,10 @@ pub fn check(original: &Original, layout: &Layout, obstacles: &mut Obstacles) ->
 pub fn read(
     process: &Process,
     original: &mut Original,
-    blocking: &BTreeSet<i32>,
     pages: &mut Pages,
 ) -> Result<Vec<ThreadImage>> {
     let image = |index| {
-        let thread = Thread::adopt(describe(original, index, blocking)?);
+        let thread = Thread::adopt(describe(original, index)?);
         let frozen: &Frozen = &original.threads[index];
         // Otherwise the C library would trust that number, and have new threads register.
         if let Some(area) = frozen.rseq_area()? {
@@ -61,11 +58,7 @@ pub fn read(
     (0..process.stat()?.num_threads as usize).map(image).collect()
 }
 
-fn describe(
-    original: &mut Original,
-    index: usize,
-    blocking: &BTreeSet<i32>,
-) -> Result<NativeThread> {
+fn describe(original: &mut Original, index: usize) -> Result<NativeThread> {
     let optional = |addr: u64| (addr != 0).then_some(Addr(addr));
     let signal_stack = original.ask(index, libc::SYS_sigaltstack, |to| [0, to])?;
     let get_tid_address = libc::PR_GET_TID_ADDRESS as u64;
@@ -73,13 +66,13 @@ fn describe(
     let [robust_list, _]: [u64; 2] =
         original.ask(index, libc::SYS_get_robust_list, |to| [0, to, to + 8])?;
     let thread = &original.threads[index];
-    let transfer = transfers::cut_short(original, thread, blocking);
+    let transfer = original.transfers.get(&thread.id);
     Ok(NativeThread {
         id: Caller { process: Tid(original.pid.as_raw_pid()), thread: Tid(thread.id) },
-        registers: thread.registers(),
+        registers: transfer.map_or(thread.registers(), |it| it.registers),
         waits_in: interrupted_call(original, thread)?
-            .or(transfer.map(|it| (it.0, Restart::IfAsked))),
-        bytes_moved: transfer.map_or(0, |it| it.1),
+            .or(transfer.map(|it| (it.number, Restart::IfAsked))),
+        bytes_moved: transfer.map_or(0, |it| it.done),
         signal_mask: SigSet(thread.signal_mask()?),
         signal_stack,
         clear_on_exit: optional(clear_on_exit),

@@ -1,46 +1,127 @@
-//! Our stop ends a blocking transfer early, with a short count. The job must go on with it.
+//! Our stop ends a blocking transfer early, with a short count. Whoever goes on, the job or the
+//! original, must finish it.
 
-use std::collections::BTreeSet;
+use std::io;
 use std::mem::offset_of;
 
-use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, iovec, msghdr};
-use tessellate_sys::frozen::Frozen;
-use tessellate_types::{Addr, Span};
+use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, msghdr};
+use tessellate_sys::frozen::{AfterRest, Frozen};
+use tessellate_types::{Addr, RED_ZONE, Registers, Span};
+use zerocopy::{FromBytes, IntoBytes};
 
-use crate::Original;
+use crate::{Original, descriptors};
 
-/// The call's number, and the bytes that it has moved.
-pub fn cut_short(
-    original: &Original,
-    thread: &Frozen,
-    blocking: &BTreeSet<i32>,
-) -> Option<(u64, u64)> {
-    let (number, done) = thread.ended_call()?;
+/// An `iovec`.
+type Piece = [u64; 2];
+/// A `msghdr`.
+type Message = [u64; size_of::<msghdr>() / 8];
+const PIECES: usize = offset_of!(msghdr, msg_iov) / 8;
+const COUNT: usize = offset_of!(msghdr, msg_iovlen) / 8;
+
+/// A call as it was when it was cut short.
+#[derive(Clone, Copy)]
+pub struct Transfer {
+    pub number: u64,
+    pub done: u64,
+    pub registers: Registers,
+}
+
+/// How a call names its buffers.
+enum Form {
+    Plain,
+    Vector,
+    Message,
+    /// It has only a length, since the bytes come from a file.
+    File,
+}
+
+/// If the thread's call was cut short, it will finish that when it runs on, even if we die.
+pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Transfer>> {
+    let Some((number, done)) = thread.ended_call() else { return Ok(None) };
     let r = thread.registers();
-    let word = |at: u64| {
-        let bytes = original.read(Span::at(Addr(at), 8)).ok()?;
-        Some(u64::from_ne_bytes(bytes.try_into().ok()?))
+    let file = || descriptors::take_one(original.pid, r.rdi as i32);
+    // Zeroes and random bytes can simply be asked for again.
+    if number == libc::SYS_getrandom && done < r.rsi
+        || number == libc::SYS_read && done < r.rdx && file().is_some_and(descriptors::is_endless)
+    {
+        return thread.repeat_call().map(|()| None);
+    }
+    let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
+    let rest = skip(pieces(original, &form, &r)?, done);
+    let takes_all = match form {
+        Form::File => descriptors::takes_whole_file,
+        _ => descriptors::is_blocking_stream,
     };
-    let vector = |at: u64, count: u64| {
-        let entries = (0..count).map(|index| at + index * size_of::<iovec>() as u64);
-        entries.map(|it| word(it + offset_of!(iovec, iov_len) as u64)).sum::<Option<u64>>()
+    if rest.is_empty() || !file().is_some_and(takes_all) {
+        return Ok(None);
+    }
+
+    let len = size_of::<AfterRest>() + size_of::<Message>() + rest.as_bytes().len();
+    let stack = Addr((r.rsp - RED_ZONE - len as u64) & !15);
+    let message_at = stack.0 + size_of::<AfterRest>() as u64;
+    let rest_at = message_at + size_of::<Message>() as u64;
+    // Its address and its control messages went with the first part.
+    let mut message = Message::default();
+    (message[PIECES], message[COUNT]) = (rest_at, rest.len() as u64);
+    let arguments = match form {
+        Form::Plain => [rest[0][0], rest[0][1], r.r10],
+        Form::Vector => [rest_at, rest.len() as u64, r.r10],
+        Form::Message => [message_at, r.rdx, r.r10],
+        Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
-    let message = |at: u64| {
-        let field = |offset: usize| word(at + offset as u64);
-        vector(field(offset_of!(msghdr, msg_iov))?, field(offset_of!(msghdr, msg_iovlen))?)
-    };
+    original.plant_code()?;
+    let after = thread.after_rest();
+    original.write(stack, &[after.as_bytes(), message.as_bytes(), rest.as_bytes()].concat())?;
+    thread.send_for_rest(original.rest(), stack, arguments)?;
+    Ok(Some(Transfer { number: number as u64, done, registers: r }))
+}
+
+/// Undoes what an earlier attempt's [`mend`] did, if the thread is still waiting in that call.
+pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
+    if thread.is_at_rest(original.rest()) {
+        thread.leave_rest(read(original, thread.registers().rsp)?)?;
+    }
+    Ok(())
+}
+
+/// `None` unless the call waits until it has moved all of its bytes.
+fn form(number: i64, r: &Registers) -> Option<Form> {
     let sends_all = |flags: u64| flags as i32 & MSG_DONTWAIT == 0;
     let receives_all =
         |flags: u64| flags as i32 & (MSG_WAITALL | MSG_DONTWAIT | MSG_PEEK) == MSG_WAITALL;
-    let wanted = match number {
-        _ if done == 0 || !blocking.contains(&(r.rdi as i32)) => return None,
-        libc::SYS_write => r.rdx,
-        libc::SYS_writev => vector(r.rsi, r.rdx)?,
-        libc::SYS_sendto if sends_all(r.r10) => r.rdx,
-        libc::SYS_sendmsg if sends_all(r.rdx) => message(r.rsi)?,
-        libc::SYS_recvfrom if receives_all(r.r10) => r.rdx,
-        libc::SYS_recvmsg if receives_all(r.rdx) => message(r.rsi)?,
-        _ => return None,
+    match number {
+        libc::SYS_write => Some(Form::Plain),
+        libc::SYS_writev => Some(Form::Vector),
+        libc::SYS_pwritev2 if r.r9 as i32 & libc::RWF_NOWAIT == 0 => Some(Form::Vector),
+        libc::SYS_sendfile => Some(Form::File),
+        libc::SYS_sendto if sends_all(r.r10) => Some(Form::Plain),
+        libc::SYS_sendmsg if sends_all(r.rdx) => Some(Form::Message),
+        libc::SYS_recvfrom if receives_all(r.r10) => Some(Form::Plain),
+        libc::SYS_recvmsg if receives_all(r.rdx) => Some(Form::Message),
+        _ => None,
+    }
+}
+
+fn pieces(original: &Original, form: &Form, r: &Registers) -> io::Result<Vec<Piece>> {
+    let (at, count) = match form {
+        Form::Plain => return Ok(vec![[r.rsi, r.rdx]]),
+        Form::File => return Ok(vec![[0, r.r10]]),
+        Form::Vector => (r.rsi, r.rdx),
+        Form::Message => read(original, r.rsi).map(|it: Message| (it[PIECES], it[COUNT]))?,
     };
-    (done < wanted).then_some((number as u64, done))
+    (0..count).map(|index| read(original, at + index * size_of::<Piece>() as u64)).collect()
+}
+
+fn skip(mut pieces: Vec<Piece>, mut bytes: u64) -> Vec<Piece> {
+    pieces.retain_mut(|[at, len]| {
+        let skipped = bytes.min(*len);
+        (*at, *len, bytes) = (*at + skipped, *len - skipped, bytes - skipped);
+        *len > 0
+    });
+    pieces
+}
+
+fn read<T: FromBytes>(original: &Original, at: u64) -> io::Result<T> {
+    let bytes = original.read(Span::at(Addr(at), size_of::<T>() as u64))?;
+    Ok(T::read_from_bytes(&bytes).expect("it has that size"))
 }

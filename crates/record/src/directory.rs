@@ -21,6 +21,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
 use tempfile::NamedTempFile;
+use tessellate_sys::ours;
 
 use crate::{Entry, Error, Record, Version, seal};
 
@@ -63,7 +64,7 @@ impl Directory {
 
     fn list(&self) -> io::Result<Vec<Listed>> {
         // It may have been made or replaced since we last looked.
-        tessellate_sys::ours::check(&self.0)?;
+        ours::check(&self.0)?;
         let mut files = Vec::new();
         for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
             let path = entry?.path();
@@ -146,7 +147,7 @@ impl Record for Directory {
             if version == Version::NONE {
                 return Ok(None);
             }
-            if let Some(sealed) = unless_missing(fs::read(self.path_of(version)))? {
+            if let Some(sealed) = unless_missing(ours::read(&self.path_of(version)))? {
                 // Its writer may not have got this far.
                 self.sync()?;
                 return seal::open(version, &sealed).map(Some);

@@ -7,10 +7,11 @@
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -83,6 +84,23 @@ pub fn check_place(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Reads a file of our own. The owner is that of the very file that is read, whatever others rename.
+pub fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let found = Found::at(path, OFlags::NONBLOCK)?;
+    if found.is_ours() { found.read() } else { Err(found.foreign()) }
+}
+
+/// Like [`read`], for what a launcher leaves in a job's directory, which may be a colleague's.
+pub fn read_note(path: &Path) -> io::Result<Vec<u8>> {
+    Found::left_at(path, OFlags::NONBLOCK)?.read()
+}
+
+/// Like [`read_note`], for the launcher's socket. Its path may be of any length.
+pub fn connect(path: &Path) -> io::Result<UnixStream> {
+    let found = Found::left_at(path, OFlags::PATH)?;
+    UnixStream::connect(found.own_name())
+}
+
 /// `None` if the path leads nowhere.
 fn follow(path: &Path) -> io::Result<Option<Found>> {
     let backwards = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
@@ -140,6 +158,25 @@ impl Found {
         });
         let path = parent.map_or(name.into(), |it| it.path.join(name));
         Ok(Found { path, facts: handle.metadata()?, handle })
+    }
+
+    fn at(path: &Path, flags: OFlags) -> io::Result<Found> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let handle = File::from(openat(CWD, path, flags, Mode::empty())?);
+        Ok(Found { path: path.into(), facts: handle.metadata()?, handle })
+    }
+
+    /// It must be ours, or else belong to the owner of a directory that is not sticky.
+    fn left_at(path: &Path, flags: OFlags) -> io::Result<Found> {
+        let found = Found::at(path, flags)?;
+        let is_keeper = |it: Metadata| it.uid() == found.facts.uid() && it.mode() & S_ISVTX == 0;
+        let is_good = found.is_ours() || is_keeper(path.with_file_name(".").metadata()?);
+        if is_good { Ok(found) } else { Err(found.foreign()) }
+    }
+
+    fn read(mut self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.handle.read_to_end(&mut bytes).map(|_| bytes)
     }
 
     fn is_ours(&self) -> bool {

@@ -1,7 +1,5 @@
-use std::fs;
 use std::io::{BufReader, ErrorKind};
 use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +9,7 @@ use tessellate_report::{Live, Run};
 use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
-use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
+use super::{LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
 use crate::state_files::StateFiles;
 
 /// Longer than the launcher waits for a thread to move.
@@ -57,7 +55,7 @@ pub fn status(job_dir: &Path) -> Result<Status> {
 }
 
 pub fn last_status(job_dir: &Path) -> Result<Status> {
-    let note = match fs::read(job_dir.join(LAST_STATUS)) {
+    let note = match ours::read_note(&job_dir.join(LAST_STATUS)) {
         Err(error) if error.kind() == ErrorKind::NotFound => bail!(no_job(job_dir)),
         note => note.context("cannot read the job's status")?,
     };
@@ -72,7 +70,7 @@ fn is_running_elsewhere(last: &Status) -> bool {
 pub fn live(job_dir: &Path) -> Result<Live> {
     let noted = || {
         last_status(job_dir).ok().filter(is_running_elsewhere)?;
-        serde_json::from_slice(&fs::read(job_dir.join(LAST_LIVE)).ok()?).ok()
+        serde_json::from_slice(&ours::read_note(&job_dir.join(LAST_LIVE)).ok()?).ok()
     };
     ask(job_dir, &Request::Live)?.or_else(noted).with_context(|| no_job(job_dir))
 }
@@ -111,8 +109,7 @@ fn order(job_dir: &Path, request: &Request) -> Result<String> {
 fn ask<T: DeserializeOwned>(job_dir: &Path, request: &Request) -> Result<Option<T>> {
     use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotFound, UnexpectedEof};
     let exchange = || -> std::io::Result<T> {
-        let directory = Directory::open(job_dir)?;
-        let socket = UnixStream::connect(directory.join(SOCKET))?;
+        let socket = ours::connect(&job_dir.join(SOCKET))?;
         // A checkpoint takes as long as it takes.
         let is_quick = matches!(
             request,

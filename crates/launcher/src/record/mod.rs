@@ -83,7 +83,7 @@ fn location(site: &Site) -> Option<String> {
 
 /// Where the directory's last job kept its record, if not in it.
 pub fn pointer(job_dir: &Path) -> Option<String> {
-    Some(fs::read_to_string(job_dir.join(POINTER)).ok()?.trim().into())
+    Some(String::from_utf8(ours::read(&job_dir.join(POINTER)).ok()?).ok()?.trim().into())
 }
 
 pub fn remove_pointer(job_dir: &Path) -> io::Result<()> {

@@ -197,7 +197,10 @@ pub fn lseek(cx: &mut Context, fd: Fd, offset: i64, whence: i32) -> SysResult {
 }
 
 pub fn sendfile(cx: &mut Context, to: Fd, from: Fd, offset: Option<Addr>, len: u64) -> SysResult {
-    copy(cx, [(from, offset), (to, None)], len, true)
+    // The process may have been adopted half way through it.
+    let done = cx.progress.done;
+    let rest = copy(cx, [(from, offset), (to, None)], len.saturating_sub(done), true);
+    rest.map(|count| done + count).or_else(|stop| partial_or(done, stop))
 }
 
 pub fn copy_file_range(

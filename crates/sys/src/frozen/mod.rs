@@ -2,11 +2,15 @@
 //!
 //! Every call must come from the one thread. If that ends, the other runs on.
 
+mod rest;
+
 use std::mem::MaybeUninit;
 use std::{io, ptr};
 
 use libc::{c_int, user_regs_struct};
 use tessellate_types::{Addr, Registers, VectorState};
+
+pub use rest::{AfterRest, REST};
 
 use crate::trace::{Request, Tracee};
 use crate::{checked, vcpu};

@@ -1,0 +1,12 @@
+# Review of the adoption fixes
+
+**Tried.** `adopt` was killed at each of its first 45 and last 150 `ptrace` requests. The program had live values in its registers, flags and red zone, a thread on
+a signal stack and one in `sigsuspend`. It survived each time, and so it did a second adoption after every seventeenth. Nine kinds of transfer, on pipes,
+a terminal and sockets, went through a refusal, a kill and an adoption. `leftover.rs`, the semaphores and the signals around the hand-over were only read.
+
+**Broke.** `failed-adoption-cuts-write-short`, `adopt-cuts-sendfile-short` and `adopt-cuts-random-bytes-short` are fixed. `adopt-cuts-sendmmsg-short` and
+`adopt-killed-early-disturbs-a-call` are open.
+
+**By reading.** An old signal frame in a part of a stack that is live but unwritten can cause a needless refusal. It harms nothing.
+
+**Changed tests.** No case's body was changed. `a_signal_to_the_process_stops_the_job_which_can_be_resumed` now wants a halt without its pipe, and the same result as before with one. It is as strict.

@@ -1,0 +1,10 @@
+# Review of the fixes against other users
+
+**Tried.** A second user, with a bare numeric id, in sticky and open directories and in a daemon's place. Ordinary use under `umask 002`, in a project's
+directory that is setgid or has a default ACL: the only new refusal was of a `--job-dir` that the group can write, and it gives the remedy. NFS was not tried.
+
+**Broke.** `stranger-speaks-in-a-sticky-job-directory` is fixed. `key-goes-to-whoever-rewrites-slurms-streams` and `job-directory-can-be-renamed-by-others` are open.
+The first needs each end to prove its user to the other, as through MUNGE. For the second, a refusal would also turn away every project's directory; the undo
+log and the stores would have to be used by descriptor.
+
+**Changed tests.** No case's body was changed.

@@ -1,0 +1,14 @@
+# Class: wrong answer
+# Promise: docs/adopting.md: "What the program can tell"
+# Shows: a program is adopted in a large `getrandom` or a read of /dev/urandom. The call returns early, and the buffer is left half filled.
+# Limit: 120
+build job
+"$dir/job" >out & pid=$!
+within 20 test -e started || unsure "it did not start"
+sleep .2
+"$ts" adopt $pid -n 2 --job-dir "$dir/job.d" 2>said &
+within 40 grep -q adopted said || unsure "it was not adopted: $(cat said)"
+touch go
+ends 60 $pid || bug "it did not end"
+[ $status = 0 ] && holds "each buffer was filled"
+bug "status $status: $(cat out)"
