@@ -30,6 +30,8 @@ const HALF: usize = crate::HEAPS_BYTES as usize / 2;
 const HEAPS: usize = HALF / HEAP_SPAN;
 /// Between the program and its first stack, where the runtime puts no mapping unasked.
 const HINT: usize = 6 << 40;
+/// Where the mapping begins, unless the program was there first.
+pub const HEAPS_START: u64 = (HINT + HEAP_SPAN) as u64;
 
 pub const INBOX_AT: usize = PAGE;
 pub const INBOX_ROOM: usize = EXTENT - INBOX_AT;
@@ -39,6 +41,15 @@ const TABLE_AT: usize = HEAP_AT + HEAP_ROOM;
 const DESCRIPTORS_AT: usize = TABLE_AT + SEGMENT_PAGES * size_of::<AtomicU32>();
 pub const FIRST_PAGE: usize =
     (DESCRIPTORS_AT + SEGMENT_PAGES * size_of::<Run>()).next_multiple_of(EXTENT) / PAGE;
+
+/// If one block could reach from `start` to `end` in the mapping, a word that is zero until its
+/// segment is first used: the page table's entry for the first page.
+pub fn sign_of_use(start: u64, end: u64) -> Option<u64> {
+    let segment = start - start % SEGMENT as u64;
+    let is_among_pages =
+        segment + (FIRST_PAGE * PAGE) as u64 <= start && end <= segment + SEGMENT as u64;
+    is_among_pages.then_some(segment + (TABLE_AT + FIRST_PAGE * size_of::<AtomicU32>()) as u64)
+}
 
 /// Blocks of very different sizes never share a segment. So a freed address tells roughly how much
 /// memory is at stake, and small blocks that live long do not break up the room for large ones.

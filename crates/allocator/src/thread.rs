@@ -100,7 +100,9 @@ pub fn heap_for_free() -> Option<&'static Heap> {
 fn begin(local: &'static Local) -> Option<Access> {
     // SAFETY: zero is `None`, and the word lasts as long as the thread.
     let situation = unsafe { system::watch_thread(local.ready.as_ptr() as usize) };
-    let adopted = (!local.only_borrows.get()).then(|| Heap::adopt(situation.node));
+    // A forked child may have none to borrow.
+    let borrows = local.only_borrows.get() && HeapId::all_usable().next().is_some();
+    let adopted = (!borrows).then(|| Heap::adopt(situation.node));
     let Some(heap) = adopted.flatten() else {
         local.heap.set(Some(HeapId::all_usable().last()?.heap()));
         local.only_borrows.set(true);

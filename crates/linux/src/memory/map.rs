@@ -6,7 +6,7 @@ use tessellate_types::{
 };
 
 use super::layout::{LOW_AREA, STACK_AREA};
-use super::{Contents, alone_if, children, commit, note_unmapped, pages, shared_files};
+use super::{Contents, alone_if, children, commit, heaps, note_unmapped, pages, shared_files};
 use crate::calls::Fd;
 use crate::context::{Context, SysResult};
 use crate::{Errno, Machine, Place, files, loader};
@@ -146,6 +146,7 @@ pub fn map_over(cx: &mut Context, old: &Contents, mapping: Mapping) -> SysResult
     if old.holds_child {
         return cx.refuse("a fixed address at which a child's memory is kept", Errno::ENOMEM);
     }
+    heaps::guard(cx.machine, span);
     children::refuse_if_shared(cx, &old.regions)?;
     shared_files::in_turn(cx, old.mappings(), |cx| {
         shared_files::retire(cx, &old.regions);
@@ -190,6 +191,7 @@ pub fn munmap(cx: &mut Context, start: Addr, len: u64) -> SysResult {
     if span.is_empty() {
         return Err(Errno::EINVAL.into());
     }
+    heaps::guard(cx.machine, span);
     let old = Contents::of(cx.machine, span);
     unmap(cx, &old);
     note_unmapped(cx, &old.regions);

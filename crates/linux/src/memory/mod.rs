@@ -6,6 +6,7 @@
 mod advice;
 mod children;
 mod heap;
+mod heaps;
 pub mod layout;
 mod map;
 mod numa;

@@ -1,0 +1,18 @@
+# Attacks on the fixes to capacity
+
+**What held.**
+
+- Dropping zeroes, the widened `munmap` and the freeing of page tables. Four threads turned shared pages to zeroes and back, and checked every load, while three
+  mapped and unmapped small neighbours. That ran in 4 to 12 MiB for each node, with migration, restless placement, random splits, checkpoints and killed workers.
+- The pool of segments. Four threads took and gave back blocks of every tier, passed some on, and forked. Each checked `calloc`'s zeroes and its own content.
+- A heap that really is too large still halts the job, even while another thread keeps reading zeroes.
+
+**What broke.** [A fixed mapping on the heaps](bug-fixed-mapping-lands-on-the-heaps.md) gave a wrong answer, before they moved and after.
+The fix of leaked heaps made [`malloc` fail in a child](bug-malloc-fails-as-a-child-exits.md).
+
+**Changed tests.**
+
+- `gathering-a-wide-heap-panics` still has one node own the whole table when the job is gathered. On a busy host its first form never got so far, with or without the fixes:
+  placement gathered the job within 6 s.
+- The seeded bug `copy-dropped-during-upgrade` removes the same check, which has moved into a function.
+- `a_heap_that_was_only_claimed_knows_its_id` fails without its fix.
