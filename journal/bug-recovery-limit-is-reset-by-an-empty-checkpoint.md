@@ -5,7 +5,7 @@
 **Cause.** The interval was counted from the last commit, so after a recovery a checkpoint was overdue at once. It held milliseconds of
 work, and passed for progress.
 
-**Fix.** An epoch's threads run for at least half an interval before its first timed checkpoint.
+**Fix.** An epoch's threads run for at least half an interval, or 10 s if that is less, before its first timed checkpoint.
 
 **Test.** `tests/bugs/cases/recovery-limit-is-reset-by-an-empty-checkpoint`.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The worker's calls to a runner had no time limit.
 
-**Fix.** A runner that is silent for the job's patience while a checkpoint waits counts as lost, as a paused node does. At other times only
-the child waits.
+**Fix.** A checkpoint [lets the other threads go on](bug-stuck-call-holds-every-thread.md) after 4 s. A runner that is silent for the job's patience
+while one still waits, as that of a stop does, counts as lost, as a paused node does.
 
 **Test.** `tests/bugs/cases/stopped-runner-hangs-the-job`.
 

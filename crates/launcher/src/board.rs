@@ -132,11 +132,14 @@ impl Board {
         self.orders.lock().front().cloned()
     }
 
+    pub fn waiting_orders(&self) -> Vec<Arc<Order>> {
+        self.orders.lock().iter().filter(|it| it.carried_out_on.get().is_none()).cloned().collect()
+    }
+
     /// A failure has undone work that the waiting orders were to keep. A checkpoint is therefore
     /// refused. A change of members is still made, and its answer tells of this.
     pub fn note_setback(&self, text: &str) {
-        let orders = self.orders.lock().clone();
-        for order in orders.iter().filter(|order| order.carried_out_on.get().is_none()) {
+        for order in &self.waiting_orders() {
             match order.wish {
                 Wish::Checkpoint => {
                     self.answer(order, Err(format!("no checkpoint was made: {text}")))

@@ -10,6 +10,8 @@ const SHORTEST: Duration = Duration::from_secs(60);
 const PERIOD_PER_COST: u32 = 20;
 /// One slow checkpoint must not put a day's work at risk.
 const LONGEST: Duration = Duration::from_secs(3600);
+/// A checkpoint of so much work is progress, however long the interval.
+const REAL_WORK: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
@@ -29,6 +31,13 @@ pub struct Timing {
 }
 
 impl Pace {
+    /// How much of the time since the last commit counts towards an epoch's first interval. However
+    /// overdue it is, a checkpoint of the epoch's first moments would pass for progress.
+    pub(crate) fn head_start(self, waited: Duration) -> Duration {
+        let interval = self.interval_after(Timing::default());
+        waited.min(interval - (interval / 2).min(REAL_WORK))
+    }
+
     pub(crate) fn interval_after(self, last: Timing) -> Duration {
         match self {
             Pace::Fixed(interval) => interval,

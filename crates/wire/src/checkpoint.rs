@@ -10,7 +10,7 @@
 //! | `Cut` | `Cut` | the moment is fixed |
 //! | `Resume` | `Saved`, much later | memory is on two machines |
 //!
-//! `Resume` straight after `Settled` gives the round up, and is not answered. Saving starts with
+//! `Resume` before `Cut` gives the round up, and is not answered. Saving starts with
 //! `Cut`, so leaving `Resume` out keeps the threads stopped. One round ends before the next begins.
 //!
 //! A job is restored by `Shares` and `Load`, answered by `Loaded`, and then `Start`.
@@ -35,7 +35,8 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(4);
 pub enum Step {
     /// Opens a segment, and lets prefetches and large reads finish. No more are made until `Resume`.
     Begin(Checkpoint),
-    Stop,
+    /// With a patience, the answer may be `Busy`.
+    Stop(Option<Duration>),
     /// How many threads all nodes together said that they have sent to this one.
     Settle {
         arrivals: u64,
@@ -47,8 +48,8 @@ pub enum Step {
         /// The node beside that store.
         partner: NodeId,
         base: Option<Checkpoint>,
-        /// Whether to say so if saving stands still, since the threads are waiting for it.
-        is_watched: bool,
+        /// Say so whenever saving has stood still for this long.
+        patience: Duration,
     },
     Resume,
     /// What this node is to load. What does not fit its budget is passed on to others.
@@ -65,11 +66,21 @@ pub enum Progress {
     Stopped {
         sent: Vec<u64>,
     },
+    Busy(Busy),
     Settled,
     Cut(NodeImage),
     Saved(Result<SavedPages, String>),
     /// Also names the copies that turned out to be damaged, each with its store.
     Loaded(Result<BTreeSet<(Segment, String)>, String>),
+}
+
+/// A thread has not stopped, because its call cannot be interrupted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Busy {
+    /// For all of the patience.
+    Late,
+    /// It is the very call that was late before, so it was not waited for again.
+    Still,
 }
 
 /// The whole of a stopped thread: new, migrating, or in a checkpoint.

@@ -14,8 +14,8 @@ pub mod tree;
 use std::time::Duration;
 
 pub use checkpoint::{
-    DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages, Share,
-    Step, ThreadImage,
+    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, Load, NodeImage, Progress, SavedPages,
+    Share, Step, ThreadImage,
 };
 pub use index::{Chunk, Index};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ pub enum ToLauncher {
     Trace(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A peer is dead or cannot be reached. The worker stays, and whatever needs that peer stalls.
     Lost(NodeId, Loss),
-    /// The saving of a watched cut has got no further for this long.
+    /// The saving of a cut has got no further for this long.
     SaveStalled(std::time::Duration),
 }
 

@@ -77,7 +77,7 @@ pub struct Job {
     pub exit_status: OnceLock<u8>,
     pub wants_checkpoint: AtomicBool,
     pub post: Mutex<Option<Post>>,
-    /// The longest that any node has said that its saving has stood still.
+    /// The longest that any node has said that its saving has stood still, since it was last taken.
     pub save_stall: Mutex<Duration>,
     /// Held while a checkpoint is confirmed, so that the end of the epoch does not overlap that.
     is_current: Mutex<bool>,

@@ -76,7 +76,10 @@ impl Checkpointer {
                 drain(memory);
                 report(relay, Progress::Begun);
             }
-            Step::Stop => report(relay, Progress::Stopped { sent: threads.stop_all() }),
+            Step::Stop(patience) => match threads.stop_all(patience) {
+                Ok(sent) => report(relay, Progress::Stopped { sent }),
+                Err(busy) => report(relay, Progress::Busy(busy)),
+            },
             Step::Settle { arrivals } => {
                 threads.await_arrivals(arrivals);
                 memory.refuse_offers(true);
@@ -91,10 +94,10 @@ impl Checkpointer {
                 }
                 report(relay, Progress::Settled);
             }
-            Step::Cut { replica, partner, base, is_watched } => {
+            Step::Cut { replica, partner, base, patience } => {
                 // Otherwise a split between two idle nodes would fail every checkpoint for ever.
                 link.mesh.probe(partner);
-                self.cut(replica, base, is_watched);
+                self.cut(replica, base, patience);
             }
             Step::Resume => {
                 self.round = None;
@@ -111,7 +114,7 @@ impl Checkpointer {
         }
     }
 
-    fn cut(&mut self, replica: String, base: Option<Checkpoint>, is_watched: bool) {
+    fn cut(&mut self, replica: String, base: Option<Checkpoint>, patience: Duration) {
         let Parts { link, relay, memory, mappings, threads, accounting, .. } = self.parts;
         let (checkpoint, writer) = self.round.take().expect("a cut follows a stop");
         probe_in_turn(link, checkpoint);
@@ -135,11 +138,8 @@ impl Checkpointer {
         let last_saved = self.last_saved.clone();
         link.spawn("saver", move || {
             let saved = started.and_then(|(saving, snapshots)| {
-                let (_until_saved, over) = mpsc::channel();
-                if is_watched {
-                    let saving = saving.clone();
-                    link.spawn("save-watch", move || saving.watch(link, over));
-                }
+                let ((_until_saved, over), watched) = (mpsc::channel(), saving.clone());
+                link.spawn("save-watch", move || watched.watch(link, patience, over));
                 let snapshots = snapshots.concat();
                 let (index, part) = saving.finish(link, memory, &snapshots, previous, &replica)?;
                 *last_saved.lock() = Some((checkpoint, index.worth_keeping()));

@@ -58,13 +58,13 @@ impl Saving {
     }
 
     /// Tells the launcher whenever a disk seems to be stuck, until the other end of `over` is dropped.
-    pub(super) fn watch(&self, link: &Link, over: Receiver<()>) {
+    pub(super) fn watch(&self, link: &Link, patience: Duration, over: Receiver<()>) {
         const LOOK: Duration = Duration::from_millis(500);
         let mut idle = Duration::ZERO;
         while over.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
             idle =
                 if self.has_advanced.swap(false, Relaxed) { Duration::ZERO } else { idle + LOOK };
-            if idle >= DISK_PATIENCE {
+            if idle >= patience {
                 link.tell_launcher(&ToLauncher::SaveStalled(idle));
             }
         }

@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessellate_protocol::mapping::Asker;
 use tessellate_types::{NodeId, Tid};
-use tessellate_wire::ThreadImage;
+use tessellate_wire::{Busy, ThreadImage};
 
 use crate::link::Link;
 use crate::mailbox::{Interrupt, Mailbox};
@@ -47,6 +47,8 @@ struct State {
     in_children: FxHashSet<Tid>,
     /// Those of `threads` that have stopped, as they now are.
     parked: FxHashMap<Tid, ThreadImage>,
+    /// Those that were too late for a checkpoint, and have not stopped since.
+    late: FxHashSet<Tid>,
 }
 
 struct Fork {
@@ -88,6 +90,7 @@ impl ThreadTable {
         let cpu_time = state.threads.remove(&tid).expect("it joined").cpu_time();
         state.departed_cpu_time += cpu_time;
         state.in_children.remove(&tid);
+        state.late.remove(&tid);
         self.note_fewer_running(&mut state);
     }
 
@@ -171,11 +174,16 @@ impl ThreadTable {
     }
 
     /// Waits until no thread runs here, and returns how many this node has sent to each node.
-    pub fn stop_all(&self) -> Vec<u64> {
+    pub fn stop_all(&self, patience: Option<Duration>) -> Result<Vec<u64>, Busy> {
+        if patience.is_some() && !self.state.lock().late.is_empty() {
+            return Err(Busy::Still);
+        }
         self.halt();
-        let mut state = self.state.lock();
-        self.fewer_running.wait_while(&mut state, |state| !state.all_parked());
-        state.sent.clone()
+        let (mut state, patience) = (self.state.lock(), patience.unwrap_or(Duration::MAX));
+        self.fewer_running.wait_while_for(&mut state, |state| !state.all_parked(), patience);
+        let State { threads, parked, late, .. } = &mut *state;
+        late.extend(threads.keys().filter(|tid| !parked.contains_key(tid)));
+        state.all_parked().then(|| state.sent.clone()).ok_or(Busy::Late)
     }
 
     /// Threads that arrive during a stop park before they run.
@@ -200,6 +208,7 @@ impl ThreadTable {
         mailbox.block_on(|| {
             let (mut state, tid) = (self.state.lock(), image.thread.tid);
             state.parked.insert(tid, image);
+            state.late.remove(&tid);
             self.note_fewer_running(&mut state);
             self.may_run.wait_while(&mut state, |state| state.stops(tid));
             state.parked.remove(&tid);

@@ -60,6 +60,8 @@ pub struct Rounds {
     patience: Duration,
     /// The same, for a child that is to start.
     child_patience: Duration,
+    /// How long threads that have stopped wait for the calls of the others.
+    call_patience: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -101,6 +103,7 @@ impl Rounds {
             base: None,
             patience: DISK_PATIENCE,
             child_patience: DISK_PATIENCE,
+            call_patience: DISK_PATIENCE,
         }
     }
 
@@ -153,9 +156,8 @@ impl Rounds {
     }
 
     fn keep_going(&mut self) -> Result<(), Over> {
-        // However overdue it is, a checkpoint of an epoch's first moments would pass for progress.
         let waited = self.board.tally.lock().last_commit.elapsed();
-        let mut since = Instant::now() - waited.min(self.pace.interval_after(self.timing) / 2);
+        let mut since = Instant::now() - self.pace.head_start(waited);
         loop {
             let order = self.await_occasion(since)?;
             let wish = order.as_ref().map_or(Wish::Checkpoint, |order| order.wish.clone());

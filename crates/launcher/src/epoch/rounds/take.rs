@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
-use tessellate_origin::{Cut, OriginImage, Sink};
+use anyhow::{Error, Result, anyhow, ensure};
+use tessellate_origin::{Cut, NotNow, OriginImage, Sink};
 use tessellate_types::{JobTime, NodeId};
-use tessellate_wire::{DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step};
+use tessellate_wire::{
+    Busy, DISK_PATIENCE, DRAIN_PATIENCE, DRAINED_BYTES, NodeImage, Progress, Step,
+};
 
-use super::hold::{Hold, Stall, Watched};
+use super::hold::{Hold, Stall, Watched, for_at_most};
 use super::{Delayed, LetGo, Over, Rounds};
 use crate::board::{Order, Wish};
 use crate::commit::{Manifest, SavedNode, Stage};
@@ -43,14 +45,14 @@ impl Rounds {
             self.job.keeper.update(|_| ())?;
         }
         self.attempt.0 += 1;
-        let replicas = self.job.nodes().map(|node| self.scribe.replica_for(node.index()));
-        let replicas: Vec<_> = replicas.map(|it| it.expect("it was checked")).collect();
         let began = Instant::now();
         self.tell_all(Step::Begin(self.attempt));
         self.gather(|progress| matches!(progress, Progress::Begun).then_some(()))?;
         self.drain(began);
         let started = Instant::now();
-        let snapshot = self.cut(&replicas, change.is_some());
+        let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
+        let hold = Hold { job, board, change: change.cloned(), patience };
+        let snapshot = self.stop(wish).and_then(|()| self.cut(hold.nodes_patience()));
         let room = snapshot.is_ok().then(|| self.job.origin().borrow_room());
         let is_held = snapshot.is_ok() && !matches!(wish, Wish::Checkpoint);
         if !is_held {
@@ -59,20 +61,14 @@ impl Rounds {
         }
         let (pause, until_resumed) = (started.elapsed(), began.elapsed());
         let snapshot = snapshot?;
-        let (saved, is_still_held) = match change.cloned() {
-            Some(order) => {
-                let (job, board, patience) = (self.job.clone(), self.board.clone(), self.patience);
-                Hold { job, board, order, patience }.during(|stall| self.save(snapshot, stall))
-            }
-            None => (self.save(snapshot, &Stall::default()), is_held),
-        };
+        let (saved, has_let_go) = hold.during(|stall| self.save(snapshot, stall));
         let saved = saved.and_then(|manifest| {
             self.timing = Timing { took: began.elapsed(), cost: until_resumed + manifest.cost() };
             self.board.tally.lock().note_timing(&manifest, pause, self.timing);
-            ensure!(is_held == is_still_held, LetGo);
+            ensure!(!has_let_go, LetGo);
             self.check_room(wish, &manifest)
         });
-        if is_still_held && saved.is_err() {
+        if is_held && !has_let_go && saved.is_err() {
             self.tell_all(Step::Resume);
         }
         self.scribe.sweep(self.attempt);
@@ -87,27 +83,53 @@ impl Rounds {
         }
     }
 
-    fn cut(&self, replicas: &[&Member], is_watched: bool) -> Result<Snapshot> {
-        self.tell_all(Step::Stop);
-        let sent = self.gather(|progress| match progress {
-            Progress::Stopped { sent } => Some(sent),
+    /// Brings the job to rest. Unless it is to stop for good, it does not stand still for long behind
+    /// one thread's call, or behind what that has yet to write.
+    fn stop(&mut self, wish: &Wish) -> Result<()> {
+        let patience = (!matches!(wish, Wish::Stop)).then_some(self.call_patience);
+        let began = Instant::now();
+        self.tell_all(Step::Stop(patience));
+        let answers = self.gather(|progress| match progress {
+            Progress::Stopped { sent } => Some(Ok(sent)),
+            Progress::Busy(busy) => Some(Err(busy)),
             _ => None,
         })?;
-        let arrivals = |node: NodeId| sent.iter().filter_map(|sent| sent.get(node.index())).sum();
+        if answers.iter().any(Result::is_err) {
+            return Err(self.put_off(answers.contains(&Err(Busy::Late))));
+        }
+        let sent = || answers.iter().flatten();
+        let arrivals = |node: NodeId| sent().filter_map(|sent| sent.get(node.index())).sum();
         let settled = |progress| matches!(progress, Progress::Settled).then_some(());
         self.job.tell_each(self.job.nodes().map(|node| Step::Settle { arrivals: arrivals(node) }));
         self.gather(settled)?;
 
-        self.job.origin().recall_loans().map_err(|_| Over)?;
+        let recall = || self.job.origin().recall_loans();
+        let (recalled, has_let_go) = for_at_most(&self.job, patience, recall);
+        recalled.map_err(|_| Over)?;
+        if has_let_go {
+            return Err(self.put_off(true));
+        }
+        self.call_patience = DISK_PATIENCE.max(2 * began.elapsed());
+        Ok(())
+    }
+
+    fn put_off(&mut self, has_waited: bool) -> Error {
+        // Or a program whose calls are all slow would never have a checkpoint.
+        self.call_patience *= if has_waited { 2 } else { 1 };
+        Delayed(NotNow("one of the program's calls is slow or stuck".into())).into()
+    }
+
+    fn cut(&self, patience: Duration) -> Result<Snapshot> {
         let mut signals = self.board.signals.lock();
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);
         drop(signals);
         let cut = |node: NodeId| {
-            let Member { name, address, .. } = replicas[node.index()];
+            let Member { name, address, .. } =
+                self.scribe.replica_for(node.index()).expect("it was checked");
             let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
             let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
-            Step::Cut { replica: address.clone(), partner, base: self.base, is_watched }
+            Step::Cut { replica: address.clone(), partner, base: self.base, patience }
         };
         self.job.tell_each(self.job.nodes().map(cut));
         let images = self.gather(|progress| match progress {
