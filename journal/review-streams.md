@@ -21,6 +21,7 @@ hands on the record of descriptors, as a launcher does. The fault recorder's new
 A standby with `>>log 2>&1`, with and without a checkpoint, and with the job's own file. The fix for a named pipe was only read, and its case run.
 
 **Broke, and fixed.** [The `/dev/null` that `nohup` really gives](bug-nohup-ends-the-terminals-input.md), and [a dead reader's pipe that others write to](bug-dead-readers-bytes-are-lost-among-others.md).
+The fix for a dead reader also [emptied a shared named pipe](bug-stop-empties-a-shared-named-pipe.md).
 
 **Still open.** `rerun-is-refused-after-head`. Users would expect it to run again, but that would discard the output of a finished program whose reader failed.
 

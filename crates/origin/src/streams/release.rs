@@ -12,7 +12,9 @@ use parking_lot::MutexGuard;
 use rustix::event::PollFlags;
 use rustix::fs::{FileType, OFlags, fstat};
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size};
+use rustix::pipe::{
+    PIPE_BUF, PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, tee,
+};
 
 use super::held::{BLOCK, HeldOutput, State};
 use super::{PAUSE, becomes_ready, events_now, stream_name};
@@ -186,14 +188,18 @@ impl HeldOutput {
             return Ok(());
         };
         let ours = state.spool.read(from, state.released - from)?;
-        let mut left = vec![0; self.unread() as usize];
-        File::from(reopen(real, OFlags::RDONLY | OFlags::NONBLOCK)?).read_exact(&mut left)?;
         let last_write = &ours[ours.len().saturating_sub(state.last_write_len)..];
-        if left == ours || may_have_end_of(&left, last_write) {
-            let most = if left == ours { from } else { state.released };
-            self.progress.lock().note(from, most, most)?;
-            state.released = from;
-        }
+        let most = match peek(real) {
+            Ok((mut pipe, mut left)) if left == ours => {
+                // Or the next reader of a named pipe would get them twice.
+                pipe.read_exact(&mut left)?;
+                from
+            }
+            Ok((_, left)) if !may_have_end_of(&left, last_write) => return Ok(()),
+            _ => state.released,
+        };
+        self.progress.lock().note(from, most, most)?;
+        state.released = from;
         Ok(())
     }
 
@@ -224,6 +230,17 @@ impl HeldOutput {
         let _ = progress.note(done, done, limit);
         step.context("cannot write")
     }
+}
+
+/// Returns an end for reading, and what waits there. That stays, since it may be others'.
+fn peek(real: &OwnedFd) -> Result<(File, Vec<u8>)> {
+    let pipe = reopen(real, OFlags::RDONLY | OFlags::NONBLOCK)?;
+    let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+    fcntl_setpipe_size(&writer, fcntl_getpipe_size(&pipe)?)?;
+    let mut bytes = vec![0; ioctl_fionread(&pipe)? as usize];
+    tee(&pipe, &writer, bytes.len(), SpliceFlags::NONBLOCK)?;
+    File::from(reader).read_exact(&mut bytes)?;
+    Ok((pipe.into(), bytes))
 }
 
 /// If not, the reader took all of that write, and so all that came before it.
