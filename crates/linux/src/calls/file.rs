@@ -39,7 +39,11 @@ pub struct Located {
 pub enum Occasion {
     Plain,
     BeforePatch,
-    AfterPatch,
+    /// These bytes have been made the same in both, so any difference there is a later store.
+    AfterPatch {
+        start: u64,
+        end: u64,
+    },
 }
 
 /// The file that a call is about.

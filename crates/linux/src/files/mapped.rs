@@ -15,7 +15,7 @@
 
 use std::ops::Range;
 
-use tessellate_types::{Addr, Backing, FileId, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
@@ -155,21 +155,26 @@ pub(super) fn settle(
     let occasion = if overlap.changes { Occasion::BeforePatch } else { Occasion::Plain };
     touched.iter().try_for_each(|view| view.save(machine, caller, occasion))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
+    if !data.is_empty() {
+        touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));
+    }
     let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
     let reply = sequel(callers, reply);
     let machine = callers.job();
     for view in touched {
+        let (start, mut end) = (view.offset, view.offset + view.span.len());
         match reply {
             Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => continue,
             _ if !overlap.changes => continue,
             _ if !view.writable => view.discard_read_only(machine, &views),
             Reply::File(FileReply::Written { count, .. }) if count <= data.len() as u64 => {
                 view.patch(machine, overlap.bytes.start, &data[..count as usize])?;
+                end = end.min(overlap.bytes.start + count).max(start);
             }
             _ => view.refresh(machine, caller)?,
         }
         // Or the origin would miss a store that puts the old bytes back.
-        view.save(machine, caller, Occasion::AfterPatch)?;
+        view.save(machine, caller, Occasion::AfterPatch { start, end })?;
     }
     let copies = copies.into_iter().filter(|_| overlap.changes);
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
@@ -249,6 +254,14 @@ impl View {
     fn forget(self, machine: &mut dyn Machine, caller: Caller) {
         let bytes = self.offset..self.offset + self.span.len();
         tell(machine, caller, FileCall::ForgetMapped(self.file, bytes));
+    }
+
+    /// Before a write. A page that was filled during it would show the new bytes early, and the
+    /// patch would undo a store over them. This stops at the end of the file.
+    fn fill(self, machine: &mut dyn Machine) {
+        let Span { start, end } = self.span.page_aligned();
+        let mut pages = (start.0..end.0).step_by(PAGE_SIZE as usize);
+        let _ = pages.try_for_each(|page| machine.read(Addr(page), &mut [0]));
     }
 
     /// Stores its share of `bytes`, which are at `offset` in the file.

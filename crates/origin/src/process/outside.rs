@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tessellate_linux::calls::{FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigInfo, SigSet};
+use tessellate_linux::calls::{Ending, FIRST_REALTIME_SIGNAL, LAST_SIGNAL, SigInfo, SigSet};
 use tessellate_sys::child::Sent;
 use tessellate_types::{JobTime, Tid};
 
 use super::signals::Pending;
-use super::table::{Process, Table};
+use super::table::{Fate, Process, Table};
 use crate::Origin;
 
 /// A signal may be heard this long after its sender has ended.
@@ -96,7 +96,9 @@ impl Table {
             let is_ending =
                 [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&sent.signal);
             if is_ending && !self.process(id).actions.get(sent.signal).is_sig_ign() {
-                self.finish(128 + sent.signal as u8);
+                self.process(id).fate = Some(Fate::Ends(Ending::Killed(sent.signal)));
+                self.finish_saved();
+                return true;
             }
             return self.is_finished;
         }

@@ -69,8 +69,12 @@ impl Table {
     }
 
     /// They end with the job. The threads that play them could otherwise keep it waiting for ever.
-    pub fn kill_stand_ins(&mut self) {
-        let played = self.processes.iter().filter(|(_, process)| process.is_played());
+    /// If forked children go on, so do the children that they are starting.
+    pub fn kill_stand_ins(&mut self, spares_orphans: bool) {
+        let is_programs = |id| self.children.get(id).is_some_and(|it| it.parent == Some(self.job));
+        let played = self.processes.iter().filter(|(id, process)| {
+            process.is_played() && (!spares_orphans || is_programs(*id) && !process.stops_job())
+        });
         for id in Vec::from_iter(played.map(|(&id, _)| id)) {
             self.kill(id);
         }

@@ -309,13 +309,12 @@ impl Table {
         if self.process(id).fate.is_some() {
             return;
         }
-        if let (true, Fate::Ends(ending)) = (id == self.job, fate)
-            && !self.awaits_orphans(ending)
-        {
-            if !self.saves_at_end {
+        if let (true, Fate::Ends(ending)) = (id == self.job, fate) {
+            let awaits_orphans = self.awaits_orphans(ending);
+            if !awaits_orphans && !self.saves_at_end {
                 return self.finish(ending.shell_status());
             }
-            self.kill_stand_ins();
+            self.kill_stand_ins(awaits_orphans);
         }
         self.process(id).fate = Some(fate);
         self.poke_all(id);

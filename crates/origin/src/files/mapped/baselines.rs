@@ -60,18 +60,35 @@ impl Baselines {
     ) -> Result<Vec<Range<usize>>, Conflict> {
         let known = Vec::from_iter(self.of(file, at));
         let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
-        if ours == theirs || is_known(ours) {
+        let patched = match occasion {
+            Occasion::AfterPatch { start, end } => {
+                let [start, end] =
+                    [start, end].map(|it| it.saturating_sub(at).min(ours.len() as u64) as usize);
+                start..end
+            }
+            _ => 0..0,
+        };
+        if ours == theirs {
             return Ok(Vec::new());
         }
+        if is_known(ours) {
+            let runs = differences(&ours[patched.clone()], &theirs[patched.clone()]).into_iter();
+            return Ok(runs.map(|it| patched.start + it.start..patched.start + it.end).collect());
+        }
+        let merge_with = |old: &[u8]| {
+            let mut old = padded(old);
+            old[patched.clone()].copy_from_slice(&theirs[patched.clone()]);
+            merge(&old, ours, theirs)
+        };
         let all = || {
             let runs = differences(ours, theirs);
             Vec::from_iter(runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end))
         };
         match known[..] {
             _ if known.is_empty() || is_known(theirs) => Ok(all()),
-            [Content::Repeated(byte)] => merge(&[*byte; PAGE], ours, theirs),
-            [Content::Copy(old)] => merge(old, ours, theirs),
-            _ if occasion == Occasion::AfterPatch => Ok(all()),
+            [Content::Repeated(byte)] => merge_with(&[*byte; PAGE]),
+            [Content::Copy(old)] => merge_with(old),
+            _ if matches!(occasion, Occasion::AfterPatch { .. }) => Ok(all()),
             _ => Err(Conflict),
         }
     }
@@ -175,6 +192,20 @@ mod tests {
         baselines.note_read(FILE, 0, b"abcd");
         assert_eq!(saved(&baselines, b"123d", b"XYcd").unwrap(), b"123d");
         assert_eq!(saved(&baselines, b"1b3d", b"XYcd"), Err(Conflict));
+    }
+
+    #[test]
+    fn a_store_over_a_patch_is_the_programs_own() {
+        let mut baselines = Baselines::default();
+        baselines.note_read(FILE, 0, b"abcd");
+        let occasion = Occasion::AfterPatch { start: 1, end: 3 };
+        for (ours, expected) in [(b"abcd", b"abcX"), (b"a1cd", b"a1cX")] {
+            let mut file = *b"aPPX";
+            for run in baselines.changes((FILE, 0), ours, b"aPPX", occasion).unwrap() {
+                file[run.clone()].copy_from_slice(&ours[run]);
+            }
+            assert_eq!(&file, expected);
+        }
     }
 
     #[test]
