@@ -20,3 +20,25 @@ is new with the baselines. They stay, since without them a program undoes others
 **Only read.** Loans on a file server whose clock is behind: a file may be lent before its times can show the next change.
 
 **Changed tests.** `execve_also_waits_for_a_thread_that_is_made_meanwhile` keeps every check and adds one. No case's body has changed.
+
+## The seven fixes above
+
+**Tried, and held.** Orphans that had stored were stopped, in `system`, in `posix_spawn` or had forked again when the job ended. A private mapping was stored
+to by `read`, `memset`, atomics and backwards. New names were found by `stat`, `rmdir` and `O_PATH`. SQLite in WAL mode ran beside children that read
+it, and Python's `multiprocessing` shared an array with forked workers. Neither met the halt for mixed records.
+
+**Broke, and fixed.** The first three held at 13fc655.
+
+- [A store over the program's own write was lost, or halted the job](bug-store-over-own-write-is-lost.md)
+- [A long write undid later stores](bug-long-write-undoes-later-stores.md)
+- [A child of `vfork` held up a job that had forked](bug-vfork-child-holds-up-forking-jobs-end.md)
+- [A signal lost an orphan's stores](bug-signal-loses-orphans-mapped-stores.md)
+- [Reading ahead missed what `chdir` or `statfs` learned of](bug-read-ahead-misses-stores-told-by-chdir.md)
+
+**Broke, and open.** `mapping-misses-other-processes-stores` and `growing-write-undoes-later-stores` are old. `refilled-shared-array-halts` is new: an
+ordinary Python program meets the halt for mixed records. The halt stays, since without it that program's array would be a mixture.
+
+**Only read.** If a page is known only by its hash, another process's first change to it is undone if it falls between the saves before and after a write
+to that page. LMDB was not run.
+
+**Changed tests.** The origin's tests give `Occasion::Plain` where they gave `are_patched: false`, which means the same. No check has changed.

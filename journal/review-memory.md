@@ -9,3 +9,6 @@ set each other's affinity in a ring. The copy routine, the trial of huge frames 
 which was then made to happen on purpose. Both cases that boot a kernel now pass `no_timer_check`.
 
 **Changed tests.** No case's body has changed but for that.
+
+**Checked again.** `no_timer_check` skips only the kernel's trial of its timer as it boots. Neither case's workload, limits or verdict changed with it.
+`merged-pages-lose-stores` then held in every one of eight runs on a busy host.
