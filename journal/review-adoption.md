@@ -4,7 +4,7 @@
 a signal stack and one in `sigsuspend`. It survived each time, and so it did a second adoption after every seventeenth. Nine kinds of transfer, on pipes,
 a terminal and sockets, went through a refusal, a kill and an adoption. `leftover.rs`, the semaphores and the signals around the hand-over were only read.
 
-**Broke.** `failed-adoption-cuts-write-short`, `adopt-cuts-sendfile-short` and `adopt-cuts-random-bytes-short` are fixed. `adopt-cuts-sendmmsg-short` and
+**Broke.** `failed-adoption-cuts-write-short`, `adopt-cuts-sendfile-short`, `checkpoint-cuts-sendfile-short` and `adopt-cuts-random-bytes-short` are fixed. `adopt-cuts-sendmmsg-short` and
 `adopt-killed-early-disturbs-a-call` are open.
 
 **By reading.** An old signal frame in a part of a stack that is live but unwritten can cause a needless refusal. It harms nothing.

@@ -4,7 +4,7 @@ use tessellate_types::{Access, Addr};
 
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
-use super::own_memory;
+use super::{own_memory, own_use};
 use crate::calls::{CHUNK, Call, Fd, FileCall, FileReply, Located, Position, Reply};
 use crate::context::{Context, Stop, SysResult};
 use crate::{Errno, Machine};
@@ -196,11 +196,22 @@ pub fn lseek(cx: &mut Context, fd: Fd, offset: i64, whence: i32) -> SysResult {
     cx.forward(FileCall::Seek { fd, offset, whence })
 }
 
+/// A socket goes on after an interruption, as in [`send_all`]. A pipe is given only what fits.
 pub fn sendfile(cx: &mut Context, to: Fd, from: Fd, offset: Option<Addr>, len: u64) -> SysResult {
-    // The process may have been adopted half way through it.
-    let done = cx.progress.done;
-    let rest = copy(cx, [(from, offset), (to, None)], len.saturating_sub(done), true);
-    rest.map(|count| done + count).or_else(|stop| partial_or(done, stop))
+    let len = len.min(MOST_BYTES);
+    loop {
+        let left = len.saturating_sub(cx.progress.done);
+        let count = match copy(cx, [(from, offset), (to, None)], left, true) {
+            Ok(count) => count,
+            Err(stop) => return partial_or(cx.progress.done, stop),
+        };
+        cx.progress.done += count;
+        let mut status = || own_use::status(cx.machine, cx.thread.caller(), to);
+        let mut is_socket = || status().is_ok_and(|it| it.mode & libc::S_IFMT == libc::S_IFSOCK);
+        if count == 0 || count == left || !is_socket() {
+            return Ok(cx.progress.done);
+        }
+    }
 }
 
 pub fn copy_file_range(
