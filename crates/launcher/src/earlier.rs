@@ -143,11 +143,9 @@ fn refuse_other_values(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Res
     if !is_piped || earlier.standing.saved.is_none() {
         return Ok(());
     }
-    let has_changed = |(name, value): &&(OsString, OsString)| {
-        may_be_parameter(name)
-            && earlier.recipe.env.iter().any(|it| it.0 == *name && it.1 != *value)
-    };
-    if let Some((name, _)) = now.env.iter().filter(has_changed).find(|it| mentions(now, &it.0)) {
+    let [before, after] = [&earlier.recipe, now].map(|it| BTreeSet::from_iter(&it.env));
+    let mut changed = before.symmetric_difference(&after).map(|(name, _)| name);
+    if let Some(name) = changed.find(|name| may_be_parameter(name) && mentions(now, name)) {
         bail!(
             "the unfinished job in {} has another ${}: {REMEDIES}",
             job_dir.display(),

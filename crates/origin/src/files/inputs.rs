@@ -127,7 +127,8 @@ fn named_directories(host: &Host) -> Vec<PathBuf> {
 
 /// Some programs take a pattern, and look for its files themselves.
 fn before_wildcards(name: &Path) -> PathBuf {
-    name.iter().take_while(|it| !it.as_bytes().iter().any(|byte| b"*?".contains(byte))).collect()
+    let is_plain = |part: &&OsStr| !part.as_bytes().iter().any(|byte| b"*?[{".contains(byte));
+    if name.exists() { name.into() } else { name.iter().take_while(is_plain).collect() }
 }
 
 fn is_given(host: &Host, file: &Description) -> bool {

@@ -278,14 +278,18 @@ impl Inputs {
         complain(changes, " since the job looked; `tessellate resume` goes on with what it read")
     }
 
-    /// A scheduler makes one for each submission, and numbers it.
+    /// A scheduler makes one for each submission, and numbers it. Until the job has used a file in
+    /// that directory, nothing shows that such files are not what it is after.
     fn is_foreign_log(&self, name: &Location) -> bool {
         let stem = name.file_stem().unwrap_or_default().as_encoded_bytes();
         let is_alike =
             |it: &Location| it.extension() == name.extension() && it.parent() == name.parent();
+        let is_near = |it: &Location| name.parent().is_some_and(|parent| it.starts_with(parent));
+        let used = || self.files.iter().filter(|it| it.1.usage != Usage::Held).map(|it| it.0);
         name.extension().is_some_and(|it| ["out", "err", "log"].iter().any(|kind| it == *kind))
             && stem.iter().any(u8::is_ascii_digit)
-            && !self.files.iter().any(|(it, input)| input.usage == Usage::Read && is_alike(it))
+            && used().any(is_near)
+            && !used().any(is_alike)
     }
 }
 

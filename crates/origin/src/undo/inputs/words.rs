@@ -30,16 +30,23 @@ impl Roles {
             let after = |sign| simple.split(move |&it| it == sign).skip(1).flat_map(first_word);
             read.extend(after(b'<'));
             written.extend(after(b'>'));
+            let is_operand = |word: &&[u8]| {
+                let is_redirected = after(b'<').chain(after(b'>')).any(|it| it == *word);
+                !is_redirected && !word.starts_with(b"-") && !word.contains(&b'>')
+            };
             let words = Vec::from_iter(words(simple));
             for (place, word) in words.iter().enumerate() {
                 let rest = &words[place + 1..];
+                let operands = rest.iter().copied().filter(is_operand);
                 match word.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
                     b"-cd" | b"-dc" | b"cat" | b"bzcat" | b"xzcat" | b"zcat" | b"zstdcat" => {
                         read.extend(rest)
                     }
                     b"-o" | b"--out" | b"--output" => written.extend(rest.first()),
-                    b"cp" | b"ln" | b"mv" => written.extend(rest.last()),
-                    b"rm" | b"tee" | b"touch" => written.extend(rest),
+                    b"cp" | b"ln" | b"mv" if !rest.iter().any(|it| names_target(it)) => {
+                        written.extend(operands.skip(1).last())
+                    }
+                    b"rm" | b"tee" | b"touch" => written.extend(operands),
                     _ => {}
                 }
             }
@@ -47,6 +54,12 @@ impl Roles {
         let paths = |all: Vec<&[u8]>| all.iter().map(|it| OsStr::from_bytes(it).into()).collect();
         Roles { read: paths(read), written: paths(written) }
     }
+}
+
+/// After such an option, all operands are sources.
+fn names_target(option: &[u8]) -> bool {
+    matches!(option, [b'-', letter, ..] if *letter != b'-') && option.ends_with(b"t")
+        || option == b"--target-directory"
 }
 
 fn first_word(text: &[u8]) -> Option<&[u8]> {
@@ -86,4 +99,11 @@ fn the_usual_commands_say_what_they_read_and_write() {
     let Roles { read, written } = Roles::in_command(line.iter().map(|it| it.as_bytes()));
     assert_eq!(read, ["a", "d"].map(Path::new));
     assert_eq!(written, ["b", "e", "g"].map(Path::new));
+}
+
+#[test]
+fn sources_and_redirections_are_not_targets() {
+    let line = "tee a <b; cp -pt c d; ln -s e; cp f g 2>h; mv i j > k";
+    let written = Roles::in_command([line.as_bytes()].into_iter()).written;
+    assert_eq!(written, ["a", "h", "g", "k", "j"].map(Path::new));
 }
