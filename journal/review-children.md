@@ -14,3 +14,11 @@ and every signal went to the program. `restarted-sendfile-uses-another-file` and
 In a child, `ulimit -x unlimited` now fails.
 
 **Changed tests.** The bodies of the original cases are unchanged. Two Rust tests only follow new signatures, and one of `execve` now waits for the doomed threads.
+
+## The fixes that came of this review
+
+**Held.** A program that was left behind read 3 MB of piped input rightly after the job's end. A loop around `sleep 1` let the job end after 31 s. A lock goes with its file
+after a signal has interrupted the wait for it, with and without `SA_RESTART`.
+
+**Open.** A loop around `sleep .1` and `date` counts as work, so the job does not end, as in `spinning-orphan-keeps-job-from-ending`. Four known gaps now have cases:
+`semaphore-is-not-shared-with-started-program`, `signal-for-subshell-kills-program`, `forked-child-compare-and-swap-starves` and `forks-use-up-a-nodes-lower-limit`.

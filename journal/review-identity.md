@@ -16,3 +16,11 @@ new inputs. `tessellate resume` goes on after both.
 
 **Changed tests.** `only_the_owner_can_read_anything` counts one more file, the store's seal, and checks its mode too. `another_builds_job_is_resumed_unless_its_format_differs`
 and `run-forgets-job-whose-record-is-in-etcd` have only gained checks.
+
+## The fixes that came of this review
+
+**Broke, and fixed.** Four more wrong answers: `piped-loop-over-an-unset-variable-shares-one-job`, `rerun-ignores-other-files-for-a-range`, and two that the excuses for
+logs and for children's outputs had let in, `rerun-takes-new-input-for-a-log` and `rerun-takes-childs-input-for-its-output`.
+
+**Held.** `tessellate resume` goes on after the refusals for a variable and for a file that has gone. `--binary` waits, and has the right status, if the script becomes the program,
+is the program, or leaves it in the background. The fix for staged files was read, and its case run.
