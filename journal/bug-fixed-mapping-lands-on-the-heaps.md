@@ -5,7 +5,7 @@
 **Cause.** Our allocator reserves 8 TiB that natively are free, and never learns that some have been replaced.
 
 **Fix.** To map over those addresses, or to unmap them, halts the job and names `--no-allocator` (`linux/src/memory/heaps.rs`). That does not hold for
-a span among the pages of one segment that is in use, which may well be a block of the program's own.
+a span [within pages that are in use](bug-fixed-mapping-lands-on-free-pages.md), which may well be a block of the program's own.
 
 **Test.** `tests/bugs/cases/fixed-mapping-lands-on-the-heaps`.
 

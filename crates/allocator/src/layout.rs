@@ -12,6 +12,7 @@
 //! needs setting up.
 
 use core::cell::Cell;
+use core::mem::offset_of;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use core::sync::atomic::{AtomicU16, AtomicU32, AtomicUsize};
 
@@ -42,13 +43,20 @@ const DESCRIPTORS_AT: usize = TABLE_AT + SEGMENT_PAGES * size_of::<AtomicU32>();
 pub const FIRST_PAGE: usize =
     (DESCRIPTORS_AT + SEGMENT_PAGES * size_of::<Run>()).next_multiple_of(EXTENT) / PAGE;
 
-/// If one block could reach from `start` to `end` in the mapping, a word that is zero until its
-/// segment is first used: the page table's entry for the first page.
-pub fn sign_of_use(start: u64, end: u64) -> Option<u64> {
+/// Whether `start..end` lies in one run that is in use, going by the two bytes that `read` finds at
+/// an address. It needs no lock, since a run's descriptor stays as it is while it has a block out.
+pub fn is_given_out(start: u64, end: u64, mut read: impl FnMut(u64) -> u16) -> bool {
     let segment = start - start % SEGMENT as u64;
-    let is_among_pages =
-        segment + (FIRST_PAGE * PAGE) as u64 <= start && end <= segment + SEGMENT as u64;
-    is_among_pages.then_some(segment + (TABLE_AT + FIRST_PAGE * size_of::<AtomicU32>()) as u64)
+    let mut field = |index: usize, at: usize| {
+        read(segment + (DESCRIPTORS_AT + index * size_of::<Run>() + at) as u64)
+    };
+    let ever_used = usize::from(field(0, offset_of!(Run, given))).min(SEGMENT_PAGES - 1);
+    (1..=ever_used).any(|index| {
+        let from = segment + u64::from(field(index, offset_of!(Run, first))) * PAGE as u64;
+        from <= start
+            && end <= from + u64::from(field(index, offset_of!(Run, pages))) * PAGE as u64
+            && field(index, offset_of!(Run, usage)) as u8 >= Use::Block as u8
+    })
 }
 
 /// Blocks of very different sizes never share a segment. So a freed address tells roughly how much

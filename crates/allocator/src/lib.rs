@@ -52,6 +52,6 @@ pub const FEW_THREADS: usize = 4;
 
 /// The size of the mapping that holds the heaps.
 pub const HEAPS_BYTES: u64 = 8 << 40;
-pub use layout::{HEAPS_START, sign_of_use};
+pub use layout::{HEAPS_START, is_given_out};
 
 const PAGE: usize = 4096;
