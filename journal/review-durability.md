@@ -11,3 +11,13 @@ By reading: a child that started while an abandoned checkpoint was syncing had i
 Broke, and open: `checkpoint-crowds-out-a-childs-output` and `finished-job-vouches-for-files-it-never-saw`.
 
 No case of the group had its body changed.
+
+## The fixes that came of that
+
+Tried: a failed disk under the job's own output and under a child's, a device that refuses blocks late, a store's file system that changes size, another's sync just before the exit,
+a child that replaces an output by a file, a device, a socket or a running program, and whether the program sees the process that syncs other disks.
+
+Broke, and fixed: [the job's own output on a failed disk](bug-own-output-on-a-failed-disk-gets-status-0.md), which was new, and [another's sync at the exit](bug-others-sync-hides-a-write-error-at-exit.md).
+
+Broke, and open: `childs-output-on-a-failed-disk-is-confirmed`, `late-write-error-of-a-child-is-unheard` and `resized-disk-hides-a-store`. All three are at 13fc655 too.
+The first is the price of the fix for an unrelated disk. That fix stays, since without it one bad disk halts or hangs every job on the machine that runs a child.

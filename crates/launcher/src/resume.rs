@@ -181,7 +181,14 @@ impl Claim {
             let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
             ensure!(!is_over, "the job has already finished, but could not record its status");
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
-            predecessor.wait_out(made_at, opened.are_all_within_reach, opened.deserted_epoch);
+            let left =
+                predecessor.time_left(made_at, opened.are_all_within_reach, opened.deserted_epoch);
+            if !left.is_zero() {
+                let end = Instant::now() + left;
+                // The record no longer names the absent nodes, so it must tell a successor to wait.
+                keeper.update(|record| record.may_have_rival = true)?;
+                sleep(end.saturating_duration_since(Instant::now()));
+            }
             let recipe = Recipe { nodes: pool.nodes(), ..*recipe };
             keeper.update(|record| (record.recipe, record.may_have_rival) = (recipe, false))?;
             Ok(opened)

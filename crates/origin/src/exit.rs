@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Epoch, Segment};
 
@@ -27,6 +27,10 @@ impl Origin {
     /// Returns false if `is_to_stop` has cut that short.
     pub fn await_children(&self, is_to_stop: impl Fn() -> bool) -> bool {
         self.end_calls();
+        if let Some(tracker) = self.0.files.tracker() {
+            let writers = self.0.files.writers().into_iter().filter(|it| disk::may_be_remote(it));
+            writers.for_each(|writer| tracker.ask_of_writes(&Arc::downgrade(&writer)));
+        }
         self.0.files.close_descriptors();
         self.0.await_descendants(is_to_stop)
     }
@@ -60,7 +64,10 @@ impl Origin {
             if !is_recorded {
                 return Ok(Outputs::default());
             }
-            disk::sync_unknown_writes(std::iter::empty(), |it| self.0.events.warn(it))?;
+            let places = files.output_places.lock().clone();
+            let places = places.values().map(|it| &**it);
+            disk::sync_unknown_writes(places, |it| self.0.events.warn(it))
+                .context("syncing the job's output")?;
             return Ok(Outputs::of_standard_output());
         };
         self.shut();

@@ -48,20 +48,20 @@ impl Predecessor {
         self.dead_by.is_none() || !self.has_same_daemons
     }
 
-    /// Returns once neither it nor its threads can be running.
-    pub fn wait_out(
+    /// How long it or its threads may yet be running.
+    pub fn time_left(
         &self,
         claimed_at: Instant,
         are_all_within_reach: bool,
         deserted: Option<Epoch>,
-    ) {
+    ) -> Duration {
         let leases_end = match self.dead_by {
-            Some(_) if self.has_same_daemons && are_all_within_reach => return,
-            Some(_) if deserted == Some(self.epoch) => return,
+            Some(_) if self.has_same_daemons && are_all_within_reach => return Duration::ZERO,
+            Some(_) if deserted == Some(self.epoch) => return Duration::ZERO,
             Some(dead_by) => dead_by + LEASE + DRIFT,
             None => claimed_at + TERM,
         };
-        thread::sleep(leases_end.saturating_duration_since(Instant::now()));
+        leases_end.saturating_duration_since(Instant::now())
     }
 }
 

@@ -60,6 +60,9 @@ impl Request<'_> {
                     self.files.will_build_on(&file)?;
                 }
                 self.files.has_opened(&file)?;
+                if how.intersects(OFlags::ACCMODE) {
+                    self.files.note_output_place(&file);
+                }
                 file
             }
             Target::MadeUp(path, node) => self.open_made_up(path, node, how)?,

@@ -169,7 +169,7 @@ impl Request<'_> {
 }
 
 fn disk_bytes(file: impl AsFd) -> Option<u64> {
-    fstatvfs(file).ok().map(|disk| disk.f_blocks * disk.f_frsize)
+    fstatvfs(file).ok().map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize))
 }
 
 fn lacks_room<T>(outcome: &Outcome<T>) -> bool {

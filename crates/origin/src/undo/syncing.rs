@@ -54,7 +54,7 @@ impl Tracker {
     }
 
     /// If another process's sync was told of a lost write first, only older descriptions still know.
-    pub(super) fn ask_of_writes(&self, writer: &Weak<Description>) {
+    pub fn ask_of_writes(&self, writer: &Weak<Description>) {
         if let Some(writer) = writer.upgrade()
             && let Err(error) = take_write_error(writer.as_fd())
             && is_lost_write(&error)
