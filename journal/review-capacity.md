@@ -16,3 +16,10 @@ The fix of leaked heaps made [`malloc` fail in a child](bug-malloc-fails-as-a-ch
   placement gathered the job within 6 s.
 - The seeded bug `copy-dropped-during-upgrade` removes the same check, which has moved into a function.
 - `a_heap_that_was_only_claimed_knows_its_id` fails without its fix.
+
+**A second round**, against those two fixes.
+
+- Programs that map over their own blocks are not halted: slabs, runs, aligned and grown blocks, from several threads and in a forked child.
+- A small mapping [on a segment's free pages](bug-fixed-mapping-lands-on-free-pages.md) still gave a wrong answer, and one just below the heaps turned the check off.
+  `fixed-mapping-lands-on-a-block` is open.
+- The fix for a child's `malloc` was read again, and its case held three times over.

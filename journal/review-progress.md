@@ -11,3 +11,21 @@
 for half an interval [could prevent every checkpoint](bug-frequent-failures-prevent-checkpoints.md). `stuck-file-server-holds-every-thread` is open.
 
 **Changed tests.** None. `recovery-limit-is-reset-by-an-empty-checkpoint` allows eight recoveries, and a node of last resort is left out after six.
+
+**A second round**, against those three fixes. Nothing broke.
+
+- Checkpoints that follow an abandoned stop are right. A log's disk was frozen for 6, 9 and 12 s, with a checkpoint due every 500 ms, while other threads
+  moved sums under a mutex, started threads and wrote a second file. After each thaw came a checkpoint and a killed worker. The sums and both files were right,
+  with synced writes and migration, and with buffered writes.
+- A store syncs as it goes, so a large part does not look like a stuck disk. That was read, and not run.
+
+**The time of `translated::exceptions::static`** follows the host's load, and not the fixes. Its guest ran side by side under both builds:
+
+| Host | 13fc655 | With the fixes |
+|---|---|---|
+| Busy, 7 runs each | 2.8 to 5.0 s | 2.2 to 7.7 s |
+| Two cores each, 6 runs each | 2.1 to 2.7 s | 1.7 to 2.8 s |
+| Starved by busy loops, 2 runs each | over 25 s | over 25 s |
+
+It makes 10,000 to 30,000 misses, mostly one after another. The median one takes 0.1 ms, but up to 6 ms when each wakeup queues for a core, and a longer run
+is given more random moves. Starved, it took over 16 s without translation and random splits too, and 12 s without moves.
