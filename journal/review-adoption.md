@@ -10,3 +10,12 @@ a terminal and sockets, went through a refusal, a kill and an adoption. `leftove
 **By reading.** An old signal frame in a part of a stack that is live but unwritten can cause a needless refusal. It harms nothing.
 
 **Changed tests.** No case's body was changed. `a_signal_to_the_process_stops_the_job_which_can_be_resumed` now wants a halt without its pipe, and the same result as before with one. It is as strict.
+
+## The fixes that came of that
+
+**Tried.** A reset, a signal and a cancellation in a call that a refused adoption had cut short. Other reads of `/dev/urandom` and `/dev/zero`, adopted and refused.
+A job's `sendfile` with a signal, a time-out, a socket that does not block and a peer that goes away, against the native call.
+
+**Broke, and open.** Four came with the fixes: `failed-adoption-hides-a-reset`, `failed-adoption-makes-write-deaf-to-signal`, `cancel-after-failed-adoption-skips-destructors`
+and `sendfile-to-a-reset-peer-raises-sigpipe`. The fixes stay, since each of these needs a second event, and the short count needed none.
+`adopt-cuts-pread-of-random-bytes-short` is at 13fc655 too.

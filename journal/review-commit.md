@@ -17,3 +17,5 @@ all mean a wait, a worker dies with its daemon, and a recovery waits for a cut-o
 Broke, and fixed: a resume does not, so [one that was killed forgot the lease](bug-killed-resume-forgets-a-live-lease.md). That was at 13fc655 too.
 
 Changed test: `only_the_owner_can_read_anything` counts 11 paths and not 10. The new one is the daemon's note, and its mode is checked like the others', so the test is as strict.
+
+`killed-resume-forgets-a-live-lease` kills its first resume after 6 s. It still fails at 13fc655, where the program ended 6.1 s into the lease.

@@ -21,3 +21,5 @@ Broke, and fixed: [the job's own output on a failed disk](bug-own-output-on-a-fa
 
 Broke, and open: `childs-output-on-a-failed-disk-is-confirmed`, `late-write-error-of-a-child-is-unheard` and `resized-disk-hides-a-store`. All three are at 13fc655 too.
 The first is the price of the fix for an unrelated disk. That fix stays, since without it one bad disk halts or hangs every job on the machine that runs a child.
+
+Variants of the two fixes broke too, and are open: `output-after-a-removed-directory-is-confirmed` and `others-sync-hides-a-write-error-without-checkpoints`. Both are at 13fc655 too.

@@ -8,3 +8,6 @@ The first needs each end to prove its user to the other, as through MUNGE. For t
 log and the stores would have to be used by descriptor.
 
 **Changed tests.** No case's body was changed.
+
+**The fix for sticky directories.** Another user's FIFOs, links and directory were put in place of the status, the socket and the record's address. `status` and `resume`
+believed none and waited for none. Such a name does keep `resume` from starting.
