@@ -22,3 +22,8 @@ after a signal has interrupted the wait for it, with and without `SA_RESTART`.
 
 **Open.** A loop around `sleep .1` and `date` counts as work, so the job does not end, as in `spinning-orphan-keeps-job-from-ending`. Four known gaps now have cases:
 `semaphore-is-not-shared-with-started-program`, `signal-for-subshell-kills-program`, `forked-child-compare-and-swap-starves` and `forks-use-up-a-nodes-lower-limit`.
+
+## The last fixes
+
+**Broke, and open.** [So that a job that has forked can end](bug-vfork-child-holds-up-forking-jobs-end.md), a child of `vfork` is killed even if it would soon have gone on: `exit-kills-child-that-is-being-started`.
+13fc655 kills it too. No fix has been tried.

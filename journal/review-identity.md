@@ -24,3 +24,8 @@ logs and for children's outputs had let in, `rerun-takes-new-input-for-a-log` an
 
 **Held.** `tessellate resume` goes on after the refusals for a variable and for a file that has gone. `--binary` waits, and has the right status, if the script becomes the program,
 is the program, or leaves it in the background. The fix for staged files was read, and its case run.
+
+## The last fixes
+
+**Broke, and open.** Each of those four fixes has a sibling that still gives the old answer, as 13fc655 does: `piped-loop-over-a-librarys-variable-shares-one-job`, `rerun-ignores-files-below-a-wildcard`,
+`rerun-takes-input-beside-another-for-a-log` and `rerun-takes-quoted-sign-for-a-redirection`. No fix has been tried.

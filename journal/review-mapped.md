@@ -42,3 +42,10 @@ ordinary Python program meets the halt for mixed records. The halt stays, since 
 to that page. LMDB was not run.
 
 **Changed tests.** The origin's tests give `Occasion::Plain` where they gave `are_patched: false`, which means the same. No check has changed.
+
+## The last fixes
+
+**Broke, and open.** `write-to-mapped-file-undoes-others-answer`, which 13fc655 has too, and `read-ahead-misses-stores-told-by-getcwd`. No fix has been tried.
+
+**Held.** 6,000 random writes, appends, stores, truncations and punched holes on a file whose mapping is longer than it, against a model. News by `F_GETLK`.
+SIGTERM while an orphan that has stored is in `system`, stopped, opening a named pipe, forking, or waiting for a child of `vfork`: the job ends at once with 143, and the store is in the file.

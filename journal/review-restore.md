@@ -23,3 +23,9 @@ The fixes for what is set aside were only read, and their cases run.
 **Broke.** [An older file, once a child has run](bug-rollback-after-a-child-deletes-older-file.md), which is fixed, and `rollback-after-a-child-deletes-others-new-file`, which is open.
 
 **Changed tests.** The fault campaign's operator does only what the halt says, and what judges the result is unchanged, so it is as strict.
+
+## The last fixes
+
+**Broke, and open.** An older file is kept only if there is a checkpoint to compare its birth with: `rollback-to-the-start-deletes-older-file`. No fix has been tried.
+
+**A cost.** If a child linked an older file into the new directory, the rollback takes that link for another's, and sets it aside with a warning. Nothing is lost.

@@ -26,3 +26,9 @@ The fix for a dead reader also [emptied a shared named pipe](bug-stop-empties-a-
 **Still open.** `rerun-is-refused-after-head`. Users would expect it to run again, but that would discard the output of a finished program whose reader failed.
 
 **Changed tests.** `tools/promises` has the same promises and limits as the list that it began with, and only adds workloads, faults and checks. Its new workloads take a share of a run's trials, and a seed draws other plans.
+
+## The last fixes
+
+**Broke, and open.** The halt at a terminal's stand-in misses a program that opens `/dev/stdin`: `resume-ends-a-reopened-terminals-input`. It is old, and no fix has been tried.
+
+**Held.** A dead reader's pipe with another's line before or after the job's bytes, when the reader took none, some or all: the parts join, or `resume` asks for the count.

@@ -1,0 +1,2 @@
+#include <stdlib.h>
+char *setting(void) { return getenv("KMER"); }
