@@ -16,6 +16,6 @@ a terminal and sockets, went through a refusal, a kill and an adoption. `leftove
 **Tried.** A reset, a signal and a cancellation in a call that a refused adoption had cut short. Other reads of `/dev/urandom` and `/dev/zero`, adopted and refused.
 A job's `sendfile` with a signal, a time-out, a socket that does not block and a peer that goes away, against the native call.
 
-**Broke, and open.** Four came with the fixes: `failed-adoption-hides-a-reset`, `failed-adoption-makes-write-deaf-to-signal`, `cancel-after-failed-adoption-skips-destructors`
-and `sendfile-to-a-reset-peer-raises-sigpipe`. The fixes stay, since each of these needs a second event, and the short count needed none.
+**Broke.** Four came with the fixes. `failed-adoption-hides-a-reset` and `sendfile-to-a-reset-peer-raises-sigpipe` have been mended.
+`failed-adoption-makes-write-deaf-to-signal` and `cancel-after-failed-adoption-skips-destructors` are open. The fixes stay, since each of these needs a second event, and the short count needed none.
 `adopt-cuts-pread-of-random-bytes-short` is at 13fc655 too.

@@ -233,9 +233,11 @@ pub fn copy_file_range(
 fn copy(cx: &mut Context, ends: [(Fd, Option<Addr>); 2], len: u64, send: bool) -> SysResult {
     let mut with_offset = |(fd, at)| Ok::<_, Errno>((fd, cx.machine.read_optional::<u64>(at)?));
     let (from, to) = (with_offset(ends[0])?, with_offset(ends[1])?);
+    // Linux returns the count of a call that has sent something, and signals only at the next.
+    let may_signal = cx.progress.done == 0;
     let count = cx
         .forward_blocking(FileCall::Copy { from, to, len: len.min(MOST_BYTES), send })
-        .inspect_err(|stop| raise_if_broken(cx, stop, true))?;
+        .inspect_err(|stop| raise_if_broken(cx, stop, may_signal))?;
     for ((_, at), (_, offset)) in ends.into_iter().zip([from, to]) {
         cx.machine.write_optional(at, &(offset.unwrap_or(0) + count))?;
     }

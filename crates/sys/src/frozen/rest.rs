@@ -10,10 +10,12 @@ use super::{Frozen, Restart};
 /// Makes the call for the rest, and returns from the first call with the sum of both counts.
 pub const REST: &[u8] = &[
     0x0f, 0x05, // syscall
-    0x48, 0x85, 0xc0, // test rax, rax
-    0x79, 2, // jns over the next: an error after some bytes is not reported
-    0x31, 0xc0, // xor eax, eax
     0x5e, // pop rsi, the first count
+    0x48, 0x83, 0xf8, 0x9c, // cmp rax, -ENETDOWN
+    0x7e, 10, // jle past the sum: a connection's error is told only once
+    0x48, 0x85, 0xc0, // test rax, rax
+    0x79, 2, // jns over the next: any other error after some bytes is not reported
+    0x31, 0xc0, // xor eax, eax
     0x48, 0x01, 0xf0, // add rax, rsi
     0x5e, 0x5a, 0x41, 0x5a, // pop rsi, rdx, r10
     0x48, 0xcf, // iretq

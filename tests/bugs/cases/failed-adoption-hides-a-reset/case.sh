@@ -2,7 +2,6 @@
 # Promise: docs/adopting.md: "If it does not work, the program goes on"
 # Shows: an adoption is refused while the program is half way through a `recv` with MSG_WAITALL. Later its peer resets the connection.
 #   The program sees a clean end of the stream, and takes a part for the whole. Control: with no adoption (part of this case) it is told.
-# Cause: the call that `sys/src/frozen/rest.rs` makes for the rest uses up the socket's error, and drops it.
 # Seen: with the fix of `failed-adoption-cuts-write-short`, and not before.
 # Limit: 90
 build job

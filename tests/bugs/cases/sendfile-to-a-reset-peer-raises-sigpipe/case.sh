@@ -2,7 +2,6 @@
 # Promise: a system call ends as it does natively
 # Shows: the peer resets the connection half way through one `sendfile`. The call should return its count. The program is killed by SIGPIPE.
 #   Control: natively (part of this case) it returns.
-# Cause: `sendfile` in `linux/src/files/data.rs` calls again after any short count, and that call finds the socket broken.
 # Seen: with the fix of `checkpoint-cuts-sendfile-short`, and not before.
 # Limit: 90
 needs python3; here=$here/../checkpoint-cuts-sendfile-short build job; truncate -s 64M input
