@@ -18,8 +18,9 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | c132023 | 2708† | 17 | 96 | None |
 | 1bc97e5 | 2710 | 46 | 233 | None |
 | aa9b577 | 2711 | 9 | 51 | None |
+| 0dd4024 | 31051‡ | 54 | 249 | None |
 
-\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones.
+\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes.
 
 - **A.** `halt`: a restore took an old write error for its own. That was a regression, [since fixed](bug-old-write-error-fails-the-restore.md).
 - **B.** `runs-again-soon`: 10.4 s after the launcher was killed, over ssh, with a load of 2.1. That is `resume-over-ssh-waits-out-a-dead-lease`, which was still open then.
@@ -42,7 +43,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **G.** With the undo log lost, a restore left the end of the job's own journal in the working directory, as if others had appended it. That was a regression, fixed by aa9b577.
 - **H, still open.** An adopted program moves or deletes, after a checkpoint, what it had made before the adoption, and then the undo log is lost. The documents admit that this is not undone.
   `resume` lists the new name, and the campaign's operator removes it as the job's own. Then the job halts over a missing file, or goes on and the program fails.
-  The message could tell what was only moved by its time of birth, and ask for it to be moved back.
+  The message [now says what was only moved](bug-lost-log-invites-deleting-moved-data.md). Trial 46 still ends in a halt, which is `lost-log-loses-what-job-first-changed`.
 - **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
   71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
 
