@@ -6,6 +6,7 @@
 
 **Fix.** It is counted from the claim.
 
-**Test.** `tests/bugs/cases/takeover-does-not-wait-after-a-slow-start`.
+**Test.** `tests/bugs/cases/takeover-does-not-wait-after-a-slow-start`. It first failed wrongly about one time in ten, when the checkpoint held a time that
+the thread had read and not yet printed. It now takes the first time that was read after the resume, less one tick.
 
 **Cost.** Such a takeover takes longer, by the time that its nodes take to start.

@@ -85,7 +85,7 @@ impl Plan<'_> {
 /// What was there at the cut, by its inode's number.
 struct Past<'a> {
     cut_at: Time,
-    /// The files that the checkpoint can make again.
+    /// The files, links and pipes that the checkpoint can make again.
     saved: BTreeSet<(u64, Time)>,
     /// Of the rest, as far as they are known.
     names: BTreeMap<u64, &'a Location>,
@@ -93,8 +93,12 @@ struct Past<'a> {
 
 impl<'a> Past<'a> {
     fn of(image: &'a SavedFiles) -> Past<'a> {
-        let saved = image.files.values().filter(|it| it.content.is_some());
-        let saved = saved.map(|it| (it.attributes.real.inode.number, it.attributes.real.born));
+        let files = image.files.values().filter(|it| it.content.is_some()).map(|it| &it.attributes);
+        let others = image.names.values().filter_map(|entry| match entry {
+            Entry::Symlink(_, it) | Entry::Special(_, it) => Some(it),
+            _ => None,
+        });
+        let saved = files.chain(others).map(|it| (it.real.inode.number, it.real.born));
         let number = |entry: &Entry| match entry {
             Entry::Directory(it) => Some(it.real.inode.number),
             Entry::File(key) => Some(image.files.get(key)?.attributes.real.inode.number),
