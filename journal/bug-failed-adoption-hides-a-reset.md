@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/failed-adoption-hides-a-reset`.
 
-**Cost.** The program is told of the error at once, and not first of the bytes that came before it.
+**Cost.** The program gets the error, and never the bytes that the call had already moved: `failed-adoption-loses-bytes-before-a-reset` is open. The fix stays, since the old bug was silent.

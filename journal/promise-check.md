@@ -19,6 +19,8 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 1bc97e5 | 2710 | 46 | 233 | None |
 | aa9b577 | 2711 | 9 | 51 | None |
 | 0dd4024 | 31051‡ | 54 | 249 | None |
+| 8628d0c | 325750* | 72 | 364 | 1: J |
+| 8628d0c | 325751 | 74 | 370 | None |
 
 \* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes.
 
@@ -26,6 +28,8 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **B.** `runs-again-soon`: 10.4 s after the launcher was killed, over ssh, with a load of 2.1. That is `resume-over-ssh-waits-out-a-dead-lease`, which was still open then.
 - **C.** The harness gave the second job an output file of root's. It no longer does.
 - **D.** `no-hang`: Ctrl-C did nothing, since the check had been started in a script's background, with SIGINT ignored. 13fc655 does the same. The harness now resets it, and that plan passes.
+- **J.** `output-file`: the launcher was killed after the job had finished, and the operator's `resume >out` emptied the output. `resume` rightly gave 125, but the judge takes any
+  "already finished" for success. Both copies of the judge still do.
 
 ## The fault campaign
 
@@ -37,6 +41,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | c132023 | 2704, trials 5, 8, 9, 10 and 11 | 3: G (5, 11) and I (9) |
 | c132023 | 2709, 16 trials | 4: G (0, 3, 11) and H (14) |
 | aa9b577 | 2704, trials 5 and 11 | None |
+| 8628d0c | 325752, 16 trials | 1: `restored-store-is-lost-with-power` (9), which is open |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
