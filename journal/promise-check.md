@@ -21,6 +21,8 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 0dd4024 | 31051‡ | 54 | 249 | None |
 | 8628d0c | 325750* | 72 | 364 | 1: J |
 | 8628d0c | 325751 | 74 | 370 | None |
+| 909d8d5 | 685780* | 43 | 216 | None |
+| 909d8d5 | 685781 | 42 | 206 | None |
 
 \* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes.
 

@@ -129,7 +129,9 @@ impl Plan<'_> {
             ensure!(survivor.len == wanted.saved.len || self.child_ran, "it has changed");
             return self.stage_survivor(key, wanted, survivor).map(Some);
         }
-        if let Some(survivor) = survivor {
+        // An `O_TMPFILE` that has had a name since could never be given one again.
+        let was_nameless = wanted.saved.links == 0 && wanted.names.is_empty();
+        if let Some(survivor) = survivor.filter(|_| !was_nameless) {
             let staged = self.stage_survivor(key, wanted, survivor)?;
             if let Some(staged) = self.in_place(key, staged, survivor, source.as_deref_mut())? {
                 return Ok(Some(staged));
