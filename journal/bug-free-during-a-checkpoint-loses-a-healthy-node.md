@@ -9,3 +9,5 @@ until all were on the disk.
 That holds for every kind, since a recall or a response can force a save too.
 
 **Test.** `tests/bugs/cases/free-during-a-checkpoint-loses-a-healthy-node`.
+
+**Still open.** With that fix the case usually holds. It failed once at 0a8af96, beside other tests that kept the disk busy: "lost node 2: for node 1, silent for 8s". The cause of that is not known.
