@@ -85,7 +85,9 @@ struct Waits {
 
 impl Waits {
     fn add(&mut self, waited: Duration, limit: Duration, leak: f64, now: JobTime) -> Duration {
-        self.level = self.level.saturating_sub(now.since(self.last).mul_f64(leak));
+        // What does not count of a long wait does not leak either, or no number of them would add up.
+        let passed = now.since(self.last).saturating_sub(waited - weight(waited, limit));
+        self.level = self.level.saturating_sub(passed.mul_f64(leak));
         if self.level.is_zero() {
             (self.since, self.total) =
                 (JobTime(now.0.saturating_sub(nanos(waited))), Duration::ZERO);

@@ -43,6 +43,14 @@ fn a_page_that_costs_little_is_never_split() {
 }
 
 #[test]
+fn a_page_is_split_however_long_each_miss_takes() {
+    for waited in [10, 50, 500].map(|it| it * MS) {
+        let Node { mut policy, now } = Node::new();
+        assert!((1..8).any(|nth| FALSE(&mut policy, waited, now + nth * (waited + MS))));
+    }
+}
+
+#[test]
 fn trials_of_a_truly_shared_page_become_ever_rarer() {
     let mut node = Node::new();
     let fights = [(); 4].map(|()| {
