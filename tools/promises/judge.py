@@ -300,7 +300,8 @@ class Judge:
             self.ended = status
             return
         if self.finishing and re.search(r'finished|has ended', said):
-            self.ended = self.wanted()
+            self.broken('finishes', f'it gave 125 for the program\'s status: {said}')
+            self.ended = self.wanted()  # So its files and output are judged too.
             return
         self.counts['halts'] += 1
         self.hold('halt', bool(said), 'status 125 with no reason')

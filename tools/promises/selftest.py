@@ -67,6 +67,10 @@ def halt(events):
     events.insert(events.index(find(events, 'struck', 'kill-worker')), dict(t=1, event='exit', who=0, status=125, said='tessellate: cannot recover'))
 
 
+def halt_at_the_end(events):
+    find(events, 'exit', status='0').update(status=125, said='tessellate: the job has already finished, with status 0: a file is no longer as the program left it')
+
+
 DOCTORED = [
     ('order', 'file', 'store buffering', race('w0=1 r1=0', 'w1=1 r0=0')),
     ('order', 'file', 'a message that overtakes its data', race('w0=1 x4=0:1', 'r4=1 r0=0')),
@@ -82,6 +86,7 @@ DOCTORED = [
     ('runs-again-soon', 'file', 'a late recovery', late),
     ('no-hang', 'file', 'a hang', hang),
     ('finishes', 'file', 'a halt after one kill', halt),
+    ('finishes', 'file', 'a halt that says that the job has finished', halt_at_the_end),
     ('old-threads-stop', 'file', 'an old worker that computes', edit('old-worker', 'ticks', lambda n: 90)),
     ('output-file', 'file', 'a line twice', edit('files', 'stdout', lambda s: s.split('\n')[0] + '\n' + s)),
     ('files', 'file', 'a line missing from a file', edit('files', 'journal', lambda s: s.split('\n', 1)[1])),
