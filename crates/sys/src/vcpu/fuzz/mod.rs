@@ -170,9 +170,6 @@ fn translated_instructions_do_what_the_cpu_does() {
     let count = |outcome, is_string| tally.get(&(outcome, is_string)).copied().unwrap_or(0);
     assert!(count("joined", false) * 7 <= count("missed", false), "too many need the whole page");
     assert!(count("joined", true) * 4 <= count("missed", true) * 5, "too few moves are emulated");
-    // This is tighter than those two together, but other seeds may draw too many moves for it.
-    if seeds == USUAL_SEEDS {
-        let total = |outcome| count(outcome, false) + count(outcome, true);
-        assert!(total("joined") * 4 <= total("missed"), "too many are joined in all");
-    }
+    let total = |outcome| count(outcome, false) + count(outcome, true);
+    assert!(total("joined") * 4 <= total("missed"), "too many are joined in all");
 }
