@@ -5,8 +5,8 @@ use clap::Parser;
 use rayon::prelude::*;
 use tessellate_sim::recovery::{Bug, SCENARIOS, Verdict, exhaust, simulate};
 
-/// The known limit shows 4 times in a million. A new bug must not hide behind it.
-const SEEDS_PER_EXCUSE: u64 = 50_000;
+/// Each comes with all its events.
+const MOST_FAILURES_SHOWN: usize = 20;
 
 /// Checks commit, fencing and recovery: in every order, and then by seed.
 ///
@@ -36,14 +36,13 @@ fn run(Arguments { large, seeds, first, bug }: Arguments) -> Result<(), String> 
         println!("{name:<32}{states:>11} states {:>8.1?}", start.elapsed());
     }
     let verdicts = (first..first + seeds).into_par_iter().map(|seed| simulate(seed, bug));
-    let verdicts: Vec<_> = verdicts.collect::<Result<_, _>>()?;
-    let count = |wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count();
+    let verdicts: Vec<_> = verdicts.collect();
+    let confirmed = verdicts.iter().filter(|it| **it == Ok(Verdict::Confirmed)).count();
+    let mut failures: Vec<_> = verdicts.into_iter().filter_map(Result::err).collect();
     println!(
-        "{seeds} seeds from {first}: {} confirmed a checkpoint, and {} broke a promise through \
-         the combination of failures that docs/failures.md excepts",
-        count(Verdict::Confirmed),
-        count(Verdict::Excused)
+        "{seeds} seeds from {first}: {confirmed} confirmed a checkpoint, and {} broke a promise",
+        failures.len()
     );
-    let is_rare = count(Verdict::Excused) as u64 <= seeds.div_ceil(SEEDS_PER_EXCUSE);
-    is_rare.then_some(()).ok_or("that is too many for the known limit to explain".into())
+    failures.truncate(MOST_FAILURES_SHOWN);
+    failures.is_empty().then_some(()).ok_or(failures.join("\n"))
 }

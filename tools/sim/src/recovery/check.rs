@@ -93,10 +93,11 @@ pub enum Verdict {
     Confirmed,
     /// It confirmed nothing until it was left in peace.
     Idle,
-    /// It broke a promise, but in a world that [is beyond any quorum](World::is_beyond_any_quorum).
-    /// The exhaustive search knows no such excuse.
-    Excused,
 }
+
+/// Marks a broken promise in a world that [is beyond any quorum](World::is_beyond_any_quorum).
+/// It is a failure like any other.
+const BEYOND_QUORUM: &str = "perhaps as in from-copies-trusts-a-rolled-back-disk";
 
 /// Runs one random job.
 pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
@@ -126,10 +127,9 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
         world.apply(event.clone());
         if let Some(violation) = world.history.violation {
             // The limit is about quorums, and explains no missing copy.
-            if world.is_beyond_any_quorum() && violation != LOST {
-                return Ok(Verdict::Excused);
-            }
-            return Err(format!("seed {seed}: {}", explain(violation, &trace)));
+            let is_familiar = world.is_beyond_any_quorum() && violation != LOST;
+            let hint = if is_familiar { format!(" ({BEYOND_QUORUM})") } else { String::new() };
+            return Err(format!("seed {seed}{hint}: {}", explain(violation, &trace)));
         }
     }
     let has_confirmed = world.history.confirmed.is_some();
@@ -200,9 +200,8 @@ mod tests {
     fn random_jobs_keep_the_promises() {
         let run = |seed| simulate(seed, None).unwrap_or_else(|why| panic!("{why}"));
         let verdicts: Vec<_> = (0..4000).into_par_iter().map(run).collect();
-        let count = |wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count();
-        assert!(count(Verdict::Confirmed) > 2000, "too few commit anything");
-        assert_eq!(count(Verdict::Excused), 0);
+        let confirmed = verdicts.iter().filter(|&&verdict| verdict == Verdict::Confirmed).count();
+        assert!(confirmed > 2000, "too few commit anything");
     }
 
     /// The limit that docs/failures.md states. Each side must get by without one store, so they
@@ -228,8 +227,9 @@ mod tests {
     #[test]
     fn seeded_bugs_are_caught() {
         for bug in [Bug::NoFences, Bug::MarksUnheard, Bug::NoOpening, Bug::SweepsFailedCommits] {
-            let caught =
-                (0..20_000).into_par_iter().find_map_any(|it| simulate(it, Some(bug)).err());
+            let breach =
+                |seed| simulate(seed, Some(bug)).err().filter(|why| !why.contains(BEYOND_QUORUM));
+            let caught = (0..20_000).into_par_iter().find_map_any(breach);
             let why = caught.unwrap_or_else(|| panic!("{bug:?} was not caught"));
             let mut small = SCENARIOS.iter().filter(|scenario| !scenario.large);
             assert!(small.any(|it| exhaust(it, Some(bug)).is_err()), "{bug:?} passed the search");
