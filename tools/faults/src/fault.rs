@@ -116,14 +116,14 @@ impl Fault {
     }
 
     /// How soon threads must run again, in seconds.
-    pub fn longest_stall(self) -> Option<f64> {
+    pub fn longest_stall(self) -> f64 {
         match self {
-            // The promise is only that the job ends well.
-            KillLauncher | LoseRecord | PauseLauncher | Blackout | CorruptEveryCopy => None,
-            OldDirectory | Rerun => None,
-            DamageThenLoss | Stop | HangUp => Some(10.0),
-            KillWorker | KillNode | OldDisk | EmptyDisk | CorruptOneCopy | Drain => Some(10.0),
-            _ => Some(20.0),
+            // With no record of the launcher, nobody can tell its death from a silent cut-off.
+            LoseRecord | OldDirectory => 20.0,
+            KillLauncher | Rerun | Stop | HangUp | Drain => 10.0,
+            KillWorker | KillNode | OldDisk | EmptyDisk => 10.0,
+            CorruptOneCopy | CorruptEveryCopy | DamageThenLoss => 10.0,
+            _ => 20.0,
         }
     }
 }

@@ -7,6 +7,8 @@ use crate::history::{Entry, Event, FNV_START, Remains, fnv};
 
 /// Lines of the old epoch may still be on their way to us when `status` first shows the new one.
 const STRAGGLERS_S: f64 = 0.1;
+/// How long a change may take to show in the history: two questions that time out, and a third.
+const STATUS_LAG_S: f64 = 3.0;
 
 pub fn check(history: &[Entry], marks: &[Mark], has_finished: bool, report: &mut Report) {
     let (mut native, mut ended) = (None, None);
@@ -99,8 +101,8 @@ fn compare_trees(right: &Tree, Remains { tree, .. }: &Remains, report: &mut Repo
     }
 }
 
-/// A line that was written before `tessellate checkpoint` was run, in the epoch that confirmed it,
-/// must be in the answer. Had its round been run again, its chain would be another.
+/// A line that stood when `tessellate checkpoint` was run must be in the answer, whichever epoch
+/// confirmed it. Had its round been run again, its chain would be another.
 fn trace_checkpoints(history: &[Entry], marks: &[Mark], chains: &[&str], report: &mut Report) {
     let mut running_since = BTreeMap::new();
     for Entry { at, event } in history {
@@ -108,10 +110,11 @@ fn trace_checkpoints(history: &[Entry], marks: &[Mark], chains: &[&str], report:
             Event::Status { state, epoch, .. } if state == "running" => {
                 running_since.entry(*epoch).or_insert(at + STRAGGLERS_S);
             }
-            Event::Confirmed { asked_at, epoch: Some(epoch) } => {
-                let Some(&since) = running_since.get(epoch) else { continue };
-                let Some(mark) = marks.iter().rfind(|it| (since..*asked_at).contains(&it.at))
-                else {
+            &Event::Confirmed { asked_at, epoch } => {
+                let epochs = epoch.into_iter().chain(epoch_running_at(history, asked_at));
+                let since = epochs.filter_map(|it| running_since.get(&it).copied());
+                let Some(since) = since.min_by(f64::total_cmp) else { continue };
+                let Some(mark) = marks.iter().rfind(|it| (since..asked_at).contains(&it.at)) else {
                     continue;
                 };
                 report.checkpoints_traced += 1;
@@ -122,5 +125,17 @@ fn trace_checkpoints(history: &[Entry], marks: &[Mark], chains: &[&str], report:
             }
             _ => {}
         }
+    }
+}
+
+/// The epoch that was last seen to run, unless an earlier fault may just have ended it unseen.
+fn epoch_running_at(history: &[Entry], time: f64) -> Option<u64> {
+    let (before, after) = history.split_at(history.partition_point(|it| it.at < time));
+    let is_status = |it: &Entry| matches!(it.event, Event::Status { .. });
+    let next = after.iter().find(|it| is_status(it) || matches!(it.event, Event::Struck { .. }));
+    let is_in_doubt = next.is_some_and(|it| is_status(it) && it.at < time + STATUS_LAG_S);
+    match &before.iter().rfind(|it| is_status(it))?.event {
+        Event::Status { state, epoch, .. } if state == "running" && !is_in_doubt => Some(*epoch),
+        _ => None,
     }
 }

@@ -6,7 +6,7 @@ use super::{Promise, Report};
 use crate::fault::Fault;
 use crate::history::{ASKS_FOR_COUNT, ASKS_FOR_REMOVAL, Entry, Event, asks_for_reset};
 
-const OWN_FAILURE: i32 = 125;
+pub const OWN_FAILURE: i32 = 125;
 const SAYS_OUTDATED: &str = "older than the nodes' stores";
 /// A store may hold so many times the guest's memory: its own pages and another's, in a committed
 /// checkpoint and in the next.

@@ -45,7 +45,7 @@ pub struct Report {
 pub struct Blow {
     pub fault: Fault,
     pub is_second: bool,
-    /// The ledger's longest silence after it, if it came alone.
+    /// The ledger's longest silence after it.
     pub stall_s: Option<f64>,
 }
 

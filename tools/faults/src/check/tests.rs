@@ -125,6 +125,47 @@ fn a_silent_cut_off_may_take_longer_than_a_kill() {
     assert_eq!(after(Fault::Isolate, 19.0), [RunsAgainSoon]);
 }
 
+#[test]
+fn a_later_epoch_may_not_confirm_what_it_has_undone() {
+    let confirmed =
+        |asked_at| broken_by(|it| it[13].event = Event::Confirmed { asked_at, epoch: Some(1) });
+    assert_eq!(confirmed(5.5), [ConfirmedIsKept]);
+    assert_eq!(confirmed(7.5), []);
+}
+
+/// Whether a stall is too long, if lines are written just before these events and at `end`.
+fn is_late(events: &[(f64, Event)], end: f64) -> bool {
+    let all = [&[(0.0, line(0))], events, &[(end, line(1))]].concat();
+    let history: Vec<_> = all.into_iter().map(|(at, event)| Entry { at, event }).collect();
+    super::check(&history).broken.iter().any(|it| it.0 == RunsAgainSoon)
+}
+
+#[test]
+fn every_stall_has_a_limit_which_stops_only_for_the_operator() {
+    use Fault::*;
+    let second = |fault| Event::Struck { fault, target: "b".into(), is_second: true };
+    let launched = |option: &str| Event::Launched { launcher: 1, arguments: vec![option.into()] };
+    let halt = [
+        (1.0, struck(KillWorker)),
+        (2.0, Event::Stderr { launcher: 0, line: ASKS_FOR_RESET.into() }),
+        (2.0, Event::Exited { launcher: 0, status: Some(125) }),
+        (50.0, launched(ASKS_FOR_RESET)),
+    ];
+    let healed = (50.0, Event::Healed { fault: KillNode });
+    let cases: [(&[_], f64); 7] = [
+        (&[(1.0, struck(KillLauncher))], 11.0),
+        (&[(0.5, launched("--standby")), (1.0, struck(KillLauncher))], 31.0),
+        (&[(1.0, struck(KillNode)), (2.0, second(KillWorker))], 12.0),
+        (&[(1.0, struck(Isolate)), (2.0, second(KillWorker))], 22.0),
+        (&[(1.0, struck(KillNode)), (2.0, second(KillNode)), healed.clone()], 60.0),
+        (&[(1.0, struck(Blackout)), healed], 70.0),
+        (&halt, 60.0),
+    ];
+    for (events, due) in cases {
+        assert!(!is_late(events, due - 0.5) && is_late(events, due + 0.5), "{events:?}");
+    }
+}
+
 /// Whether a slight fault is blamed for a rollback, in a history of these events, a second apart.
 fn blames(events: &[Event]) -> bool {
     let entry = |(event, at): (&Event, i32)| Entry { at: at.into(), event: event.clone() };
