@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
 
 use crate::agent::Agent;
-use crate::orders::{Orders, Shelf};
+use crate::orders::{Daemon, Orders, Shelf};
 use crate::tether::{Greeting, Tether};
 use crate::{Access, Host, slurm, ssh};
 
@@ -39,8 +39,7 @@ pub(crate) struct Terms {
     signals: Vec<i32>,
 }
 
-/// Each daemon's `HOST:PORT`.
-pub type Answers = Vec<Result<String, Failure>>;
+pub type Answers = Vec<Result<Daemon, Failure>>;
 
 /// A crew, in the process that runs `srun` or `ssh`.
 pub(crate) struct Tethers {
@@ -112,7 +111,7 @@ impl Tethers {
 
     pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
         let shared = posts.iter().find_map(|(_, shelf)| match shelf {
-            Shelf::Shared(store) => Path::new(store).parent(),
+            Shelf::Shared(store) | Shelf::Mirrored(store) => Path::new(store).parent(),
             _ => None,
         });
         let probe = shared.map(locked_probe).transpose()?;

@@ -15,8 +15,8 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_store::{Machine, Store};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
-use crate::orders::{Orders, Report, Shelf};
-use crate::{Host, Interface};
+use crate::orders::{Daemon, Orders, Report, Shelf};
+use crate::{Host, Interface, mirror};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
@@ -55,8 +55,19 @@ fn prepare() -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
     orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
     let store = open_store(&orders, &credentials)?;
     let (listener, address) = listen(&orders.host)?;
-    tell(Report::Listening(address));
+    let mirror = matches!(orders.shelf, Shelf::Mirrored(_))
+        .then(|| serve_mirror(&orders.host, &credentials).map_err(|why| format!("{why:#}")));
+    let has_job_dir = orders.probe.as_ref().is_some_and(|probe| mirror::is_here(probe.as_ref()));
+    tell(Report::Listening(Daemon { address, mirror, has_job_dir }));
     Ok((orders, credentials, listener, store))
+}
+
+/// At a port of its own, since a store is named by its address.
+fn serve_mirror(host: &Host, credentials: &Credentials) -> Result<String> {
+    let (store, credentials) = (mirror::open(host, credentials)?, credentials.clone());
+    let (listener, address) = listen(host)?;
+    thread::Builder::new().spawn(|| tessellate_node::serve(listener, credentials, Some(store)))?;
+    Ok(address)
 }
 
 fn hear<T: DeserializeOwned>() -> Result<T> {
@@ -103,7 +114,10 @@ fn open_store(
 ) -> Result<Option<Store>> {
     let (path, store) = match shelf {
         Shelf::None => return Ok(None),
-        Shelf::Shared(path) => (path, Store::stand_in(path.as_ref(), credentials.clone())),
+        Shelf::Mirror => return mirror::open(host, credentials).map(Some),
+        Shelf::Shared(path) | Shelf::Mirrored(path) => {
+            (path, Store::stand_in(path.as_ref(), credentials.clone()))
+        }
         Shelf::Own(path) => {
             let machine = host.machine.clone().map(Machine).map_or_else(Machine::this, Ok)?;
             let disk = Path::new(path).parent().map_or(Ok(()), ours::check_place);

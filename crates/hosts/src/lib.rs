@@ -15,6 +15,7 @@ mod crew;
 mod hired;
 mod hostlist;
 mod interface;
+mod mirror;
 mod orders;
 pub mod slurm;
 mod ssh;
@@ -29,7 +30,7 @@ pub use agent::{serve_agent, start_agent, use_agent};
 pub use crew::{Crew, Failure};
 pub use hired::serve_hired;
 pub use interface::Interface;
-pub use orders::Shelf;
+pub use orders::{Daemon, Shelf};
 
 /// Where to look for machines.
 #[derive(Serialize, Deserialize)]
@@ -68,11 +69,23 @@ pub struct Venue {
     pub memory_bytes: Option<u64>,
     /// A directory on each one's own disk for checkpoints, instead of the job's directory.
     pub store: Option<OsString>,
+    /// The user says that the file system with the job's directory keeps all on two machines.
+    pub is_job_dir_replicated: bool,
     /// Those that the job has left, whose own disks may still hold something of it.
     pub former_hosts: Vec<Host>,
 }
 
 impl Venue {
+    fn new(access: Access, hosts: Vec<Host>, memory_bytes: Option<u64>) -> Venue {
+        let (store, is_job_dir_replicated, former_hosts) = Default::default();
+        Venue { access, hosts, memory_bytes, store, is_job_dir_replicated, former_hosts }
+    }
+
+    /// Whether one copy is in the job's directory, and the other on the hosts' own disks.
+    pub fn has_mirrors(&self) -> bool {
+        self.store.is_none() && !self.is_job_dir_replicated
+    }
+
     /// An address that the user wrote in the host file stands. One that Slurm gave does not.
     pub fn choose_network(&mut self, interface: &Interface) {
         let is_slurm = matches!(self.access, Access::Srun);

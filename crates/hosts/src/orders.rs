@@ -1,7 +1,7 @@
 //! What passes over a hired daemon's standard input and output: one line of JSON at a time.
 
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
@@ -29,26 +29,53 @@ pub enum Shelf {
     None,
     /// On a file system that all share, so that any machine can serve it later.
     Shared(OsString),
+    /// The same, with a mirror beside it if the machine has a disk of its own.
+    Mirrored(OsString),
     /// On the machine's own disk.
     Own(OsString),
+    /// Only in its mirror.
+    Mirror,
+}
+
+/// One that has started.
+#[derive(Serialize, Deserialize)]
+pub struct Daemon {
+    /// `HOST:PORT`.
+    pub address: String,
+    /// The same for its mirror, if it was to have one, or why it has none.
+    pub mirror: Option<Result<String, String>>,
+    /// The job's directory is on this very machine.
+    pub has_job_dir: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
     /// The request of a [`Handover`](tessellate_net::Handover).
     WantsKey(Vec<u8>),
-    /// At this `HOST:PORT`.
-    Listening(String),
+    Listening(Daemon),
     Refused(String),
     Signalled(i32),
     Alive,
 }
 
-impl Shelf {
-    /// All of a user's jobs share it, as they would a standing daemon's.
-    pub fn own(disk: &Path, host: &Host) -> Shelf {
-        Shelf::Own(disk.join(format!("tessellate-{}-{}", geteuid().as_raw(), host.name)).into())
+impl Daemon {
+    /// Its mirror, unless that would be lost along with the job's directory. Hosts that `all` have
+    /// that on their own disk only stand in for machines.
+    pub fn mirror_among(&self, all: &[&Daemon]) -> Option<&str> {
+        let is_file_server = self.has_job_dir && all.iter().any(|it| !it.has_job_dir);
+        self.mirror.as_ref()?.as_deref().ok().filter(|_| !is_file_server)
     }
+}
+
+impl Shelf {
+    pub fn own(disk: &Path, host: &Host) -> Shelf {
+        Shelf::Own(own_directory(disk, host).into())
+    }
+}
+
+/// All of a user's jobs share it, as they would a standing daemon's.
+pub fn own_directory(disk: &Path, host: &Host) -> PathBuf {
+    disk.join(format!("tessellate-{}-{}", geteuid().as_raw(), host.name))
 }
 
 impl Report {
@@ -58,5 +85,22 @@ impl Report {
 
     pub fn from_line(line: &[u8]) -> Option<Report> {
         serde_json::from_str(String::from_utf8_lossy(line).split_once(MARK)?.1).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Daemon;
+
+    #[test]
+    fn the_file_servers_own_disk_is_no_second_machine() {
+        let [server, client] = [true, false].map(|has_job_dir| Daemon {
+            address: "a:1".into(),
+            mirror: Some(Ok("a:2".into())),
+            has_job_dir,
+        });
+        let both = [&server, &client];
+        assert_eq!(both.map(|it| it.mirror_among(&both)), [None, Some("a:2")]);
+        assert_eq!(server.mirror_among(&[&server, &server]), Some("a:2"));
     }
 }

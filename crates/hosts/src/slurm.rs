@@ -173,7 +173,7 @@ fn describe(variable: impl Fn(&str) -> Option<String>) -> Result<Venue> {
         ..Host::default()
     };
     let hosts = names.into_iter().zip(cores).map(host).collect();
-    Ok(Venue { access: Access::Srun, hosts, memory_bytes, store: None, former_hosts: Vec::new() })
+    Ok(Venue::new(Access::Srun, hosts, memory_bytes))
 }
 
 /// A node's name need not be in the DNS. If Slurm will not say more, we hope that it is.

@@ -20,7 +20,7 @@ pub fn venue(hostfile: &Path, ssh: &str) -> Result<Venue> {
     let text = fs::read_to_string(hostfile).map_err(Into::into);
     let hosts = text.and_then(|text| parse(&text));
     let hosts = hosts.with_context(|| format!("the host file {}", hostfile.display()))?;
-    Ok(Venue { access, hosts, memory_bytes: None, store: None, former_hosts: Vec::new() })
+    Ok(Venue::new(access, hosts, None))
 }
 
 fn parse(text: &str) -> Result<Vec<Host>> {

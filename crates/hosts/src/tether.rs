@@ -13,7 +13,7 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_sys::outsiders;
 use tessellate_sys::trace::Held;
 
-use crate::orders::{Orders, Report};
+use crate::orders::{Daemon, Orders, Report};
 use crate::{Failure, slurm};
 
 const POLL: Duration = Duration::from_millis(2);
@@ -28,7 +28,7 @@ pub struct Tether {
 
 pub struct Greeting {
     /// Closed when the daemon's output is.
-    answer: Receiver<Result<String, Failure>>,
+    answer: Receiver<Result<Daemon, Failure>>,
     complaint: Receiver<String>,
 }
 
@@ -63,7 +63,7 @@ impl Tether {
                             send(&input, &Handover::answer(&request, &credentials).ok());
                         }
                     }
-                    Report::Listening(address) => drop(to_answer.send(Ok(address))),
+                    Report::Listening(daemon) => drop(to_answer.send(Ok(daemon))),
                     Report::Refused(why) => drop(to_answer.send(Err(Failure::Unfit(why)))),
                     Report::Signalled(signal) => hear(Some(signal)),
                     Report::Alive => {}
@@ -93,7 +93,7 @@ impl Tether {
 }
 
 impl Greeting {
-    pub fn await_address(&self, deadline: Instant) -> Result<String, Failure> {
+    pub fn await_address(&self, deadline: Instant) -> Result<Daemon, Failure> {
         match self.answer.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
             Ok(answer) => answer,
             Err(RecvTimeoutError::Timeout) => Err(Failure::Absent("it does not answer".into())),

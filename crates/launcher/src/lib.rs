@@ -35,6 +35,7 @@ mod stats;
 mod watch;
 
 pub use adoptee::Adoptee;
+pub use commit::room_in_mirrors;
 pub use control::{
     DEFAULT_JOB_DIRS, NodeStatus, State, Status, check_job_dir, checkpoint, drain, is_job,
     is_own_job, join, known_jobs, live, migrate, report, status,

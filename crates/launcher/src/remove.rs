@@ -37,7 +37,7 @@ pub fn remove(site: &Site) -> Result<()> {
             let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
             let record = end(&register, vacant)?;
             forget_elsewhere(&record, site);
-            let _ = StateFiles::of_user().and_then(|files| files.retire(record.job));
+            let _ = StateFiles::of_user().and_then(|files| files.retire(record.job, true));
         }
         Ok(None) => refuse_if_running(job_dir)?,
         Err(_) if is_shared && earlier::has_finished(job_dir) => {}

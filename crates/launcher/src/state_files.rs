@@ -1,9 +1,9 @@
 //! What the user's state directory knows of their jobs.
 //!
-//! Each unfinished job has a file in `jobs`, with its record's revision and its directory. The first
-//! is a witness for a job whose stores are inside that directory, and the second lets other commands
-//! find it. A directory can come back after its job has ended, so the revision then goes on as one
-//! line of `ended`, which is kept to a bounded size.
+//! Each unfinished job has a file in `jobs`, with its record's revision, its last checkpoint and its
+//! directory. The first is a witness for a job whose stores are inside that directory, the second for
+//! one that has lost it, and the third lets other commands find it. A directory can come back after
+//! its job has ended, so the numbers then go on as one line of `ended`, which is kept to a bounded size.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -13,7 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{env, str};
 
-use tessellate_types::JobId;
+use tessellate_types::{Checkpoint, Epoch, JobId};
 
 /// The newer first.
 const ENDED: [&str; 2] = ["ended", "ended.old"];
@@ -22,9 +22,15 @@ const MOST_ENDED_BYTES: u64 = 256 << 10;
 
 pub struct StateFiles(PathBuf);
 
+/// A checkpoint, after the epoch that made it. A failed one's number may be used again in the next.
+pub type Rank = (Epoch, Checkpoint);
+pub const START: Rank = (Epoch(0), Checkpoint(0));
+
+#[derive(PartialEq)]
 pub struct Entry {
     pub job: JobId,
     pub revision: u64,
+    pub checkpoint: Rank,
     pub job_dir: PathBuf,
 }
 
@@ -49,46 +55,59 @@ impl StateFiles {
 
     /// The highest that has been noted, or zero.
     pub fn revision(&self, job: JobId) -> u64 {
-        let ended = ENDED.map(|name| fs::read_to_string(self.0.join(name)).unwrap_or_default());
-        let id = format!("{:016x} ", job.0);
-        let lines = ended.iter().flat_map(|text| text.lines());
-        let past = lines.filter_map(|line| line.strip_prefix(&id)?.parse().ok());
+        let past = self.ended(job).into_iter().map(|(revision, _)| revision);
         past.chain(self.read(job).map(|it| it.revision)).max().unwrap_or(0)
+    }
+
+    /// The last that was noted. `None` if there is none, or the job is known to be over.
+    pub fn checkpoint(&self, job: JobId) -> Option<Rank> {
+        let last =
+            self.read(job).map(|it| it.checkpoint).or_else(|| Some(self.ended(job).pop()?.1));
+        last.filter(|&it| it > START)
     }
 
     /// A late writer may lower the revision. That blunts the check until the next write, but fails no
     /// sound job.
-    pub fn write(&self, Entry { job, revision, job_dir }: &Entry) -> io::Result<()> {
-        // One that is no witness never changes, and no commit should wait for it to be synced again.
-        if *revision == 0
-            && self.read(*job).is_some_and(|it| (it.revision, &it.job_dir) == (0, job_dir))
-        {
+    pub fn write(&self, entry: &Entry) -> io::Result<()> {
+        let Entry { job, revision, checkpoint, job_dir } = entry;
+        // Without a revision it changes only at a commit.
+        if *revision == 0 && self.read(*job).as_ref() == Some(entry) {
             return Ok(());
         }
         let directory = self.0.join("jobs");
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         let mut draft = tempfile::NamedTempFile::new_in(&directory)?;
-        draft.write_all(
-            &[format!("{revision} ").as_bytes(), job_dir.as_os_str().as_bytes()].concat(),
-        )?;
+        let numbers = text_of(*revision, *checkpoint) + " ";
+        draft.write_all(&[numbers.as_bytes(), job_dir.as_os_str().as_bytes()].concat())?;
         draft.as_file().sync_all()?;
         draft.persist(self.path(*job))?;
         File::open(directory)?.sync_all()
     }
 
     /// Loses nothing that [`revision`](Self::revision) needs, so it is safe even for a job that runs.
-    pub fn retire(&self, job: JobId) -> io::Result<()> {
-        let Some(Entry { revision, .. }) = self.read(job) else { return Ok(()) };
-        if revision > 0 {
+    pub fn retire(&self, job: JobId, is_over: bool) -> io::Result<()> {
+        let Some(Entry { revision, checkpoint, .. }) = self.read(job) else { return Ok(()) };
+        let checkpoint = if is_over { START } else { checkpoint };
+        if revision > 0 || checkpoint > START {
             let [newer, older] = ENDED.map(|name| self.0.join(name));
             if newer.metadata().is_ok_and(|it| it.len() > MOST_ENDED_BYTES) {
                 fs::rename(&newer, older)?;
             }
             let mut ended = File::options().create(true).append(true).open(newer)?;
-            ended.write_all(format!("{:016x} {revision}\n", job.0).as_bytes())?;
+            ended.write_all(
+                format!("{:016x} {}\n", job.0, text_of(revision, checkpoint)).as_bytes(),
+            )?;
             ended.sync_all()?;
         }
         fs::remove_file(self.path(job))
+    }
+
+    /// The oldest first.
+    fn ended(&self, job: JobId) -> Vec<(u64, Rank)> {
+        let ended = ENDED.map(|name| fs::read_to_string(self.0.join(name)).unwrap_or_default());
+        let (id, lines) =
+            (format!("{:016x} ", job.0), ended.iter().rev().flat_map(|it| it.lines()));
+        lines.filter_map(|line| numbers(line.strip_prefix(&id)?)).collect()
     }
 
     fn path(&self, job: JobId) -> PathBuf {
@@ -97,10 +116,22 @@ impl StateFiles {
 
     fn read(&self, job: JobId) -> Option<Entry> {
         let bytes = fs::read(self.path(job)).ok()?;
-        let (revision, rest) = bytes.split_at(bytes.iter().position(|&it| it == b' ')?);
+        let (head, rest) = bytes.split_at(bytes.iter().position(|&it| it == b' ')?);
         let job_dir = Path::new(OsStr::from_bytes(&rest[1..])).into();
-        Some(Entry { job, revision: str::from_utf8(revision).ok()?.parse().ok()?, job_dir })
+        let (revision, checkpoint) = numbers(str::from_utf8(head).ok()?)?;
+        Some(Entry { job, revision, checkpoint, job_dir })
     }
+}
+
+fn text_of(revision: u64, (epoch, checkpoint): Rank) -> String {
+    format!("{revision},{},{}", epoch.0, checkpoint.0)
+}
+
+/// Earlier releases wrote only the revision.
+fn numbers(text: &str) -> Option<(u64, Rank)> {
+    let mut numbers = text.split(',').chain(["0", "0"]).map(str::parse::<u64>);
+    let mut next = || numbers.next()?.ok();
+    Some((next()?, (Epoch(next()?.try_into().ok()?), Checkpoint(next()?))))
 }
 
 #[cfg(test)]
@@ -112,10 +143,11 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let files = StateFiles(scratch.path().into());
         let end = |number| {
-            let job = JobId(number);
-            files.write(&Entry { job, revision: 7, job_dir: "/a b".into() }).unwrap();
+            let (job, checkpoint) = (JobId(number), (Epoch(1), Checkpoint(3)));
+            files.write(&Entry { job, revision: 7, checkpoint, job_dir: "/a b".into() }).unwrap();
             assert_eq!(files.unfinished()[0].job_dir, Path::new("/a b"));
-            files.retire(job).unwrap();
+            files.retire(job, number == 1).unwrap();
+            assert_eq!(files.checkpoint(job), (number != 1).then_some(checkpoint));
             assert!(files.unfinished().is_empty());
         };
         let fill = || {

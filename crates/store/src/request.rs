@@ -83,6 +83,8 @@ pub struct Inventory {
     pub deserted_epoch: Option<Epoch>,
     /// The size of its file system, by which any machine may know that again.
     pub disk_bytes: u64,
+    /// What may still be written there.
+    pub free_bytes: u64,
     /// With the size of each.
     pub segments: BTreeMap<Segment, u64>,
     /// Those of them that must not be counted on. Some of their blocks may still be sound.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
-use rustix::fs::{Advice, fadvise, statvfs};
+use rustix::fs::{Advice, StatVfsMountFlags, fadvise, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_net::{Credentials, Session, encode};
@@ -168,6 +168,9 @@ impl Store {
 
     fn list(&self, job: JobId) -> Answer<Inventory> {
         let (ledger, segments) = self.directory.job(job).list()?;
+        // The directory is made again if it has been deleted.
+        let disk = self.path().ancestors().find_map(|path| statvfs(path).ok());
+        let writable = disk.iter().find(|it| !it.f_flag.contains(StatVfsMountFlags::RDONLY));
         Ok(Inventory {
             identity: self.identity.clone(),
             machine: self.machine.clone(),
@@ -175,7 +178,8 @@ impl Store {
             is_ledger_damaged: ledger.is_none(),
             is_copy: self.directory.job(job).is_copy(),
             deserted_epoch: self.directory.job(job).deserted_epoch(),
-            disk_bytes: statvfs(self.path()).map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+            disk_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+            free_bytes: writable.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,
         })

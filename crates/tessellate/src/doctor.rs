@@ -7,9 +7,11 @@ use clap::Args;
 use tempfile::TempDir;
 use tessellate_doctor::{Chart, Needs, Patient, diagnose, examine};
 use tessellate_hosts::{Crew, Failure, Shelf, Venue};
-use tessellate_launcher::Nodes;
+use tessellate_launcher::{Nodes, room_in_mirrors};
 use tessellate_net::Key;
 use tessellate_node::LocalDaemon;
+use tessellate_store::Client;
+use tessellate_types::{Epoch, JobId};
 
 use crate::cli::{Launching, values};
 use crate::{credentials, key_file, show};
@@ -41,7 +43,7 @@ pub fn run(arguments: DoctorArguments) -> Result<u8> {
     let chart = match (launching.nodes(named)?, key) {
         (Some(Nodes::Hired(venue)), _) => {
             (needs.granted_bytes, needs.shares_disk) = (venue.memory_bytes, venue.store.is_none());
-            examine_hired(&venue, &job_dir)?
+            examine_hired(&venue, &job_dir, &mut needs)?
         }
         (_, Some(key)) => {
             let patient = |name: String| Patient { address: Ok(name.clone()), name };
@@ -54,15 +56,24 @@ pub fn run(arguments: DoctorArguments) -> Result<u8> {
     Ok((!diagnosis.is_fit()).into())
 }
 
-fn examine_hired(venue: &Venue, job_dir: &Path) -> Result<Chart> {
+fn examine_hired(venue: &Venue, job_dir: &Path, needs: &mut Needs) -> Result<Chart> {
     let (scratch, credentials) = (scratch_in(job_dir)?, credentials(Key::generate()));
+    let shelf = if venue.has_mirrors() { Shelf::Mirrored } else { Shelf::Shared };
     let posts = venue.hosts.iter().enumerate().map(|(number, host)| match &venue.store {
         Some(disk) => (host, Shelf::own(disk.as_ref(), host)),
-        None => (host, Shelf::Shared(scratch.path().join(number.to_string()).into())),
+        None => (host, shelf(scratch.path().join(number.to_string()).into())),
     });
     let mut crew = Crew::new(venue.access.clone(), credentials.clone(), Vec::new())?;
-    let answers = crew.hire(&Vec::from_iter(posts))?.into_iter().map(|answer| {
-        answer.map_err(|failure| match failure {
+    let answers = crew.hire(&Vec::from_iter(posts))?;
+    if venue.has_mirrors() {
+        let daemons = Vec::from_iter(answers.iter().flatten());
+        let client = Client::new(credentials.clone(), JobId(0), Epoch(0));
+        let mirrors = daemons.iter().filter_map(|it| it.mirror_among(&daemons));
+        let free = mirrors.filter_map(|address| Some(client.list(address).ok()?.free_bytes));
+        needs.room_in_mirrors = Some(room_in_mirrors(free.collect(), daemons.len()));
+    }
+    let answers = answers.into_iter().map(|answer| {
+        answer.map(|daemon| daemon.address).map_err(|failure| match failure {
             Failure::Absent(why) => format!("bring it up, or leave it out ({why})"),
             Failure::Unfit(why) => why,
         })

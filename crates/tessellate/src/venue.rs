@@ -32,6 +32,10 @@ impl Launching {
         };
         let Some(mut venue) = venue else {
             ensure!(self.store.is_none(), "--store is only for --hostfile and Slurm: leave it out");
+            ensure!(
+                !self.job_dir_is_replicated,
+                "--job-dir-is-replicated is only for --hostfile and Slurm: leave it out"
+            );
             if self.interface.is_some() && matches!(named, Some(Nodes::Hosts { .. })) {
                 tell_user(
                     "warning: --interface is not used: the addresses in --hosts choose the network",
@@ -46,6 +50,7 @@ impl Launching {
         };
         self.interface.iter().for_each(|interface| venue.choose_network(interface));
         venue.store = self.store.as_ref().map(path::absolute).transpose()?.map(Into::into);
+        venue.is_job_dir_replicated = self.job_dir_is_replicated;
         Ok(Some(Nodes::Hired(venue)))
     }
 }

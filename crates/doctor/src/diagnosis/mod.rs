@@ -26,6 +26,8 @@ pub struct Needs {
     pub granted_bytes: Option<u64>,
     /// All the stores are in one directory.
     pub shares_disk: bool,
+    /// Set if the second copy goes on the nodes' own disks: for how much memory on each they have room.
+    pub room_in_mirrors: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -204,6 +206,19 @@ impl Diagnosis {
             rows.iter().all(|row| budget(row, rows, needs) <= least_free / COPIES);
         let room =
             least_free / COPIES * if holds_full_node && !needs.shares_disk { count } else { 1 };
+        let fullest = rows.iter().map(|row| budget(row, rows, needs)).max().unwrap_or(0);
+        if let Some(each) = needs.room_in_mirrors.filter(|&each| each < fullest && count > 1) {
+            let text = format!(
+                "the nodes' own disks have room for the second copy of a heap of {}: for more, give \
+                 --store DIR, or --job-dir-is-replicated if that is so",
+                size(each)
+            );
+            match needs.heap_bytes {
+                _ if each == 0 => self.overall(Fault, text),
+                Some(heap) if heap > each => self.overall(Fault, text),
+                _ => self.overall(Note, text),
+            }
+        }
         let text = format!("there is room for the checkpoints of a heap of {}", size(room));
         let Some(heap) = needs.heap_bytes else { return self.overall(Note, text) };
         if heap > room {

@@ -136,8 +136,12 @@ pub fn forget<'a>(pool: &mut Pool, record: &JobRecord, stores: Vec<&'a Name>) ->
 
 pub fn warn_of_leftovers(record: &JobRecord, left: Vec<&Name>) {
     if !left.is_empty() {
+        let place = match left.iter().all(|name| pool::is_mirror(name)) {
+            true => "tessellate-* in /var/tmp or /tmp there",
+            false => "each --store",
+        };
         let names = Vec::from_iter(left.into_iter().cloned()).join(", ");
-        warn_user(&format!("cannot reach {names}: remove {:016x} from each --store", record.job.0));
+        warn_user(&format!("cannot reach {names}: remove {:016x} from {place}", record.job.0));
     }
 }
 

@@ -3,6 +3,7 @@
 mod bulk;
 mod ending;
 mod manifest;
+mod mirrors;
 mod opening;
 mod roll_call;
 mod salvage;
@@ -15,6 +16,7 @@ pub use ending::{
     warn_of_leftovers,
 };
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
+pub use mirrors::room_in_mirrors;
 pub use opening::{Opened, begin, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;

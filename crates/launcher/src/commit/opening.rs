@@ -40,7 +40,10 @@ pub struct Opened {
 pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened {
     keeper.trust();
     let client = client(pool, &keeper.record());
-    let scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
+    let mirrors = pool.mirrors(&members);
+    let mut scribe = Scribe::new(client, keeper.clone(), (members, vec![]), [].into(), [].into());
+    // They are asked before each checkpoint.
+    mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, |_| None));
     let (catalog, damaged, manifest, ending, deserted_epoch) = Default::default();
     Opened {
         scribe,
@@ -158,9 +161,12 @@ fn open(
     let formers = present.values().map(|(it, _)| it.clone());
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
     catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();
-    let machines = present.into_values().map(|(_, it)| (it.identity, it.machine)).collect();
+    let machines = present.values().map(|(_, it)| (it.identity.clone(), it.machine.clone()));
+    let (machines, mirrors) = (machines.collect(), pool.mirrors(&members));
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
     (scribe.turn, scribe.disks) = (attempt, disks);
+    let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
+    mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, answer));
     scribe.open()?;
     keeper.trust();
     Ok(Opened {

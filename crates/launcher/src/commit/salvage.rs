@@ -1,15 +1,19 @@
 //! Rebuilds a lost record from the nodes' stores.
+//!
+//! Mirrors cannot know whether the job has gone on without them, on other nodes. So they are enough
+//! only if the user's [`StateFiles`] know of no later checkpoint, or on the user's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Error, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
 use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
 use super::witness;
-use crate::pool::{Name, Pool};
+use crate::pool::{self, Name, Pool};
 use crate::record::{self, JobRecord};
+use crate::state_files::{Rank, StateFiles};
 
 /// The stores that have been looked for.
 struct Search<'a> {
@@ -35,9 +39,23 @@ pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<J
         Search { pool, client, addresses, catalog, tried, missing, copies, trusts_copies };
     search.look_for(&pool.names());
     let (mut salvage, mut newest) =
-        (Salvage::new(search.addresses.keys().cloned().collect()), None);
+        (Salvage::new(search.addresses.keys().cloned().collect()), None::<JobRecord>);
+    let noted = last_noted(job);
+    if noted.is_some() || trusts_copies {
+        salvage.trust_mirrors();
+    }
     loop {
-        match salvage.step().map_err(|refusal| explain(refusal, &search))? {
+        let step = salvage.step().map_err(|refusal| explain(refusal, &search, newest.as_ref()))?;
+        if let (SalvageStep::Ask(_, Some(_)), Some(found), Some(noted)) = (&step, &newest, noted) {
+            let found = witness::rank(found);
+            ensure!(
+                found >= noted || trusts_copies,
+                "the job has gone on from what these nodes have, to {}: name all the nodes that it \
+                 last ran on",
+                noted.1
+            );
+        }
+        match step {
             SalvageStep::Ask(stores, fence) => {
                 let stores = Vec::from_iter(stores);
                 let ledgers = search.ask(&stores, fence);
@@ -96,9 +114,18 @@ impl Search<'_> {
 
 fn only_job(pool: &Pool) -> Result<JobId> {
     let client = Client::new(pool.credentials.clone(), JobId(0), Epoch(0));
-    let addresses: Vec<_> = pool.names().iter().map(|name| pool.locate(name).address).collect();
-    let answers = at_each(&addresses, |address| client.jobs(address));
-    let jobs: BTreeSet<_> = answers.iter().flatten().flatten().copied().collect();
+    let names = Vec::from_iter(pool.names());
+    let answers = at_each(&names, |name| client.jobs(&pool.locate(&name.into()).address));
+    let held = |by_mirrors: bool| {
+        let some = names.iter().zip(&answers).filter(|it| pool::is_mirror(it.0) == by_mirrors);
+        BTreeSet::from_iter(some.flat_map(|(_, jobs)| jobs.iter().flatten().copied()))
+    };
+    // Mirrors hold all of the user's jobs. Of those, the ones that have lost their directory come first.
+    let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
+    let has_record = |job| entries.iter().any(|it| it.job == job && record::is_in(&it.job_dir));
+    let lost = held(true).into_iter().filter(|&job| last_noted(job).is_some() && !has_record(job));
+    let choices = [held(false), lost.collect(), held(true)];
+    let jobs = choices.into_iter().find(|jobs| !jobs.is_empty()).unwrap_or_default();
     match (jobs.first(), answers.into_iter().find_map(Result::err)) {
         (Some(&job), _) if jobs.len() == 1 => Ok(job),
         (None, Some(error)) => Err(error.into()),
@@ -110,7 +137,15 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     }
 }
 
-fn explain(refusal: Unsalvageable, Search { missing, copies, .. }: &Search) -> Error {
+fn last_noted(job: JobId) -> Option<Rank> {
+    StateFiles::of_user().ok()?.checkpoint(job)
+}
+
+fn explain(refusal: Unsalvageable, search: &Search, newest: Option<&JobRecord>) -> Error {
+    let Search { missing, copies, trusts_copies, client, .. } = search;
+    let needs_word = newest.is_some_and(|record| !record.standing.mirrors.is_empty())
+        && !trusts_copies
+        && last_noted(client.job).is_none();
     let doubt = "cannot rule out a newer checkpoint without a majority of the job's nodes";
     match refusal {
         Unsalvageable::Finished => anyhow!("the job has finished"),
@@ -120,6 +155,10 @@ fn explain(refusal: Unsalvageable, Search { missing, copies, .. }: &Search) -> E
             copies.join(", ")
         ),
         Unsalvageable::NoMark => anyhow!("the nodes hold no checkpoint of the job"),
+        Unsalvageable::NoMajority if needs_word => anyhow!(
+            "cannot rule out that the job has since gone on elsewhere: if these are the nodes that \
+             it last ran on, add --trust-copy"
+        ),
         Unsalvageable::NoMajority if missing.is_empty() => anyhow!("{doubt}: try again"),
         Unsalvageable::NoMajority => {
             anyhow!("{doubt}: nothing was heard of the job from {}", missing.join(", "))

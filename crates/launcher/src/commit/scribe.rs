@@ -12,6 +12,7 @@ use tessellate_store::{
 };
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
+use super::mirrors::Mirrors;
 use super::roll_call::mend_ledger;
 use super::{Manifest, Stage, witness};
 use crate::pool::Member;
@@ -24,6 +25,8 @@ type Identity = String;
 pub struct Scribe {
     pub client: Client,
     pub members: Vec<Member>,
+    /// Set if the members' stores are all in the job's directory, which may be lost.
+    mirrors: Option<Mirrors>,
     /// Other stores that can be reached, and may hold something.
     formers: Vec<Member>,
     keeper: Arc<Keeper>,
@@ -57,6 +60,7 @@ impl Scribe {
         Scribe {
             client,
             members,
+            mirrors: None,
             formers,
             keeper,
             leader,
@@ -66,6 +70,43 @@ impl Scribe {
             complaint,
             has_warned_of,
         }
+    }
+
+    /// `ask` says what one has, if it answers.
+    pub fn use_mirrors(
+        &mut self,
+        offered: Vec<(usize, Member)>,
+        ask: impl Fn(&Member) -> Option<Inventory>,
+    ) {
+        let answers = Vec::from_iter(offered.iter().map(|(_, mirror)| ask(mirror)));
+        self.formers.retain(|former| offered.iter().all(|(_, it)| it.name != former.name));
+        self.mirrors = Some(Mirrors::new(offered, self.members.len()));
+        self.choose_mirrors(&answers);
+    }
+
+    /// How much memory each member may hold, for the mirrors to have room for its checkpoints.
+    pub fn room_in_mirrors(&mut self) -> Option<u64> {
+        self.check_mirrors();
+        self.mirrors.as_ref().map(|mirrors| mirrors.room_bytes)
+    }
+
+    pub fn lacks_mirrors(&self) -> bool {
+        self.mirrors.as_ref().is_some_and(|mirrors| mirrors.chosen().next().is_none())
+    }
+
+    fn check_mirrors(&mut self) {
+        let Some(mirrors) = &self.mirrors else { return };
+        let stores = Vec::from_iter(mirrors.offered().map(|mirror| &*mirror.address));
+        let answers = stores.iter().zip(self.client.everywhere(&stores, Routine::List));
+        let mended = answers.map(|(store, it)| mend_ledger(&self.client, store, it.ok()?).ok());
+        self.choose_mirrors(&Vec::from_iter(mended));
+    }
+
+    fn choose_mirrors(&mut self, answers: &[Option<Inventory>]) {
+        let mirrors = self.mirrors.as_mut().expect("they were asked");
+        mirrors.choose(answers);
+        self.disks.extend(answers.iter().flatten().map(|it| it.disk_bytes));
+        self.leader.use_mirrors(mirrors.chosen().map(|it| it.store.clone()).collect());
     }
 
     pub fn committed(&self) -> Checkpoint {
@@ -93,16 +134,20 @@ impl Scribe {
             self.disks.insert(inventory.disk_bytes);
             self.machines.insert(member.store.clone(), inventory.machine);
         }
+        self.check_mirrors();
         Ok(self.replica_for(0).is_some())
     }
 
-    /// A member on another machine than this one, for its second copy.
-    pub fn replica_for(&self, index: usize) -> Option<&Member> {
-        let machine = |member: &Member| self.machines.get(&member.store);
-        let (before, after) = self.members.split_at(index);
-        let others: Vec<_> =
-            after.iter().chain(before).filter(|it| machine(it) != machine(&after[0])).collect();
-        others.get(self.turn.checked_rem(others.len())?).copied()
+    /// The store for this member's second copy, after the place of the member that serves it.
+    pub fn replica_for(&self, index: usize) -> Option<(usize, &Member)> {
+        let machine = |place: usize| self.machines.get(&self.members[place].store);
+        let places = (index..self.members.len()).chain(0..index);
+        let others = Vec::from_iter(places.filter(|&it| machine(it) != machine(index)));
+        let other = others[self.turn.checked_rem(others.len())?];
+        match &self.mirrors {
+            None => Some((other, &self.members[other])),
+            Some(mirrors) => mirrors.for_member(index, self.turn).map(|it| (it.0, &it.1)),
+        }
     }
 
     /// Writes to two machines, or to one if that is all there is.
@@ -117,13 +162,14 @@ impl Scribe {
         checkpoint: Checkpoint,
         author: Author,
     ) -> Result<RemoteWriter> {
-        let stores = [Some(&self.members[first]), self.replica_for(first)].into_iter().flatten();
+        let second = self.replica_for(first).map(|(_, store)| store);
+        let stores = [Some(&self.members[first]), second].into_iter().flatten();
         Ok(self.client.writer(checkpoint, author, stores.map(|member| &*member.address))?)
     }
 
     /// Says where the members have each segment, committed or not.
     pub fn catalog(&self) -> Result<Catalog> {
-        let (mut catalog, stores) = (Catalog::default(), addresses(&self.members));
+        let (mut catalog, stores) = (Catalog::default(), addresses(self.holders()));
         for (store, inventory) in stores.iter().zip(self.client.everywhere(&stores, Routine::List))
         {
             catalog.add(store, &inventory?);
@@ -146,13 +192,14 @@ impl Scribe {
         let block = self.write(checkpoint, Author::Manifest, &record::encode(stage))?;
         let step = self.leader.commit(Saved { checkpoint, manifest: block }, stage.needs(&block));
         self.follow(step, matches!(stage, Stage::Running(_)).into())?;
-        witness::report(&self.client, &self.keeper, &addresses(&self.members));
+        witness::report(&self.client, &self.keeper, &addresses(self.holders()));
         Ok(())
     }
 
     /// Between commits, two machines are enough to remember how far the job's directory has come.
     pub fn keep_witnesses(&self, goes_on: impl Fn() -> bool + Send + 'static) -> Result<()> {
-        let two = [self.members.first(), self.replica_for(0).or(self.members.last())];
+        let two =
+            [self.members.first(), self.replica_for(0).map(|it| it.1).or(self.members.last())];
         let stores = two.into_iter().flatten().map(|member| member.address.clone()).collect();
         witness::keep_reporting(self.client.clone(), self.keeper.clone(), stores, goes_on)
     }
@@ -170,7 +217,8 @@ impl Scribe {
 
     /// Deletes what is no longer needed. What a store misses, it is told again the next time.
     pub fn sweep(&mut self, through: Checkpoint) {
-        let mut orders = vec![(self.members.clone(), self.leader.sweep(through))];
+        let ours = self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::offered));
+        let mut orders = vec![(ours.cloned().collect(), self.leader.sweep(through))];
         orders.extend(self.leader.dismissal().map(|all| (std::mem::take(&mut self.formers), all)));
         for (stores, sweep) in orders {
             self.ask::<()>(stores, Routine::Collect(sweep));
@@ -260,7 +308,12 @@ impl Scribe {
     }
 
     fn reachable(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().chain(&self.formers)
+        let mirrors = self.mirrors.iter().flat_map(Mirrors::offered);
+        self.members.iter().chain(mirrors).chain(&self.formers)
+    }
+
+    fn holders(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::chosen))
     }
 
     /// The answers of those that gave one.
@@ -284,8 +337,8 @@ impl Scribe {
     }
 }
 
-fn addresses(stores: &[Member]) -> Vec<&str> {
-    stores.iter().map(|store| &*store.address).collect()
+fn addresses<'a>(stores: impl IntoIterator<Item = &'a Member>) -> Vec<&'a str> {
+    stores.into_iter().map(|store| &*store.address).collect()
 }
 
 pub fn is_dropped_connection(error: &Error) -> bool {

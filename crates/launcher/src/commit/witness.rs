@@ -17,8 +17,8 @@ use tessellate_origin::Trust;
 use tessellate_store::{Client, Routine, seal};
 use tessellate_types::Epoch;
 
-use crate::record::{BEAT, Deposed, Keeper};
-use crate::state_files::{Entry, StateFiles};
+use crate::record::{BEAT, Deposed, JobRecord, Keeper};
+use crate::state_files::{Entry, Rank, START, StateFiles};
 use crate::{pool, warn_user};
 
 /// The job's directory is older than what the stores remember of it.
@@ -95,14 +95,15 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     let holds_stores = record.recipe.checkpoint_every.is_some()
         && record.stores.iter().any(|name| pool::is_local(name));
     let written = match record.exit_status {
-        Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job)),
+        Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job, true)),
         None => {
             // If this fails, the last seal still tells a copy from the original.
             let _ = seal::renew(&job_dir);
             StateFiles::of_user().and_then(|files| {
                 let revision = || settled.unwrap_or_else(|| files.revision(record.job));
                 let revision = if holds_stores { revision() } else { 0 };
-                files.write(&Entry { job: record.job, revision, job_dir })
+                let checkpoint = rank(&record);
+                files.write(&Entry { job: record.job, revision, checkpoint, job_dir })
             })
         }
     };
@@ -114,6 +115,10 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
             ))
         });
     }
+}
+
+pub fn rank(record: &JobRecord) -> Rank {
+    record.standing.saved.map_or(START, |it| (it.manifest.segment.epoch, it.checkpoint))
 }
 
 /// Does so every few seconds, for as long as `goes_on`.

@@ -37,7 +37,7 @@ pub fn known_jobs() -> Vec<PathBuf> {
             && last_status(&entry.job_dir).is_ok_and(|it| it.is_of(entry.job))
     });
     // One that is only out of reach from here comes back when its launcher next writes.
-    gone.iter().for_each(|entry| _ = files.retire(entry.job));
+    gone.iter().for_each(|entry| _ = files.retire(entry.job, false));
     known.into_iter().map(|entry| entry.job_dir).collect()
 }
 

@@ -1,20 +1,27 @@
 //! The daemons that a launcher starts through `srun` or `ssh`.
 //!
 //! A store in the job's directory belongs to no machine. It is named as a local node's is, and a
-//! later launcher has it served by whichever machine it has.
+//! later launcher has it served by whichever machine it has. All such stores are lost together, so the
+//! second copy is in a *mirror*, on a host's own disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use tessellate_hosts::{Access, Crew, Failure, Host, Shelf, Venue};
+use tessellate_hosts::{Access, Crew, Daemon, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
 use tessellate_store::Store;
 
 use super::Name;
 use super::local::{self, is_local};
 use crate::{Site, tell_user};
+
+const MIRROR_PREFIX: &str = "the disk of ";
+/// For a job whose hosts have no room for the second copy.
+pub const OTHER_PLACES: &str = "give --store DIR to keep both copies on a disk that each node has, \
+                                or --job-dir-is-replicated if the shared file system itself keeps \
+                                everything on two machines";
 
 pub struct Hired {
     crew: Crew,
@@ -23,6 +30,8 @@ pub struct Hired {
     addresses: BTreeMap<Name, String>,
     /// Second daemons, for stores in the job's directory whose own have stopped answering.
     stand_ins: BTreeMap<Name, String>,
+    /// The mirror beside each store that has one. `None` if the job needs none.
+    pub mirrors: Option<BTreeMap<Name, Name>>,
     job_dir: Option<PathBuf>,
 }
 
@@ -37,25 +46,29 @@ impl Hired {
         let mut crew = Crew::new(venue.access.clone(), credentials, site.stop_signals.clone())?;
         let job_dir = site.job_dir.clone().filter(|_| needs_stores);
         let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
-            (None, Some(job_dir)) => (local::name_of(number), shared(job_dir, number)),
+            (None, Some(job_dir)) => {
+                let shelf = if venue.has_mirrors() { Shelf::Mirrored } else { Shelf::Shared };
+                (local::name_of(number), shelf(job_dir.join(local::name_of(number)).into()))
+            }
             (Some(disk), Some(_)) => (name_of(host), Shelf::own(disk.as_ref(), host)),
             (_, None) => (name_of(host), Shelf::None),
         };
         let (names, shelves): (Vec<_>, Vec<_>) = venue.hosts.iter().enumerate().map(place).unzip();
         let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves)))?;
 
-        let (hosts, addresses, stand_ins) = Default::default();
-        let mut hired = Hired { crew, hosts, addresses, stand_ins, job_dir };
+        let (hosts, addresses, stand_ins, mirrors) = Default::default();
+        let mut hired = Hired { crew, hosts, addresses, stand_ins, mirrors, job_dir };
         // An allocation still lists the nodes that it has lost.
         let can_do_without = (site.may_lack_hosts || matches!(venue.access, Access::Srun))
             && answers.iter().any(Result::is_ok);
-        let mut started = Vec::new();
+        let (mut started, mut daemons) = (Vec::new(), Vec::new());
         for ((host, name), answer) in venue.hosts.iter().zip(names).zip(answers) {
             match answer {
-                Ok(address) => {
+                Ok(daemon) => {
                     hired.hosts.push((name.clone(), host.clone()));
-                    hired.addresses.insert(name.clone(), address);
+                    hired.addresses.insert(name.clone(), daemon.address.clone());
                     started.push(name);
+                    daemons.push(daemon);
                 }
                 Err(Failure::Absent(why)) if can_do_without => {
                     tell_user(format_args!("warning: going without {}: {why}", host.name));
@@ -67,7 +80,33 @@ impl Hired {
             }
         }
         hired.check_addresses(&started)?;
+        if venue.has_mirrors() && hired.job_dir.is_some() {
+            let found = hired.find_mirrors(&daemons);
+            // One host takes no checkpoints, and a job that has lost hosts is better off going on.
+            if started.len() > 1 && !site.may_lack_hosts {
+                found?;
+            }
+        }
         Ok((hired, started))
+    }
+
+    /// Fails if there is none. `daemons` are in the order of the hosts.
+    fn find_mirrors(&mut self, daemons: &[Daemon]) -> Result<()> {
+        let (mirrors, mut lack) = (self.mirrors.insert(BTreeMap::new()), "");
+        let daemons = Vec::from_iter(daemons);
+        for ((name, host), daemon) in self.hosts.iter().zip(&daemons) {
+            match daemon.mirror.as_ref().expect("it was ordered") {
+                Ok(address) => drop(self.addresses.insert(mirror_of(host), address.clone())),
+                Err(why) => lack = why,
+            }
+            mirrors.extend(daemon.mirror_among(&daemons).map(|_| (name.clone(), mirror_of(host))));
+        }
+        ensure!(
+            !mirrors.is_empty(),
+            "a checkpoint needs a second copy away from the job's directory, and no node has a disk \
+             for that ({lack}): {OTHER_PLACES}"
+        );
+        Ok(())
     }
 
     /// Workers read from these too, so the launcher's loopback would not do.
@@ -97,10 +136,14 @@ impl Hired {
     /// Starts daemons on the hosts that the job has left, so that their stores can be emptied. Slurm
     /// would not let us.
     pub fn recall_former_hosts(&mut self, venue: &Venue) -> Result<()> {
-        let (Some(disk), Access::Ssh(_)) = (&venue.store, &venue.access) else { return Ok(()) };
-        let posts = venue.former_hosts.iter().map(|host| (host, Shelf::own(disk.as_ref(), host)));
-        let answers = self.crew.hire(&Vec::from_iter(posts))?;
-        self.addresses.extend(served(venue.former_hosts.iter().map(name_of), answers));
+        let Access::Ssh(_) = venue.access else { return Ok(()) };
+        let post = |host| match &venue.store {
+            Some(disk) => (name_of(host), (host, Shelf::own(disk.as_ref(), host))),
+            None => (mirror_of(host), (host, Shelf::Mirror)),
+        };
+        let (names, posts): (Vec<_>, Vec<_>) = venue.former_hosts.iter().map(post).unzip();
+        let answers = self.crew.hire(&posts)?;
+        self.addresses.extend(served(names.into_iter(), answers));
         Ok(())
     }
 
@@ -156,15 +199,19 @@ impl Hired {
 
 fn served(
     names: impl Iterator<Item = Name>,
-    answers: Vec<Result<String, Failure>>,
+    answers: Vec<Result<Daemon, Failure>>,
 ) -> Vec<(Name, String)> {
-    names.zip(answers).filter_map(|(name, answer)| Some((name, answer.ok()?))).collect()
+    names.zip(answers).filter_map(|(name, answer)| Some((name, answer.ok()?.address))).collect()
 }
 
 fn name_of(host: &Host) -> Name {
     format!("host-{}", host.name)
 }
 
-fn shared(job_dir: &Path, number: usize) -> Shelf {
-    Shelf::Shared(job_dir.join(local::name_of(number)).into())
+fn mirror_of(host: &Host) -> Name {
+    format!("{MIRROR_PREFIX}{}", host.name)
+}
+
+pub fn is_mirror(name: &str) -> bool {
+    name.starts_with(MIRROR_PREFIX)
 }

@@ -16,6 +16,7 @@ use tessellate_net::{Credentials, SlowLink};
 
 use crate::{Nodes, Site};
 use hired::Hired;
+pub use hired::{OTHER_PLACES, is_mirror};
 use local::Locals;
 pub use local::{is_local, stores_in};
 
@@ -120,6 +121,16 @@ impl Pool {
         self.hired.as_ref()?.stand_in(name)
     }
 
+    /// Those beside the `members`, each after its member's place. `None` if the job needs none.
+    pub fn mirrors(&self, members: &[Member]) -> Option<Vec<(usize, Member)>> {
+        let mirrors = self.hired.as_ref()?.mirrors.as_ref()?;
+        let is_trusted = |name: &&Name| self.strikes.get(*name).is_none_or(|&it| it < STRIKES);
+        let beside = |(place, member): (usize, &Member)| {
+            Some((place, self.locate(mirrors.get(&member.name).filter(is_trusted)?)))
+        };
+        Some(members.iter().enumerate().filter_map(beside).collect())
+    }
+
     /// For when the job is over. Whoever then asks them finds out whether it worked.
     pub fn recall_former_hosts(&mut self) {
         if let (Some(hired), Nodes::Hired(venue)) = (&mut self.hired, &self.nodes) {
@@ -150,7 +161,8 @@ impl Pool {
     }
 
     pub fn is_candidate(&self, name: &Name) -> bool {
-        self.candidates.contains(name)
+        let mut mirrors = self.hired.iter().flat_map(|hired| hired.mirrors.iter().flatten());
+        self.candidates.contains(mirrors.find(|it| it.1 == name).map_or(name, |it| it.0))
     }
 
     pub fn is_local(&self) -> bool {

@@ -18,6 +18,8 @@ pub struct Leader<Store: Ord, Block> {
     /// As last swapped.
     record: Record<Store, Block>,
     members: Roll<Store>,
+    /// Set if the members count as one machine, and these as another.
+    mirrors: Option<Roll<Store>>,
     /// What the record's checkpoint is made of.
     kept: BTreeSet<Segment>,
     /// What failed commits are made of. A mark may point to one, so it must stay whole.
@@ -97,6 +99,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         Leader {
             record,
             members,
+            mirrors: None,
             kept: needs,
             doubtful: BTreeSet::new(),
             is_secure: false,
@@ -110,6 +113,17 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
 
     pub fn members(&self) -> &Roll<Store> {
         &self.members
+    }
+
+    /// From now on, a commit needs one copy of everything among the members and one among these.
+    pub fn use_mirrors(&mut self, mirrors: Roll<Store>) {
+        assert!(self.task.is_none(), "other mirrors in the middle of a task");
+        self.mirrors = Some(mirrors);
+    }
+
+    /// The members and the mirrors.
+    pub fn holders(&self) -> Roll<Store> {
+        self.members.iter().chain(self.mirrors.iter().flatten()).cloned().collect()
     }
 
     pub fn has_doubts(&self) -> bool {
@@ -140,7 +154,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         Step::Survey
     }
 
-    /// What the members may delete, once no attempt up to `through` is under way.
+    /// What the members and mirrors may delete, once no attempt up to `through` is under way.
     pub fn sweep(&self, through: Checkpoint) -> Sweep {
         assert!(self.task.is_none(), "a sweep in the middle of a task");
         Sweep { epoch: self.record.epoch, through, keep: &self.kept | &self.doubtful }
@@ -155,7 +169,7 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     pub fn advance(&mut self, outcome: Outcome<Store, Block>) -> Next<Store, Block> {
         let next = match outcome {
             Outcome::Published(block, segment) => Ok(self.on_published(block, segment)),
-            Outcome::Surveyed(shelves) => self.on_surveyed(&shelves),
+            Outcome::Surveyed(shelves) => self.on_surveyed(shelves),
             Outcome::Copied => Ok(Step::Survey),
             Outcome::Marked(stores) => self.on_marked(&stores),
             Outcome::Swapped => Ok(self.on_swapped()),
@@ -181,7 +195,8 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     fn proposal(&mut self) -> Record<Store, Block> {
         let mut rolls = self.record.rolls.clone();
         rolls.insert(self.members.clone());
-        Record { epoch: self.record.epoch, rolls, saved: self.task().saved }
+        let mirrors = self.mirrors.clone().unwrap_or_default();
+        Record { epoch: self.record.epoch, rolls, mirrors, saved: self.task().saved }
     }
 
     fn on_published(&mut self, block: Block, segment: Segment) -> Step<Store, Block> {
@@ -192,10 +207,14 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         if task.kind == Kind::Open { self.mark() } else { Step::Survey }
     }
 
-    fn on_surveyed(&mut self, shelves: &Shelves<Store>) -> Next<Store, Block> {
+    fn on_surveyed(&mut self, mut shelves: Shelves<Store>) -> Next<Store, Block> {
+        if let Some(mirrors) = &self.mirrors {
+            shelves.iter_mut().for_each(|(store, it)| it.machine = mirrors.contains(store).into());
+        }
+        let holders = self.holders();
         let task = self.task.as_mut().expect("an outcome follows a step");
-        let errands = errands(&task.needs, &self.members, shelves)?;
-        match (task.kind, machines(&self.members, shelves)) {
+        let errands = errands(&task.needs, &holders, &shelves)?;
+        match (task.kind, machines(&holders, &shelves)) {
             (_, 0) | (Kind::Commit, 1) => Err(Setback::TooFewCopies),
             (Kind::Mend, machines) if errands.is_empty() => {
                 self.is_secure = machines > 1;
@@ -212,11 +231,11 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
         self.doubtful.extend(task.needs);
         let manifest = task.published.expect("the record is published first");
         let mark = Mark { epoch: proposal.epoch, checkpoint: proposal.checkpoint(), manifest };
-        Step::Mark(proposal.stores(), mark)
+        Step::Mark(&proposal.stores() | &(&proposal.mirrors | &self.record.mirrors), mark)
     }
 
     fn on_marked(&mut self, stores: &Roll<Store>) -> Next<Store, Block> {
-        if !self.members.is_subset(stores) {
+        if !self.holders().is_subset(stores) {
             return Err(Setback::MemberUnmarked);
         }
         if !self.record.has_half_in(stores) {

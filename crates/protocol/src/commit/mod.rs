@@ -12,6 +12,9 @@
 //! 4. Nothing that a mark may point to is deleted until a newer mark is on every member.
 //! 5. The stores witness the record's revision after each commit, and now and then in between. A
 //!    record that is behind any of them has come back from an old disk, and is not gone on from.
+//! 6. Where the members' stores fail as one, *mirrors* hold the second copy, and are marked like
+//!    members. An epoch may begin without any of them, so 3 holds for a salvage from the mirrors
+//!    alone only if every later epoch could mark half of them. They cannot know that themselves.
 
 mod copies;
 mod leader;

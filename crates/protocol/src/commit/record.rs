@@ -16,6 +16,8 @@ pub struct Record<Store: Ord, Block> {
     pub epoch: Epoch,
     /// Whoever supersedes this record must mark half of each. There are several only in passing.
     pub rolls: BTreeSet<Roll<Store>>,
+    /// Stores that hold a second copy, since all the members' are in one place. No epoch needs them.
+    pub mirrors: Roll<Store>,
     /// `None` stands for the start of the program.
     pub saved: Option<Saved<Block>>,
 }
@@ -28,7 +30,7 @@ pub struct Saved<Block> {
 
 impl<Store: Ord + Clone, Block: Clone> Record<Store, Block> {
     pub fn first(members: Roll<Store>) -> Self {
-        Record { epoch: Epoch(0), rolls: [members].into(), saved: None }
+        Record { epoch: Epoch(0), rolls: [members].into(), mirrors: Roll::new(), saved: None }
     }
 
     /// Whoever swaps this in leads the next epoch.

@@ -16,6 +16,7 @@ pub struct Salvage<Store: Ord, Block> {
     /// `None` while it is only looking.
     fence: Option<Epoch>,
     known: Roll<Store>,
+    trusts_mirrors: bool,
     /// Each store that was asked in this pass, and its answer.
     ledgers: BTreeMap<Store, Option<Ledger<Block>>>,
     newest: Option<(Mark<Block>, Record<Store, Block>)>,
@@ -40,8 +41,14 @@ pub enum Unsalvageable {
 }
 
 impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
-    pub fn new(stores: Roll<Store>) -> Self {
-        Salvage { fence: None, known: stores, ledgers: BTreeMap::new(), newest: None }
+    pub fn new(known: Roll<Store>) -> Self {
+        Salvage { fence: None, known, trusts_mirrors: false, ledgers: [].into(), newest: None }
+    }
+
+    /// Lets a majority of the mirrors do instead. The caller must know by other means that the job
+    /// has not gone on without them.
+    pub fn trust_mirrors(&mut self) {
+        self.trusts_mirrors = true;
     }
 
     pub fn on_ledger(&mut self, store: Store, ledger: Option<Ledger<Block>>) {
@@ -49,7 +56,7 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
     }
 
     pub fn on_record(&mut self, mark: Mark<Block>, record: Record<Store, Block>) {
-        self.known.extend(record.stores());
+        self.known.extend(&record.stores() | &record.mirrors);
         self.newest = Some((mark, record));
     }
 
@@ -67,11 +74,15 @@ impl<Store: Ord + Clone, Block: Copy + Ord> Salvage<Store, Block> {
         let Some((_, record)) = self.newest.as_ref().filter(|(mark, _)| *mark >= seen) else {
             return Ok(SalvageStep::Read(seen));
         };
-        if !record.has_majority_in(&self.witnesses()) {
+        let (mut record, witnesses) = (record.clone(), self.witnesses());
+        if self.trusts_mirrors && !record.has_majority_in(&witnesses) {
+            record.rolls = [record.mirrors.clone()].into();
+        }
+        if !record.has_majority_in(&witnesses) {
             return Err(Unsalvageable::NoMajority);
         }
         if let Some(epoch) = self.fence {
-            return Ok(SalvageStep::Done(Record { epoch, ..record.clone() }));
+            return Ok(SalvageStep::Done(Record { epoch, ..record }));
         }
         self.fence = answers().filter_map(|ledger| ledger.fence).max().map(generation_after);
         self.ledgers.clear();

@@ -248,6 +248,8 @@ pub struct ResumeArguments {
     #[arg(long)]
     pub keep_new_files: bool,
     /// The job's directory, or a store, is a copy, and the job's files have not changed since it was made
+    ///
+    /// With --from-copies it also says that these are the nodes that the job last ran on.
     #[arg(long)]
     pub trust_copy: bool,
     /// Write statistics as JSON at exit
@@ -286,9 +288,15 @@ pub struct Launching {
     pub interface: Option<Interface>,
     /// Keep checkpoints here, on each node's own disk
     ///
-    /// This is for Slurm and ssh. By default they stay where they were, or go in the job's directory.
+    /// This is for Slurm and ssh. By default they stay where they were, or one copy goes in the job's
+    /// directory and the other in /var/tmp or /tmp on the nodes.
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
+    /// The job's directory is kept on two machines already
+    ///
+    /// This is for Slurm and ssh. Both copies of a checkpoint then go there, and the nodes need no disks.
+    #[arg(long, conflicts_with = "store")]
+    pub job_dir_is_replicated: bool,
 }
 
 #[derive(Args)]

@@ -29,6 +29,7 @@ const NOTHING: Budget = Budget {
     partitions: 0,
     lost_disks: 0,
     old_disks: 0,
+    lost_directories: 0,
 };
 
 const fn scenario(name: &'static str, stores: u8, members: u8, budget: Budget) -> Scenario {
@@ -41,13 +42,17 @@ const fn large(name: &'static str, stores: u8, members: u8, budget: Budget) -> S
 
 const TWO: Budget = Budget { checkpoints: 2, ..NOTHING };
 
-pub const SCENARIOS: [Scenario; 10] = [
+const MIRRORED: Budget = Budget { lost_directories: 1, salvages: 1, ..TWO };
+
+pub const SCENARIOS: [Scenario; 12] = [
     scenario("lost-disk", 3, 3, Budget { checkpoints: 3, timeouts: 1, lost_disks: 1, ..NOTHING }),
     scenario("two-launchers", 2, 2, Budget { takeovers: 1, timeouts: 1, ..TWO }),
     scenario("salvage-meets-commit", 3, 3, Budget { salvages: 1, timeouts: 1, ..TWO }),
     scenario("salvage-after-lost-marks", 2, 2, Budget { salvages: 1, timeouts: 2, ..TWO }),
     scenario("salvage-with-old-disk", 2, 2, Budget { salvages: 1, old_disks: 1, ..TWO }),
     scenario("salvage-and-lead", 2, 2, Budget { salvages: 1, takeovers: 1, ..TWO }),
+    scenario("salvage-from-mirrors", 3, 3, Budget { timeouts: 1, ..MIRRORED }),
+    large("mirrors-left-behind", 3, 2, Budget { takeovers: 1, partitions: 1, ..MIRRORED }),
     large("recover-onto-spare", 3, 2, Budget { takeovers: 1, timeouts: 1, lost_disks: 1, ..TWO }),
     large("rival-salvages", 3, 3, Budget { salvages: 2, partitions: 1, ..TWO }),
     large("salvage-after-moving", 3, 2, Budget { salvages: 1, takeovers: 1, partitions: 1, ..TWO }),
@@ -111,6 +116,7 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Result<Verdict, String> {
         partitions: rng.random_range(0..4),
         lost_disks: (!is_old).into(),
         old_disks: is_old.into(),
+        lost_directories: 0,
     };
     let mut world = World::new(stores, rng.random_range(2..=stores), budget, bug);
     let (mut trace, mut events, mut favourite) = (Vec::new(), Vec::new(), 0);
@@ -222,6 +228,31 @@ mod tests {
         assert_eq!(world.history.violation, None);
         settle(&mut world, lead(0, [0, 1], 2));
         assert!(world.history.violation.is_some() && world.is_beyond_any_quorum());
+    }
+
+    #[test]
+    fn mirrors_can_stand_in_for_the_directory_unless_the_job_has_left_them() {
+        let budget = Budget { takeovers: 2, partitions: 2, checkpoints: 3, ..MIRRORED };
+        let lead = |directory, members: [u8; 2], cut_off_from| Event::TakeOver {
+            directory,
+            members: members.into(),
+            cut_off_from,
+        };
+        let lose_directory = |bug, cut_off_from| {
+            let mut world = World::new(3, 2, budget, bug);
+            let (moving, salvage) = (lead(0, [0, 2], Some(1)), Event::Salvage { cut_off_from });
+            for event in [Event::Cut(0), moving, Event::Cut(1), Event::LoseDirectory, salvage] {
+                settle(&mut world, event);
+            }
+            world
+        };
+        let mut world = lose_directory(None, None);
+        let before = world.history.confirmed;
+        [lead(1, [0, 2], None), Event::Cut(3)].into_iter().for_each(|it| settle(&mut world, it));
+        assert!(world.history.violation.is_none() && world.history.confirmed != before);
+        assert_eq!(lose_directory(None, Some(2)).stores.directories.len(), 1);
+        let trusting = lose_directory(Some(Bug::TrustsOldMirrors), Some(2));
+        assert_eq!(trusting.history.violation, Some(WENT_BACK));
     }
 
     #[test]

@@ -61,7 +61,7 @@ impl History {
     pub fn audit(&mut self, stores: &Stores, failed_disks: usize) {
         let record = stores.directories.iter().max_by_key(|record| record.epoch);
         let needs = self.needs(record.and_then(state_of));
-        if needs.into_iter().any(|segment| stores.holders(segment).count() + failed_disks < 2) {
+        if needs.into_iter().any(|segment| stores.copies(segment) + failed_disks < 2) {
             self.violation = Some(LOST);
         }
     }

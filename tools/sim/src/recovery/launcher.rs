@@ -64,7 +64,11 @@ impl Launcher {
         let record = around.stores.directories[directory].clone();
         let (memory, attempt, is_first) =
             (state_of(&record), record.checkpoint(), record.epoch.0 == 0);
-        let leader = Leader::new(record, members, around.history.needs(memory));
+        let (mirrors, members) = members.into_iter().partition(|&it| around.stores.is_mirror(it));
+        let mut leader = Leader::new(record, members, around.history.needs(memory));
+        if around.stores.first_mirror.is_some() {
+            leader.use_mirrors(mirrors);
+        }
         let mut epoch =
             Epoch { leader, directory, task: Task::Sweep, step: Step::Done, memory, attempt };
         let mut requests = Vec::new();
@@ -78,8 +82,11 @@ impl Launcher {
     }
 
     pub fn salvage(stores: Roll, around: &mut Around) -> Launcher {
-        let mut launcher =
-            Launcher::new(Role::Salvaging(Salvage::new(stores).into()), vec![], around);
+        let mut salvage = Salvage::new(stores);
+        if around.stores.is_directory_lost {
+            salvage.trust_mirrors();
+        }
+        let mut launcher = Launcher::new(Role::Salvaging(salvage.into()), vec![], around);
         launcher.conclude(around);
         launcher
     }
@@ -242,7 +249,7 @@ impl Epoch {
                 .keep
                 .retain(|segment| segment.author == Author::Record || needs.contains(segment));
         }
-        let order = |store| match self.leader.members().contains(&store) {
+        let order = |store| match self.leader.holders().contains(&store) {
             true => Some(Request::Sweep(store, sweep.clone())),
             false => Some(Request::Sweep(store, self.leader.dismissal()?)),
         };
@@ -289,6 +296,15 @@ fn go_on_salvaging(
                 salvage.on_record(mark, around.stores.published[&mark.manifest].clone());
             }
             SalvageStep::Done(record) => {
+                // The user's state file names the last that was confirmed.
+                let rank = |state: State| state.map(|it| (it.epoch, it.checkpoint));
+                let is_behind = rank(state_of(&record)) < rank(floor);
+                if around.stores.is_directory_lost
+                    && is_behind
+                    && around.bug != Some(Bug::TrustsOldMirrors)
+                {
+                    return None;
+                }
                 around.history.restore(state_of(&record), floor);
                 around.stores.directories.push(record);
                 return None;

@@ -22,6 +22,9 @@ pub struct Stores {
     /// The content of each published record.
     pub published: BTreeMap<Segment, Record>,
     pub ignore_fences: bool,
+    /// If set, the stores before it are in the job's directory, and the others are mirrors.
+    pub first_mirror: Option<Store>,
+    pub is_directory_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,6 +53,16 @@ impl Request {
 }
 
 impl Stores {
+    pub fn is_mirror(&self, store: Store) -> bool {
+        self.first_mirror.is_some_and(|first| store >= first)
+    }
+
+    /// Those in the job's directory count once, and so do the mirrors.
+    pub fn copies(&self, segment: Segment) -> usize {
+        let place = |store| self.first_mirror.map_or(store, |_| self.is_mirror(store).into());
+        self.holders(segment).map(place).collect::<BTreeSet<_>>().len()
+    }
+
     pub fn holders(&self, segment: Segment) -> impl Iterator<Item = Store> {
         let has = move |disk: &Option<Disk>| disk.iter().any(|it| it.segments.contains(&segment));
         (0..).zip(&self.disks).filter(move |(_, disk)| has(disk)).map(|(store, _)| store)
@@ -81,6 +94,7 @@ impl Stores {
                 disk.ledger.raise_fence(sweep.epoch).ok()?;
                 disk.segments.retain(|segment| !sweep.condemns(segment));
             }
+            Request::Swap(0, _) if self.is_directory_lost => return None,
             Request::Swap(directory, ref next) => {
                 let record = &mut self.directories[directory];
                 *record = record.admits(next).then(|| next.clone())?;

@@ -20,6 +20,8 @@ pub struct Budget {
     pub lost_disks: u8,
     /// Machines that come back with a disk from the past.
     pub old_disks: u8,
+    /// The job's directory goes, with its stores. A job for which this is not zero has mirrors.
+    pub lost_directories: u8,
 }
 
 /// A mistake made on purpose, to show that the checks would catch it.
@@ -33,6 +35,8 @@ pub enum Bug {
     NoOpening,
     /// A commit that failed is deleted at once.
     SweepsFailedCommits,
+    /// Mirrors that the job has left are taken at their word.
+    TrustsOldMirrors,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +51,7 @@ pub enum Event {
     Wipe(Store),
     BackUp(Store),
     Revert,
+    LoseDirectory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,11 +70,14 @@ pub struct World {
 impl World {
     /// The first epoch has the first `members` of the stores.
     pub fn new(stores: u8, members: u8, budget: Budget, bug: Option<Bug>) -> World {
+        let first_mirror = (budget.lost_directories > 0).then_some(members / 2);
         let stores = Stores {
             disks: vec![Some(Disk::default()); stores.into()],
-            directories: vec![Record::first((0..members).collect())],
+            directories: vec![Record::first((0..first_mirror.unwrap_or(members)).collect())],
             published: [].into(),
             ignore_fences: bug == Some(Bug::NoFences),
+            first_mirror,
+            is_directory_lost: false,
         };
         let (launchers, late, history) = Default::default();
         let mut world = World {
@@ -109,11 +117,13 @@ impl World {
         }
         events.extend((0..self.late.len()).map(Event::ServeLate));
         let cuts = alive.iter().copied().filter(|_| budget.partitions > 0).map(Some);
+        let has_member = |roll: &Roll| roll.iter().any(|&it| !self.stores.is_mirror(it));
         for cut_off_from in cuts.chain([None]) {
             events.extend((budget.salvages > 0).then_some(Event::Salvage { cut_off_from }));
-            for directory in (0..self.stores.directories.len()).filter(|_| budget.takeovers > 0) {
+            let directories = self.stores.is_directory_lost.into()..self.stores.directories.len();
+            for directory in directories.filter(|_| budget.takeovers > 0) {
                 let take_over = |members| Event::TakeOver { directory, members, cut_off_from };
-                events.extend(memberships(&alive, cut_off_from).map(take_over));
+                events.extend(memberships(&alive, cut_off_from).filter(has_member).map(take_over));
             }
         }
         for store in alive {
@@ -125,6 +135,7 @@ impl World {
             }
         }
         events.extend(self.backup.is_some().then_some(Event::Revert));
+        events.extend((budget.lost_directories > 0).then_some(Event::LoseDirectory));
     }
 
     pub fn apply(&mut self, event: Event) {
@@ -166,6 +177,13 @@ impl World {
             Event::BackUp(store) => {
                 self.budget.old_disks -= 1;
                 self.backup = self.stores.disks[usize::from(store)].clone().map(|it| (store, it));
+            }
+            Event::LoseDirectory => {
+                self.budget.lost_directories -= 1;
+                let inside = self.stores.first_mirror.expect("it has mirrors").into();
+                self.stores.disks[..inside].fill(Some(Disk::default()));
+                self.stores.is_directory_lost = true;
+                self.failed_disks += 1;
             }
             Event::Revert => {
                 let (store, disk) = self.backup.take().expect("there is a backup");

@@ -19,7 +19,6 @@ use crate::commit::{Manifest, SavedNode, Stage};
 use crate::epoch::gather;
 use crate::epoch::job::Event;
 use crate::pace::Timing;
-use crate::pool::Member;
 
 /// The job at one moment, while its pages are being saved.
 struct Snapshot {
@@ -39,6 +38,7 @@ impl Rounds {
         if !has_two_machines && matches!(wish, Wish::Join(_)) {
             return Ok(());
         }
+        ensure!(!self.scribe.lacks_mirrors(), "no node's own disk can take the second copy");
         ensure!(has_two_machines, "all of the job's nodes are on one machine");
         // An attempt that fails at the record must be kept, so those would fill the stores.
         if self.scribe.has_doubts() {
@@ -125,11 +125,9 @@ impl Rounds {
         signals.note_cut(self.attempt);
         drop(signals);
         let cut = |node: NodeId| {
-            let Member { name, address, .. } =
-                self.scribe.replica_for(node.index()).expect("it was checked");
-            let is_beside = |it: &NodeId| self.scribe.members[it.index()].name == *name;
-            let partner = self.job.nodes().find(is_beside).expect("a replica is a member's");
-            Step::Cut { replica: address.clone(), partner, base: self.base, patience }
+            let (place, store) = self.scribe.replica_for(node.index()).expect("it was checked");
+            let partner = NodeId(place as u16);
+            Step::Cut { replica: store.address.clone(), partner, base: self.base, patience }
         };
         self.job.tell_each(self.job.nodes().map(cut));
         let images = self.gather(|progress| match progress {

@@ -86,6 +86,13 @@ fn restore(
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(needed <= room, TooLittleMemory { needed, room });
     }
+    if !driver.has_run() && driver.recipe.checkpoint_every.is_some() {
+        plan::check_disks(
+            &plan,
+            scribe,
+            former.is_none() && driver.recipe.memory_per_node.is_some(),
+        )?;
+    }
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));

@@ -1,0 +1,93 @@
+//! Chooses among the stores on the members' own disks, for the second copy of each segment.
+
+use std::cmp::Reverse;
+
+use tessellate_store::Inventory;
+
+use crate::pool::Member;
+
+/// With less, a store may not even take a mark.
+const LEAST_FREE_BYTES: u64 = 4 << 20;
+/// The last checkpoint stays until the next is committed.
+const GENERATIONS: u64 = 2;
+
+pub struct Mirrors {
+    /// Each after the place of the member that it is beside.
+    offered: Vec<(usize, Member)>,
+    chosen: Vec<(usize, Member)>,
+    members: usize,
+    /// How much memory each member may hold, for its checkpoints to fit.
+    pub room_bytes: u64,
+}
+
+impl Mirrors {
+    pub fn new(offered: Vec<(usize, Member)>, members: usize) -> Mirrors {
+        Mirrors { offered, chosen: Vec::new(), members, room_bytes: 0 }
+    }
+
+    pub fn offered(&self) -> impl Iterator<Item = &Member> {
+        self.offered.iter().map(|(_, mirror)| mirror)
+    }
+
+    pub fn chosen(&self) -> impl Iterator<Item = &Member> {
+        self.chosen.iter().map(|(_, mirror)| mirror)
+    }
+
+    /// `answers` are those of the offered. One that is silent or too full is left out for now.
+    pub fn choose(&mut self, answers: &[Option<Inventory>]) {
+        let mut rooms = Vec::new();
+        for (index, inventory) in answers.iter().enumerate() {
+            let Some(inventory) = inventory else { continue };
+            self.offered[index].1.store = inventory.identity.clone();
+            if inventory.free_bytes >= LEAST_FREE_BYTES {
+                rooms
+                    .push((inventory.free_bytes + inventory.segments.values().sum::<u64>(), index));
+            }
+        }
+        rooms.sort_by_key(|&(room, _)| Reverse(room));
+        let (each, count) = best(&Vec::from_iter(rooms.iter().map(|it| it.0)), self.members);
+        self.chosen =
+            rooms[..count].iter().map(|&(_, index)| self.offered[index].clone()).collect();
+        self.chosen.sort_by_key(|&(place, _)| place);
+        self.room_bytes = each / GENERATIONS;
+    }
+
+    /// They share the members evenly. If each has one, it gets another's, so that what a lost
+    /// node saved is still within reach.
+    pub fn for_member(&self, place: usize, turn: usize) -> Option<&(usize, Member)> {
+        let step = 1 + turn % self.chosen.len().saturating_sub(1).max(1);
+        self.chosen.get((place + step).checked_rem(self.chosen.len())?)
+    }
+}
+
+/// The same figure as [`Mirrors::room_bytes`], for mirrors with this much free.
+pub fn room_in_mirrors(mut free_bytes: Vec<u64>, members: usize) -> u64 {
+    free_bytes.sort_by_key(|&it| Reverse(it));
+    best(&free_bytes, members).0 / GENERATIONS
+}
+
+/// The most room that each member can have, and on how many of the `rooms`, which descend.
+fn best(rooms: &[u64], members: usize) -> (u64, usize) {
+    let share = |(count, room): (usize, &u64)| (room / members.div_ceil(count) as u64, count);
+    let most = (1..).zip(rooms).map(share).max().unwrap_or_default().0;
+    // More disks are faster, and a choice that small changes sway would have all copied again.
+    (1..)
+        .zip(rooms)
+        .map(share)
+        .filter(|&(each, _)| each >= most - most / 16)
+        .last()
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::best;
+
+    #[test]
+    fn a_disk_is_left_out_if_the_others_hold_more_without_it() {
+        assert_eq!(best(&[100, 90, 80, 70], 4), (70, 4));
+        assert_eq!(best(&[100, 99, 98, 1], 4), (49, 3));
+        assert_eq!(best(&[100, 1], 2), (50, 1));
+        assert_eq!(best(&[], 2), (0, 0));
+    }
+}
