@@ -5,9 +5,7 @@
 **Cause.** A discard must first save its extent, and waits for the disk to do so. One poll handled thousands of them, and read nothing more
 until all were on the disk.
 
-**Fix.** Once a poll has taken 50 ms, the rest of its coherence messages are queued as bulk work, of which one is done in each later poll.
-That holds for every kind, since a recall or a response can force a save too.
+**Fix.** A poller never waits for the disk. Once its copies pile up, it queues coherence messages as bulk work, of every kind, since a recall or a
+response can force a save too. A first fix, which did so after 50 ms, [was not enough](bug-crawling-disk-loses-a-healthy-node.md).
 
 **Test.** `tests/bugs/cases/free-during-a-checkpoint-loses-a-healthy-node`.
-
-**Still open.** With that fix the case usually holds. It failed once at 0a8af96, beside other tests that kept the disk busy: "lost node 2: for node 1, silent for 8s". The cause of that is not known.

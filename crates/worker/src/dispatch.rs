@@ -1,7 +1,6 @@
-//! Where every message is handled. Nothing here waits, but for the disk to take one extent.
+//! Where every message is handled. Nothing here waits.
 
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
 use std::{io, process};
 
 use serde::de::DeserializeOwned;
@@ -20,10 +19,6 @@ use crate::memory::{Actions, Memory};
 use crate::messages::{Peer, PeerReply, Question, Search};
 use crate::node::{Node, Surroundings};
 
-/// While a checkpoint is being saved, any coherence message may have to wait for the disk. Those that
-/// are left after this long are put off, since a node that reads nothing is taken for dead.
-const LONGEST_POLL: Duration = Duration::from_millis(50);
-
 pub struct Inbox {
     pub surroundings: Surroundings,
     /// Set by the plan. No peer sends anything until every node has said that it is ready.
@@ -33,14 +28,17 @@ pub struct Inbox {
 
 impl Service for Inbox {
     fn on_timers(&self) {
-        self.node.get().inspect(|node| node.memory.with_actions(|it| node.memory.on_alarm(it)));
+        let Some(&Node { memory, .. }) = self.node.get().copied() else { return };
+        memory.copies.while_polling(|| memory.with_actions(|actions| memory.on_alarm(actions)));
     }
 
     fn poll(&self, caller: Poller) -> bool {
         let Some(node) = self.node.get() else { return self.receive(None) };
-        let found = node.memory.with_actions(|actions| self.receive(Some(actions)));
-        node.link.mesh.send_queued();
-        self.do_bulk_work(node.memory, caller) || found
+        node.memory.copies.while_polling(|| {
+            let found = node.memory.with_actions(|actions| self.receive(Some(actions)));
+            node.link.mesh.send_queued();
+            self.do_bulk_work(node.memory, caller) || found
+        })
     }
 }
 
@@ -54,17 +52,14 @@ impl Inbox {
 
     /// What follows from coherence messages is added to `actions`, and so sent in one batch.
     fn receive(&self, mut actions: Option<&mut Actions>) -> bool {
-        let mut began = None;
-        let mut is_late = || {
-            let now = Instant::now();
-            now - *began.get_or_insert(now) > LONGEST_POLL
-        };
         let polled = self.receiver.poll(&mut |from, bytes| match from {
             NodeId::LAUNCHER => self.on_launcher(bytes),
             _ => match (decode(from, bytes), &mut actions) {
                 (Peer::Down(orders), _) => self.on_orders(orders),
                 (Peer::Up(news), _) => self.surroundings.relay.on_child(news),
-                (Peer::Coherence(it), _) if is_late() => self.node().memory.put_off(from, it),
+                (Peer::Coherence(it), _) if self.node().memory.copies.are_piling_up() => {
+                    self.node().memory.put_off(from, it)
+                }
                 (Peer::Coherence(it), Some(actions)) => {
                     self.node().memory.on_message(actions, from, it)
                 }
@@ -81,7 +76,10 @@ impl Inbox {
     /// One extent's worth at most, so that the next misses need not wait for more.
     fn do_bulk_work(&self, memory: &'static Memory, caller: Poller) -> bool {
         let cores = self.surroundings.cores;
-        if !memory.bulk.has_work() || caller == Poller::Busy && cores.wake_idle_core() {
+        if !memory.bulk.has_work()
+            || memory.copies.are_piling_up()
+            || caller == Poller::Busy && cores.wake_idle_core()
+        {
             return false;
         }
         let Some((from, message)) = memory.bulk.take() else { return false };

@@ -1,55 +1,61 @@
-//! A bounded queue in front of a disk, which may stick.
+//! A queue in front of a disk, which may stick. Those who add to it keep it short by waiting their turn.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub struct Backlog<T> {
     capacity: usize,
-    patience: Duration,
     state: Mutex<State<T>>,
     has_work: Condvar,
     has_room: Condvar,
 }
 
 struct State<T> {
-    items: Vec<T>,
+    items: VecDeque<T>,
+    /// The number of the last of them.
+    pushed: u64,
     /// Those, and the ones that are being worked on.
     unfinished: usize,
     is_closed: bool,
 }
 
-/// No item was finished for too long. The rest have been dropped, and no more are taken.
-#[derive(Debug, PartialEq)]
-pub struct Stuck;
+impl<T> State<T> {
+    fn place_of(&self, item: u64) -> usize {
+        self.items.len().saturating_sub((self.pushed.saturating_sub(item)) as usize)
+    }
+}
 
 impl<T> Backlog<T> {
-    pub fn new(capacity: usize, patience: Duration) -> Backlog<T> {
-        let state = Mutex::new(State { items: Vec::new(), unfinished: 0, is_closed: false });
-        Backlog { capacity, patience, state, has_work: Condvar::new(), has_room: Condvar::new() }
+    pub fn new(capacity: usize) -> Backlog<T> {
+        let state = State { items: VecDeque::new(), pushed: 0, unfinished: 0, is_closed: false };
+        let (has_work, has_room) = Default::default();
+        Backlog { capacity, state: Mutex::new(state), has_work, has_room }
     }
 
-    /// Waits for room, for as long as items are being finished.
-    pub fn push(&self, item: T) -> Result<(), Stuck> {
-        const LOOKS: u32 = 8;
-        let (mut state, mut idle_looks) = (self.state.lock(), 0);
-        while state.items.len() >= self.capacity {
-            // Counted and not timed, so that a pause of the whole process is only one look.
-            let is_idle = self.has_room.wait_for(&mut state, self.patience / LOOKS).timed_out();
-            idle_looks = if is_idle { idle_looks + 1 } else { 0 };
-            if idle_looks == LOOKS {
-                state.unfinished -= std::mem::take(&mut state.items).len();
-                state.is_closed = true;
-                self.has_room.notify_all();
-            }
+    /// Never waits. Returns the item's number, from 1. It is dropped if the backlog is closed.
+    pub fn push(&self, item: T) -> u64 {
+        let mut state = self.state.lock();
+        if !state.is_closed {
+            state.items.push_back(item);
+            state.pushed += 1;
+            state.unfinished += 1;
+            self.has_work.notify_one();
         }
-        if state.is_closed {
-            return Err(Stuck);
-        }
-        state.items.push(item);
-        state.unfinished += 1;
-        self.has_work.notify_one();
-        Ok(())
+        state.pushed
+    }
+
+    /// 1 if that item is next, and 0 once it has been taken.
+    pub fn place_of(&self, item: u64) -> usize {
+        self.state.lock().place_of(item)
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.state.lock().items.len() > self.capacity
+    }
+
+    pub fn await_room_for(&self, item: u64) {
+        self.has_room.wait_while(&mut self.state.lock(), |it| it.place_of(item) > self.capacity);
     }
 
     /// For one who is in no hurry, and so leaves the room to others.
@@ -62,7 +68,8 @@ impl<T> Backlog<T> {
         let mut state = self.state.lock();
         loop {
             self.has_work.wait_while(&mut state, |it| it.items.is_empty() && !it.is_closed);
-            let Some(item) = state.items.pop() else { return };
+            let Some(item) = state.items.pop_front() else { return };
+            self.has_room.notify_all();
             MutexGuard::unlocked(&mut state, || work(item));
             state.unfinished -= 1;
             self.has_room.notify_all();
@@ -72,6 +79,14 @@ impl<T> Backlog<T> {
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.has_work.notify_all();
+    }
+
+    /// Closes it, and drops what has not been taken.
+    pub fn abandon(&self) {
+        self.close();
+        let mut state = self.state.lock();
+        state.unfinished -= std::mem::take(&mut state.items).len();
+        self.has_room.notify_all();
     }
 }
 
@@ -83,12 +98,15 @@ mod tests {
 
     #[test]
     fn every_item_is_served_once_however_little_room_there_is() {
-        let (backlog, served) = (Backlog::new(1, Duration::from_secs(60)), Mutex::new(Vec::new()));
+        let (backlog, served) = (Backlog::new(1), Mutex::new(Vec::new()));
         thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| backlog.serve(|item| served.lock().push(item)));
             }
-            (0..1000).for_each(|item| backlog.push(item).unwrap());
+            for item in 0..1000 {
+                backlog.await_room_for(backlog.push(item));
+                assert!(!backlog.is_overfull());
+            }
             backlog.close();
         });
         served.lock().sort();
@@ -97,9 +115,14 @@ mod tests {
 
     #[test]
     fn a_stuck_disk_is_waited_for_only_once() {
-        let backlog = Backlog::new(2, Duration::from_millis(40));
-        let outcomes = [1, 2, 3, 4].map(|item| backlog.push(item));
-        assert_eq!(outcomes, [Ok(()), Ok(()), Err(Stuck), Err(Stuck)]);
+        let backlog = Backlog::new(2);
+        let numbers = [1, 2, 3].map(|item| backlog.push(item));
+        assert_eq!(numbers.map(|it| backlog.place_of(it)), [1, 2, 3]);
+        thread::scope(|scope| {
+            scope.spawn(|| backlog.await_room_for(numbers[2]));
+            backlog.abandon();
+        });
+        backlog.await_room_for(backlog.push(4));
         backlog.await_fewer_than(1);
         backlog.serve(|item| panic!("{item} was kept"));
     }

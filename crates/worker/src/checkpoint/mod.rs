@@ -124,9 +124,7 @@ impl Checkpointer {
 
         let started = writer.map(|writer| {
             let saving = Arc::new(Saving::new(writer, link));
-            let copies = saving.clone();
-            let saver = Arc::new(move |extent, pages, content| copies.add(extent, pages, content));
-            memory.begin_saving(saver);
+            memory.copies.begin(saving.clone());
             (saving, cut::cut(memory, link.cores.allowed().len(), &previous))
         });
         let (regions, heap) = mappings.authority.lock().save();

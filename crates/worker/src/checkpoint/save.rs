@@ -16,12 +16,12 @@ use super::backlog::Backlog;
 use super::cost::Cost;
 use super::in_parallel;
 use crate::link::Link;
-use crate::memory::Memory;
+use crate::memory::{Memory, Saver};
 use crate::messages::Content;
 
 /// Saving takes one core in this many from the guest.
 const CORES_PER_SAVER: usize = 4;
-/// Copies that wait for a writer: 16 MiB at most.
+/// Copies that wait for a writer: 16 MiB, as much again for pollers, and one for each waiting thread.
 const MOST_WAITING: usize = 64;
 /// A smaller part takes neither the link nor the disk for long enough to be worth packing.
 const LEAST_PACKED_BYTES: u64 = 128 << 20;
@@ -29,7 +29,7 @@ const LEAST_PACKED_BYTES: u64 = 128 << 20;
 /// A cut on its way to disk.
 ///
 /// Pages are copied under their shard's lock, and written by threads that take no such lock. Whoever
-/// forces a copy waits for room, so however fast the guest stores, copies never pile up outside the
+/// forces a copy then waits for room, so however fast the guest stores, copies never pile up outside the
 /// node's budget. If the disk is stuck, the checkpoint is given up and the guest goes on.
 pub struct Saving {
     writer: Writer,
@@ -51,31 +51,29 @@ struct Copied {
 
 impl Saving {
     pub(super) fn new(writer: Writer, link: &Link) -> Saving {
-        let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING, DISK_PATIENCE));
+        let (packs, waiting) = (OnceLock::new(), Backlog::new(MOST_WAITING));
         let cost = Cost::new(link.cores.allowed().len());
         let (has_advanced, chunks) = (AtomicBool::new(false), Mutex::new(Ok(Vec::new())));
         Saving { writer, packs, waiting, cost, has_advanced, chunks }
     }
 
-    /// Tells the launcher whenever a disk seems to be stuck, until the other end of `over` is dropped.
+    /// Tells the launcher whenever a disk seems to be stuck, and gives up if the guest waits for it,
+    /// until the other end of `over` is dropped.
     pub(super) fn watch(&self, link: &Link, patience: Duration, over: Receiver<()>) {
-        const LOOK: Duration = Duration::from_millis(500);
+        const LOOK: Duration = Duration::from_millis(100);
+        // Counted and not timed, so that a pause of the whole process is only one look.
         let mut idle = Duration::ZERO;
         while over.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
             idle =
                 if self.has_advanced.swap(false, Relaxed) { Duration::ZERO } else { idle + LOOK };
+            if idle + LOOK >= DISK_PATIENCE && self.waiting.is_overfull() {
+                *self.chunks.lock() = Err("a node's disk is stuck".into());
+                self.waiting.abandon();
+            }
             if idle >= patience {
                 link.tell_launcher(&ToLauncher::SaveStalled(idle));
             }
         }
-    }
-
-    pub fn add(&self, extent: Extent, pages: PageSet, content: Content) {
-        let began = Instant::now();
-        if self.waiting.push(Copied { extent, pages, content }).is_err() {
-            *self.chunks.lock() = Err("a node's disk is stuck".into());
-        }
-        self.cost.add_core(began.elapsed());
     }
 
     fn write(&self, Copied { extent, pages, content }: Copied) {
@@ -110,7 +108,13 @@ impl Saving {
             // Savers keep half of them busy, and the rest are for copies that the guest forces.
             for _ in 0..2 * savers {
                 scope.spawn(|| {
-                    self.waiting.serve(|copied| self.write(copied));
+                    self.waiting.serve(|copied| {
+                        // There is room for what pollers have put off.
+                        if memory.bulk.has_work() && !memory.copies.are_piling_up() {
+                            link.cores.ask_for_help();
+                        }
+                        self.write(copied)
+                    });
                     self.cost.add_core(tessellate_sys::thread::cpu_time());
                 });
             }
@@ -136,7 +140,7 @@ impl Saving {
     ) -> Result<(Index, SavedPages), String> {
         tessellate_sys::thread::mark_batch();
         self.save_changed(link, memory, snapshots);
-        memory.end_saving();
+        memory.copies.end();
 
         let written = std::mem::replace(&mut *self.chunks.lock(), Ok(Vec::new()))?;
         let written_bytes = written.iter().map(|(_, chunk)| chunk.block.len).sum();
@@ -164,6 +168,22 @@ impl Saving {
         let resident_bytes = index.resident_bytes();
         let cost = self.cost.total();
         Ok((index, SavedPages { index: block, segments, resident_bytes, written_bytes, cost }))
+    }
+}
+
+impl Saver for Saving {
+    fn add(&self, extent: Extent, pages: PageSet, content: Content) -> u64 {
+        self.waiting.push(Copied { extent, pages, content })
+    }
+
+    fn await_room_for(&self, copy: u64) {
+        let began = Instant::now();
+        self.waiting.await_room_for(copy);
+        self.cost.add_core(began.elapsed());
+    }
+
+    fn is_far_behind(&self, copy: u64) -> bool {
+        self.waiting.place_of(copy) > 2 * MOST_WAITING
     }
 }
 

@@ -4,23 +4,28 @@ use smallvec::SmallVec;
 use tessellate_protocol::coherence::Action;
 use tessellate_protocol::futex::Answer;
 
+use super::copies::Debt;
 use super::timers::Timers;
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailboxes};
 use crate::messages::{Content, Peer};
 
 /// See [`Memory::with_actions`](super::Memory::with_actions).
-pub struct Actions(pub(super) SmallVec<[Action<Content>; 4]>);
+#[derive(Default)]
+pub struct Actions {
+    pub(super) list: SmallVec<[Action<Content>; 4]>,
+    pub(super) debt: Option<Debt>,
+}
 
 impl Actions {
     /// How many of this node's threads they wake from a futex wait.
     pub fn wakes(&self) -> usize {
-        self.0.iter().filter(|it| matches!(it, Action::Answer(_, Answer::Woken))).count()
+        self.list.iter().filter(|it| matches!(it, Action::Answer(_, Answer::Woken))).count()
     }
 
     /// Each peer is written to once, and on a saturated node not before the next poll.
     pub(super) fn carry_out(self, link: &Link, mailboxes: &Mailboxes, timers: &Timers) {
-        for action in self.0 {
+        for action in self.list {
             match action {
                 Action::Resolve(ticket, outcome) => mailboxes.deliver(ticket, Mail::Pages(outcome)),
                 Action::Answer(ticket, answer) => mailboxes.deliver(ticket, Mail::Futex(answer)),
@@ -34,5 +39,6 @@ impl Actions {
         if !link.cores.is_coalescing() {
             link.mesh.send_queued();
         }
+        self.debt.into_iter().for_each(Debt::pay);
     }
 }

@@ -92,7 +92,7 @@ impl Host for Driver<'_> {
         }
         match action {
             Action::Send(to, message) if to == link.id => self.to_self.push(message),
-            action => self.actions.0.push(action),
+            action => self.actions.list.push(action),
         }
     }
 
@@ -219,8 +219,7 @@ impl Host for Driver<'_> {
     }
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
-        let saving = self.memory.saving.lock().clone().expect("a cut is being saved");
-        saving(extent, pages, self.copy(extent, pages));
+        self.actions.debt = self.memory.copies.add(extent, pages, self.copy(extent, pages));
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet, _: Goal) -> PageSet {

@@ -5,10 +5,12 @@
 //! - The parts of split pages are kept in [`shadows`].
 //! - What else follows from a step are its [`actions`], among them [`timers`].
 //! - A message about many pages waits its turn in the [`bulk`] queue.
+//! - While a checkpoint is being saved, a step may force [`copies`].
 
 mod actions;
 mod bulk;
 mod cached_mappings;
+mod copies;
 mod driver;
 mod frames;
 mod shadows;
@@ -16,7 +18,6 @@ mod shard;
 mod timers;
 mod unsettled;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -25,11 +26,12 @@ pub use actions::Actions;
 use antidote::Mutex;
 use bulk::BulkQueue;
 use cached_mappings::CachedMappings;
+use copies::Copies;
+pub use copies::Saver;
 pub use driver::Driver;
 use frames::Frames;
 pub use shard::Locked;
 use shard::ShardState;
-use smallvec::SmallVec;
 use tessellate_policy::Lap;
 use tessellate_policy::contention::FREE;
 use tessellate_protocol::coherence::{Goal, Holdings, Message, Shard};
@@ -52,15 +54,13 @@ pub const MOST_NEEDED_PAGES: u32 = 16;
 /// How long to give the evictor before asking for room again.
 pub const ROOM_RETRY: Duration = Duration::from_micros(250);
 
-/// Takes a copy of an extent's snapshot, under its shard's lock.
-pub type Saver = Arc<dyn Fn(Extent, PageSet, Content) + Send + Sync>;
-
 pub struct Memory {
     pub window: &'static Window,
     pub cached_mappings: CachedMappings,
     pub frames: Frames,
     pub unsettled: Unsettled,
     pub bulk: BulkQueue,
+    pub copies: Copies,
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
@@ -70,7 +70,6 @@ pub struct Memory {
     refusing_offers: AtomicBool,
     /// While the links empty before a checkpoint's pause, only pages that are needed are fetched.
     draining: AtomicBool,
-    saving: Mutex<Option<Saver>>,
 }
 
 /// Whether a job starts with the whole directory on the central node.
@@ -107,7 +106,7 @@ impl Memory {
             bulk: BulkQueue::new(link, stats),
             refusing_offers: AtomicBool::new(false),
             draining: AtomicBool::new(false),
-            saving: Mutex::new(None),
+            copies: Copies::default(),
         }
     }
 
@@ -127,7 +126,7 @@ impl Memory {
 
     /// Does `work`, which may lock shards and take steps, and then carries out their actions.
     pub fn with_actions<T>(&self, work: impl FnOnce(&mut Actions) -> T) -> T {
-        let mut actions = Actions(SmallVec::new());
+        let mut actions = Actions::default();
         let result = work(&mut actions);
         actions.carry_out(self.link, self.mailboxes, &self.timers);
         result
@@ -271,15 +270,5 @@ impl Memory {
 
     pub fn awaits_nothing(&self) -> bool {
         self.shards.iter().all(|shard| shard.lock().protocol.awaits_nothing())
-    }
-
-    /// A cut is about to be made.
-    pub fn begin_saving(&self, saving: Saver) {
-        *self.saving.lock() = Some(saving);
-    }
-
-    /// Every snapshot of the cut has been preserved.
-    pub fn end_saving(&self) {
-        *self.saving.lock() = None;
     }
 }
