@@ -14,6 +14,7 @@ use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
 
 use crate::agent::Agent;
+use crate::munge::Munge;
 use crate::orders::{Daemon, Orders, Shelf};
 use crate::tether::{Greeting, Tether};
 use crate::{Access, Host, slurm, ssh};
@@ -44,6 +45,7 @@ pub type Answers = Vec<Result<Daemon, Failure>>;
 /// A crew, in the process that runs `srun` or `ssh`.
 pub(crate) struct Tethers {
     terms: Terms,
+    munge: Option<Munge>,
     on_signal: Arc<dyn Fn(i32) + Send + Sync>,
     tethers: Vec<Tether>,
     chorus: Arc<Mutex<Chorus>>,
@@ -106,7 +108,8 @@ impl Tethers {
     }
 
     pub fn new(terms: Terms, on_signal: Arc<dyn Fn(i32) + Send + Sync>) -> Tethers {
-        Tethers { terms, on_signal, tethers: Vec::new(), chorus: Arc::default() }
+        let munge = matches!(terms.access, Access::Srun).then(Munge::of_slurm).flatten();
+        Tethers { terms, munge, on_signal, tethers: Vec::new(), chorus: Arc::default() }
     }
 
     pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
@@ -148,10 +151,11 @@ impl Tethers {
         let (chorus, number) = (self.chorus.clone(), self.tethers.len());
         let (on_signal, credentials) = (self.on_signal.clone(), self.terms.credentials.clone());
         chorus.lock().living.insert(number, host.name.clone());
-        let (tether, greeting) = Tether::start(command, &orders, credentials, move |news| {
-            let agreed = chorus.lock().hear(number, news);
-            agreed.map(&*on_signal);
-        })?;
+        let (tether, greeting) =
+            Tether::start(command, &orders, credentials, self.munge.clone(), move |news| {
+                let agreed = chorus.lock().hear(number, news);
+                agreed.map(&*on_signal);
+            })?;
         self.tethers.push(tether);
         Ok(greeting)
     }

@@ -15,6 +15,7 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_store::{Machine, Store};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
+use crate::munge::{Munge, Vouched};
 use crate::orders::{Daemon, Orders, Report, Shelf};
 use crate::{Host, Interface, mirror};
 
@@ -24,10 +25,10 @@ const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share
                              checkpoints on their own disks with --store DIR";
 
 /// For `tessellate hired-node`.
-pub fn serve_hired() -> Result<Infallible> {
+pub fn serve_hired(munge: Option<&Path>) -> Result<Infallible> {
     // Slurm signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
-    let (orders, credentials, listener, store) = prepare().inspect_err(|error| {
+    let (orders, credentials, listener, store) = prepare(munge).inspect_err(|error| {
         tell(Report::Refused(format!("{error:#}")));
     })?;
     let mut signals = Signals::new(&orders.signals)?;
@@ -46,11 +47,8 @@ pub fn serve_hired() -> Result<Infallible> {
     tessellate_node::serve(listener, credentials, store)
 }
 
-fn prepare() -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
-    let orders: Orders = hear()?;
-    let (handover, request) = Handover::ask();
-    tell(Report::WantsKey(request));
-    let credentials = handover.open(&hear::<Vec<u8>>()?).context("the key did not arrive")?;
+fn prepare(munge: Option<&Path>) -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
+    let (orders, credentials) = take_orders(munge.map(Munge::at).transpose()?.as_ref())?;
     orders.host.cores.map(confine).transpose().context("cannot choose cores")?;
     orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
     let store = open_store(&orders, &credentials)?;
@@ -60,6 +58,15 @@ fn prepare() -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
     let has_job_dir = orders.probe.as_ref().is_some_and(|probe| mirror::is_here(probe.as_ref()));
     tell(Report::Listening(Daemon { address, mirror, has_job_dir }));
     Ok((orders, credentials, listener, store))
+}
+
+fn take_orders(munge: Option<&Munge>) -> Result<(Orders, Credentials)> {
+    let orders: Orders = hear()?;
+    let (heard, (handover, request)) = (serde_json::to_vec(&orders)?, Handover::ask());
+    tell(Report::WantsKey(Vouched::new(munge, &[&heard], request.clone())?));
+    let answer: Vouched = hear()?;
+    answer.check(munge, &[&heard, &request])?;
+    Ok((orders, handover.open(&answer.bytes).context("the key did not arrive")?))
 }
 
 /// At a port of its own, since a store is named by its address.

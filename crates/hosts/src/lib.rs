@@ -16,6 +16,7 @@ mod hired;
 mod hostlist;
 mod interface;
 mod mirror;
+mod munge;
 mod orders;
 pub mod slurm;
 mod ssh;

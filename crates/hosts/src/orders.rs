@@ -7,6 +7,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::munge::Vouched;
 
 /// Login scripts print things too.
 const MARK: &str = "tessellate-says ";
@@ -51,7 +52,7 @@ pub struct Daemon {
 #[derive(Serialize, Deserialize)]
 pub enum Report {
     /// The request of a [`Handover`](tessellate_net::Handover).
-    WantsKey(Vec<u8>),
+    WantsKey(Vouched),
     Listening(Daemon),
     Refused(String),
     Signalled(i32),

@@ -13,6 +13,7 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_sys::outsiders;
 use tessellate_sys::trace::Held;
 
+use crate::munge::{Munge, Vouched};
 use crate::orders::{Daemon, Orders, Report};
 use crate::{Failure, slurm};
 
@@ -38,9 +39,11 @@ impl Tether {
         mut command: Command,
         orders: &Orders,
         credentials: Credentials,
+        munge: Option<Munge>,
         hear: impl Fn(Option<i32>) + Send + 'static,
     ) -> Result<(Tether, Greeting)> {
         command.arg("hired-node").process_group(0);
+        command.args(munge.iter().flat_map(|it| ["--munge".as_ref(), it.socket.as_os_str()]));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         outsiders::answer_only_to_parent(&mut command);
         let program = command.get_program().display().to_string();
@@ -50,6 +53,7 @@ impl Tether {
         let (stdout, stderr) = process.stdout.take().zip(process.stderr.take()).expect("piped");
         let input = Arc::new(process.stdin.take().expect("piped"));
         send(&input, orders);
+        let said = serde_json::to_vec(orders)?;
         // Taken by the first to ask. It must not keep the input open.
         let mut for_key = Some(Arc::downgrade(&input));
 
@@ -59,8 +63,14 @@ impl Tether {
             for report in lines(stdout).filter_map(|line| Report::from_line(&line)) {
                 match report {
                     Report::WantsKey(request) => {
-                        if let Some(input) = for_key.take().and_then(|it| it.upgrade()) {
-                            send(&input, &Handover::answer(&request, &credentials).ok());
+                        let Some(input) = for_key.take().and_then(|it| it.upgrade()) else {
+                            continue;
+                        };
+                        match seal(&credentials, munge.as_ref(), &said, &request) {
+                            Ok(answer) => send(&input, &answer),
+                            Err(why) => {
+                                drop(to_answer.send(Err(Failure::Unfit(format!("{why:#}")))))
+                            }
                         }
                     }
                     Report::Listening(daemon) => drop(to_answer.send(Ok(daemon))),
@@ -109,6 +119,17 @@ impl Drop for Tether {
         self.release();
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+fn seal(
+    credentials: &Credentials,
+    munge: Option<&Munge>,
+    orders: &[u8],
+    request: &Vouched,
+) -> Result<Vouched> {
+    request.check(munge, &[orders]).context("it is not given the job's key")?;
+    let answer = Handover::answer(&request.bytes, credentials)?;
+    Vouched::new(munge, &[orders, &request.bytes], answer)
 }
 
 /// If it has failed already, it has said why.

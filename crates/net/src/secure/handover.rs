@@ -1,7 +1,7 @@
 //! Gives a new daemon its credentials over a channel that others can listen to: Noise `NN`.
 //!
 //! The daemon asks with a key that it has made for the purpose, and the answer is sealed to that.
-//! Neither end can tell who the other is, so nobody else may be able to write on the channel.
+//! Neither end can tell who the other is, so if others can write on the channel, each must prove that by other means.
 
 use snow::{Builder, HandshakeState};
 

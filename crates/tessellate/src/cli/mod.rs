@@ -119,7 +119,11 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
     #[command(hide = true)]
     LocalNode,
     #[command(hide = true)]
-    HiredNode,
+    HiredNode {
+        /// The socket through which both ends prove their user
+        #[arg(long)]
+        munge: Option<PathBuf>,
+    },
     #[command(hide = true)]
     Sweep { doomed: PathBuf, status: u8 },
     #[command(hide = true)]

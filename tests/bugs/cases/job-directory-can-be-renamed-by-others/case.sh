@@ -4,6 +4,8 @@
 #   checkpoint is gone. What they put in its place is refused at the next check, but the undo log is then opened by name.
 #   The same is true below another user's directory in /tmp, when a user namespace makes that look like root's.
 # Cause: `sys/src/ours.rs` lets the way to a job lead through a project's directory, whose writers it cannot tell from strangers.
+# Tried: nothing can keep a directory's writers from renaming what is in it, and a refusal would break `undo-link-leads-walkers-to-the-root`,
+#   whose job lies in such a place. Holding the undo directory by descriptor is not enough for the race: the fence's paths climb from it to the root.
 # Limit: 90
 needs_root; needs setpriv
 chmod 755 "$dir"; cp "$ts" "$dir/"; ts=$dir/$(basename "$ts")

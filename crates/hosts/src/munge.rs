@@ -1,0 +1,108 @@
+//! Proving to the other end of a step's streams that we are the same user, as Slurm itself does.
+//!
+//! Slurm carries those streams as plain TCP, so whoever takes them over could pose as either end.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+const USUAL_CONFIGURATION: &str = "/etc/slurm/slurm.conf";
+const USUAL_SOCKET: &str = "/run/munge/munge.socket.2";
+
+#[derive(Clone)]
+pub struct Munge {
+    pub socket: PathBuf,
+    /// As MUNGE shows us, which in a user namespace is not as we see ourselves.
+    user: String,
+}
+
+/// A step of the handover. Its proof is for all the steps so far.
+#[derive(Serialize, Deserialize)]
+pub struct Vouched {
+    pub bytes: Vec<u8>,
+    proof: String,
+}
+
+impl Munge {
+    /// `None` if Slurm does without it here. Nobody on the network has a say in that.
+    pub fn of_slurm() -> Option<Munge> {
+        let path = env::var_os("SLURM_CONF").unwrap_or(USUAL_CONFIGURATION.into());
+        let configuration = fs::read_to_string(path).unwrap_or_default();
+        Munge::at(socket_in(&configuration).unwrap_or(USUAL_SOCKET).as_ref()).ok()
+    }
+
+    pub fn at(socket: &Path) -> Result<Munge> {
+        let (user, _) = open(socket, &run("munge", socket, "")?)?;
+        Ok(Munge { socket: socket.into(), user })
+    }
+}
+
+impl Vouched {
+    pub fn new(munge: Option<&Munge>, before: &[&[u8]], bytes: Vec<u8>) -> Result<Vouched> {
+        let proof = munge.map(|it| run("munge", &it.socket, &digest(before, &bytes)));
+        Ok(Vouched { proof: proof.transpose()?.unwrap_or_default(), bytes })
+    }
+
+    pub fn check(&self, munge: Option<&Munge>, before: &[&[u8]]) -> Result<()> {
+        let Some(munge) = munge else { return Ok(()) };
+        let (user, said) = open(&munge.socket, &self.proof)?;
+        ensure!(user == munge.user, "user {user} is at the other end of Slurm's connection");
+        ensure!(said == digest(before, &self.bytes), "Slurm's connection has been tampered with");
+        Ok(())
+    }
+}
+
+fn digest(before: &[&[u8]], last: &[u8]) -> String {
+    let mut hasher = blake3::Hasher::new_derive_key("tessellate handover");
+    before.iter().chain([&last]).for_each(|it| _ = hasher.update(blake3::hash(it).as_bytes()));
+    hasher.finalize().to_string()
+}
+
+/// Who made a credential, and what it says.
+fn open(socket: &Path, credential: &str) -> Result<(String, String)> {
+    let text = run("unmunge", socket, credential)?;
+    let (facts, said) = text.split_once("\n\n").unwrap_or((&text, ""));
+    let user = facts.lines().find_map(|line| line.strip_prefix("UID:")?.rsplit_once('('));
+    Ok((user.context("unmunge names no user")?.1.trim_end_matches(')').into(), said.into()))
+}
+
+fn run(program: &str, socket: &Path, input: &str) -> Result<String> {
+    let mut command = Command::new(program);
+    command.arg("--socket").arg(socket);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().with_context(|| format!("put {program} on the PATH"))?;
+    // If it has failed already, it says why.
+    let _ = child.stdin.take().expect("piped").write_all(input.as_bytes());
+    let output = child.wait_with_output()?;
+    let [text, complaint] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    ensure!(
+        output.status.success(),
+        "{program} ended with {}: {}",
+        output.status,
+        complaint.trim()
+    );
+    Ok(text.into())
+}
+
+fn socket_in(configuration: &str) -> Option<&str> {
+    let lines = configuration.lines().filter_map(|line| line.split('#').next()?.split_once('='));
+    let mut values = lines.filter(|(name, _)| name.trim().eq_ignore_ascii_case("AuthInfo"));
+    let mut options = values.next_back()?.1.trim().split(',');
+    options.find_map(|it| it.strip_prefix("socket=").or(it.starts_with('/').then_some(it)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::socket_in;
+
+    #[test]
+    fn the_socket_is_the_one_that_slurm_uses() {
+        assert_eq!(socket_in("A=b\nauthinfo = ttl=5,socket=/a/b # c\n"), Some("/a/b"));
+        assert_eq!(socket_in("AuthInfo=/a/b"), Some("/a/b"));
+        assert_eq!(socket_in("#AuthInfo=socket=/a\nAuthInfo=ttl=5"), None);
+    }
+}
