@@ -192,8 +192,8 @@ pub enum Groundwork {
     /// Answers [`FileReply::NeedsSurvey`].
     Surveyed(Survey),
     /// It goes on with a transfer that was [cut short](FileCall::is_cut_short), and so with that
-    /// one's file. The time answers [`FileReply::Paused`].
-    Resumed(Option<JobTime>),
+    /// one's file. The deadline answers [`FileReply::Paused`]. `is_rest` says that some bytes have gone.
+    Resumed { deadline: Option<JobTime>, is_rest: bool },
 }
 
 impl FileCall {

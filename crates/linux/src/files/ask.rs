@@ -71,15 +71,19 @@ impl Context<'_> {
     }
 
     pub(super) fn ask_blocking(&mut self, call: FileCall) -> SysResult<FileReply> {
-        self.ask_in_pieces(call, NO_SEQUEL)
+        self.ask_in_pieces(call, false, NO_SEQUEL)
     }
 
-    pub(super) fn ask_in_pieces(&mut self, call: FileCall, sequel: Sequel) -> SysResult<FileReply> {
-        let is_cut_short = call.is_cut_short();
-        let reply = self.call_blocking(match self.progress.is_cut_short {
-            true => {
-                Call::FileAgain(Groundwork::Resumed(self.progress.socket_deadline), call.into())
-            }
+    /// `is_rest` says that the call sends what is left of the guest's.
+    pub(super) fn ask_in_pieces(
+        &mut self,
+        call: FileCall,
+        is_rest: bool,
+        sequel: Sequel,
+    ) -> SysResult<FileReply> {
+        let (is_cut_short, deadline) = (call.is_cut_short(), self.progress.socket_deadline);
+        let reply = self.call_blocking(match self.progress.is_cut_short || is_rest {
+            true => Call::FileAgain(Groundwork::Resumed { deadline, is_rest }, call.into()),
             false => Call::File(call),
         });
         let reply = reply.map(|reply| conclude(self.machine, self.thread.caller(), reply, sequel));
@@ -109,7 +113,12 @@ impl Context<'_> {
     }
 
     pub(super) fn forward_blocking(&mut self, call: FileCall) -> SysResult {
-        Ok(answer!(self.ask_blocking(call)?, FileReply::Number(number) => number))
+        self.forward_part(call, false)
+    }
+
+    pub(super) fn forward_part(&mut self, call: FileCall, is_rest: bool) -> SysResult {
+        let reply = self.ask_in_pieces(call, is_rest, NO_SEQUEL)?;
+        Ok(answer!(reply, FileReply::Number(number) => number))
     }
 
     pub(super) fn ask_bytes(&mut self, call: FileCall) -> SysResult<Vec<u8>> {

@@ -178,7 +178,8 @@ fn send_some(cx: &mut Context, fd: Fd, at: Position, buffers: &Buffers, skip: u6
         }
         reply
     };
-    match cx.ask_in_pieces(FileCall::Write { fd, at, bytes: bytes.into(), total }, &send_rest)? {
+    let write = FileCall::Write { fd, at, bytes: bytes.into(), total };
+    match cx.ask_in_pieces(write, skip > 0, &send_rest)? {
         FileReply::InMemory(start) => {
             own_memory::transfer(cx, (fd, at), start, buffers, skip, Access::Write)
         }
@@ -233,11 +234,10 @@ pub fn copy_file_range(
 fn copy(cx: &mut Context, ends: [(Fd, Option<Addr>); 2], len: u64, send: bool) -> SysResult {
     let mut with_offset = |(fd, at)| Ok::<_, Errno>((fd, cx.machine.read_optional::<u64>(at)?));
     let (from, to) = (with_offset(ends[0])?, with_offset(ends[1])?);
-    // Linux returns the count of a call that has sent something, and signals only at the next.
-    let may_signal = cx.progress.done == 0;
+    let copy = FileCall::Copy { from, to, len: len.min(MOST_BYTES), send };
     let count = cx
-        .forward_blocking(FileCall::Copy { from, to, len: len.min(MOST_BYTES), send })
-        .inspect_err(|stop| raise_if_broken(cx, stop, may_signal))?;
+        .forward_part(copy, cx.progress.done > 0)
+        .inspect_err(|stop| raise_if_broken(cx, stop, true))?;
     for ((_, at), (_, offset)) in ends.into_iter().zip([from, to]) {
         cx.machine.write_optional(at, &(offset.unwrap_or(0) + count))?;
     }

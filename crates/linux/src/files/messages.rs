@@ -87,7 +87,7 @@ impl Message {
         let control = if skip == 0 { self.control.clone() } else { ByteBuf::new() };
         let (bytes, is_whole, to) = (bytes.into(), left <= CHUNK, self.to.clone());
         let send = SocketCall::Send(Outgoing { bytes, is_whole, to, control, flags });
-        cx.forward_blocking(FileCall::Socket(fd, send))
+        cx.forward_part(FileCall::Socket(fd, send), skip > 0)
     }
 }
 

@@ -18,7 +18,7 @@ use super::listing::Rest;
 use super::loans::Habit;
 use super::made_up::MadeUpFile;
 use super::named_pipes::OpenPipe;
-use super::sockets::{Endpoint, Options};
+use super::sockets::{Endpoint, LateError, Options};
 use super::timer::Schedule;
 use crate::undo::Held;
 
@@ -29,6 +29,7 @@ pub struct Description {
     pub kind: Kind,
     /// Bytes that were taken from a stream, but that the guest's buffer could not take.
     pub unread: Mutex<Vec<u8>>,
+    pub late_error: LateError,
     /// Takes the place of a directory's own entries, until the guest seeks.
     pub restored_listing: Mutex<Option<Rest>>,
     pub made_up: Option<MadeUpFile>,
@@ -145,6 +146,7 @@ impl Description {
             real,
             kind: Kind::of(&status),
             unread: Mutex::default(),
+            late_error: LateError::default(),
             restored_listing: Mutex::default(),
             made_up: None,
             inode: Inode::of(&status),

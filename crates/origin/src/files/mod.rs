@@ -186,13 +186,14 @@ impl Files {
         groundwork: Option<Groundwork>,
         cancel: Option<&Cancel>,
     ) -> Served {
-        let is_resumed = matches!(groundwork, Some(Groundwork::Resumed(_)));
+        let is_resumed = matches!(groundwork, Some(Groundwork::Resumed { .. }));
+        let is_rest = matches!(groundwork, Some(Groundwork::Resumed { is_rest: true, .. }));
         let named = || self.table(caller.process).ok()?.lock().get(call.transfers_on()?).ok();
         let stream = is_resumed.then(|| self.take_kept(caller)).flatten().or_else(named);
         let (settled, survey, deadline) = match groundwork {
             Some(Groundwork::Settled(overlap)) => (Some(overlap), None, None),
             Some(Groundwork::Surveyed(survey)) => (None, Some(survey), None),
-            Some(Groundwork::Resumed(deadline)) => (None, None, deadline),
+            Some(Groundwork::Resumed { deadline, .. }) => (None, None, deadline),
             None => (None, None, None),
         };
         // Nobody may move the offset between checking the overlap and making the call.
@@ -211,6 +212,7 @@ impl Files {
             settled,
             survey,
             deadline,
+            is_rest,
             stream: stream.filter(|file| file.kind == Kind::Stream || is_lock),
         };
         let outcome = request.serve_with_room(&call);

@@ -72,6 +72,8 @@ pub struct Request<'a> {
     pub settled: Option<Overlap>,
     pub survey: Option<Survey>,
     pub deadline: Option<JobTime>,
+    /// It sends what is left of a call of the guest's, which therefore ends with a count.
+    pub is_rest: bool,
     /// The file of a transfer or a lock. Its number may no longer lead to it.
     pub stream: Option<Arc<Description>>,
 }

@@ -2,7 +2,6 @@
 # Promise: a system call ends as it does natively
 # Shows: the peer of a Unix socket closes half way through one `write`. The call should return its count. The program is killed by SIGPIPE.
 #   Control: natively (part of this case) it returns.
-# Cause: `send_all` in `linux/src/files/data.rs` signals after a short count, which is right only for a pipe.
 # Seen: at 13fc655 too.
 # Limit: 60
 build job

@@ -2,7 +2,6 @@
 # Promise: a system call ends as it does natively
 # Shows: the peer resets the connection half way through one `write`. The next call should fail with ECONNRESET. A `read` sees a clean end
 #   of the stream, and a `write` raises SIGPIPE. Control: natively (part of this case) it is told.
-# Cause: `send_all` in `linux/src/files/data.rs` calls again after a short count. That call uses up the socket's error, which `partial_or` drops.
 # Seen: at 13fc655 too.
 # Limit: 90
 needs python3; build job

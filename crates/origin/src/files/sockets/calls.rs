@@ -270,6 +270,9 @@ fn get_option(file: &Description, option: &SocketOption) -> Outcome<Vec<u8>> {
     sys::get_option(file.as_fd(), option.level, option.name, &mut value)?;
     // An error is told only once.
     let is_error = (option.level, option.name) == (libc::SOL_SOCKET, libc::SO_ERROR);
+    if is_error && let Some(Errno(late)) = file.take_late_error() {
+        value = late.to_ne_bytes().into_iter().take(value.len()).collect();
+    }
     if is_error && value.iter().any(|&byte| byte != 0) {
         file.change_endpoint(|_| ());
     }

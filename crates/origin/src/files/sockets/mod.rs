@@ -13,6 +13,7 @@
 
 mod address;
 mod calls;
+mod late_error;
 mod restore;
 mod transfer;
 
@@ -20,6 +21,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+pub use late_error::LateError;
 use parking_lot::Mutex;
 pub use restore::{KeptSockets, SavedEndpoint};
 use rustix::rand::{GetRandomFlags, getrandom};

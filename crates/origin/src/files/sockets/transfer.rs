@@ -70,7 +70,13 @@ impl Request<'_> {
         self.will_change(Kind::Stream)?;
         self.note_traffic(socket, "sent to", to)?;
         socket.change_endpoint(|it| it.awaits_answer = true);
-        self.waiting(socket, Timeout::Send, send)
+        if self.is_rest {
+            return socket.send_rest(|| self.waiting(socket, Timeout::Send, send));
+        }
+        self.waiting(socket, Timeout::Send, send).map_err(|stop| match stop {
+            Stop::Failed(Errno::EPIPE) => socket.take_late_error().unwrap_or(Errno::EPIPE).into(),
+            stop => stop,
+        })
     }
 
     pub(in crate::files) fn receive(
@@ -97,6 +103,9 @@ impl Request<'_> {
         let received = self.waiting(socket, Timeout::Recv, || {
             sys::receive(socket.as_fd(), room, control_room, flags)
         });
+        let is_end = room > 0 && received.as_ref().is_ok_and(|it| it.len == 0);
+        let late_error = is_end.then(|| socket.take_late_error()).flatten();
+        let received = late_error.map_or(received, |errno| Err(errno.into()));
         let sys::Received { mut bytes, len: count, sender, control, flags: found, had_descriptors } =
             self.note_outcome(socket, consumes, received)?;
         if had_descriptors {
@@ -168,7 +177,7 @@ impl Description {
         !self.file_type.is_socket() || socket_type(self) == Ok(SocketType::STREAM)
     }
 
-    fn is_tcp(&self) -> bool {
+    pub(super) fn is_tcp(&self) -> bool {
         self.is_byte_stream() && self.endpoint().is_some_and(|it| it.lock().family != libc::AF_UNIX)
     }
 }
