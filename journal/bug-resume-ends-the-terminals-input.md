@@ -4,7 +4,7 @@
 
 **Cause.** Anything could take a terminal's place.
 
-**Fix.** The job halts when the program reads from a device that stands for a terminal. A child's reads are not seen, which is a known issue.
+**Fix.** The job halts when the program reads from a device that stands for a terminal. [A child's reads](bug-resume-ends-a-childs-terminal-input.md) came later.
 
 **Test.** `tests/bugs/cases/resume-ends-the-terminals-input`.
 

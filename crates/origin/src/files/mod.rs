@@ -17,6 +17,7 @@ mod locate;
 mod look;
 mod made_up;
 mod mapped;
+mod mute;
 mod named_pipes;
 mod open;
 mod outside;
@@ -87,6 +88,8 @@ pub(crate) struct Files {
     kept_open: Mutex<Vec<Arc<Description>>>,
     /// Without a rollback, a directory on each device where the guest has had a file open to write.
     pub output_places: Mutex<HashMap<u64, PathBuf>>,
+    /// See [`Files::for_child`].
+    idle_terminal: Mutex<Option<Arc<Description>>>,
     pub rollback: Option<Rollback>,
 }
 
@@ -142,6 +145,7 @@ impl Files {
             has_locks: false.into(),
             kept_open: Mutex::default(),
             output_places: Mutex::default(),
+            idle_terminal: Mutex::default(),
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),

@@ -58,18 +58,6 @@ impl Files {
         Ok(())
     }
 
-    /// Before the read, since `nohup`'s `/dev/null` gives an error, which most programs take for the end.
-    pub fn will_read_device(&self, file: &Description) -> Result<(), Errno> {
-        let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
-        match file.given.filter(|&it| host.given.get(it).is_ok_and(|slot| slot.is_mute)) {
-            Some(number) => Err(tracker.halt(format!(
-                "descriptor {number} was a terminal, and the program now reads it: go on with the \
-                 job at a terminal, or pipe in what it is to read"
-            ))),
-            None => Ok(()),
-        }
-    }
-
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         if file.file_type.is_fifo() {

@@ -96,6 +96,7 @@ impl Request<'_> {
         }
         let copy = || self.files.copy((&from, from_offset), (&to, to_offset), len as usize, send);
         self.files.will_read(&from)?;
+        self.files.will_read_device(&from)?;
         self.files.will_send(&to)?;
         if to.file_type.is_socket() {
             return self.sending(&to, None, copy).map(FileReply::Number);

@@ -132,7 +132,11 @@ fn recipe(
         }),
         leads_session: session == played,
     };
-    Ok(Recipe { settings, descriptors: inheritance.descriptors, cwd: inheritance.cwd })
+    drop(table);
+    let pass_on = |(number, file)| Ok((number, job.files.for_child(file)?));
+    let descriptors =
+        inheritance.descriptors.into_iter().map(pass_on).collect::<Result<_, Errno>>()?;
+    Ok(Recipe { settings, descriptors, cwd: inheritance.cwd })
 }
 
 /// To the kernel, `/proc/self/exe` is the launcher.

@@ -3,7 +3,6 @@
 # Shows: a job that was started at a terminal is stopped, and resumed with /dev/null, as under nohup. A child then reads its input and finds the end, and the job exits 0.
 #   It should halt with status 125.
 # Seen: 3 of 3.
-# Cause: a child's reads do not pass through the launcher. A halt at the start of every child would stop most jobs that were begun at a terminal.
 # Limit: 90
 needs python3
 build ask
@@ -19,5 +18,7 @@ timeout 30 "$ts" resume "$dir/job" </dev/null >>out
 status=$?
 [ $status = 0 ] && bug "status 0 and '$(cat out)', though nobody ended the input"
 [ $status = 125 ] || unsure "status $status"
-seq 3 | timeout 30 "$ts" resume "$dir/job" >>out && [ "$(cat out)" = 3 ] || bug "it does not go on with a pipe either"
+[ -e harmless ] || bug "it halted at a child that reads nothing"
+[ -s out ] && bug "the child went on, and gave $(cat out)"
+seq 3 | timeout 30 "$ts" resume "$dir/job" --rerun-children >>out && [ "$(cat out)" = 3 ] || bug "it does not go on with a pipe either"
 holds "it halted"

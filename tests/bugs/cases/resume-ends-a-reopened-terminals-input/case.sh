@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: a job that was started at a terminal is resumed with /dev/null as its input, and then opens /dev/stdin. It finds the end, and exits 0.
-# Cause: the halt is tied to the descriptor that the launcher was given, and not to what is opened through it.
 # Limit: 90
 needs python3
 build ask
