@@ -16,6 +16,7 @@ use rustix::termios::{isatty, tcgetpgrp, tcgetwinsize};
 use crate::files::Inode;
 use crate::process::process_group;
 
+const SIGNATURE: &str = "tessellate: ";
 const ERASE_REST: &str = "\x1b[K";
 
 struct Screen {
@@ -39,8 +40,14 @@ pub(crate) fn inode_of(file: impl AsFd) -> Option<Inode> {
 /// Writes a message of ours, on a line of its own, where people and scripts will find it.
 pub fn tell(message: &str) {
     let start = if SCREEN.lock().is_mid_line { "\n" } else { "" };
-    let line = format!("{start}{message}\n").into_bytes();
+    let line = format!("{start}{SIGNATURE}{message}\n").into_bytes();
     let _ = make_way(stderr(), OURS.0, &line, || write_over_nothing(&line));
+}
+
+/// Whether [`tell`] may have written all of these bytes.
+pub(crate) fn are_messages(bytes: &[u8]) -> bool {
+    let mut lines = bytes.strip_prefix(b"\n").unwrap_or(bytes).split_inclusive(|&it| it == b'\n');
+    lines.all(|line| line.starts_with(SIGNATURE.as_bytes()))
 }
 
 /// Standard error may be the program's output too, and a successor may have gone on with that.

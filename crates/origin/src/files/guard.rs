@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use rustix::fs::{self, Access, AtFlags, FileType, OFlags};
@@ -180,8 +181,22 @@ impl Files {
                 (start..start.saturating_add(len), Some(start))
             }
         };
-        state.will_change(file, bytes);
-        let count = change()?;
+        if let Some(tail) = state.shared_tail {
+            let len = file.len()?;
+            let read = |to: &mut [u8], at| state.read(file, |it| it.read_exact_at(to, at));
+            let end = if bytes.is_empty() { EVERYTHING.end } else { bytes.end };
+            state.shared_tail =
+                Some(tail.past_messages(len, read).after(len, end.saturating_sub(len)));
+            state.shared_tail.map(note);
+        }
+        state.will_change(file, bytes.clone());
+        let count = change();
+        let is_as_noted = !bytes.is_empty() && count == Ok(bytes.end - bytes.start);
+        if let Some(tail) = state.shared_tail.filter(|_| !is_as_noted) {
+            state.shared_tail = Some(tail.within(file.len().unwrap_or(0)));
+            state.shared_tail.map(note);
+        }
+        let count = count?;
         // Another thread's read or seek takes no lock of ours.
         if start.is_some_and(|start| fs::tell(file) != Ok(start + count)) {
             state.lose_track();

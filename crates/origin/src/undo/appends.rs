@@ -1,4 +1,5 @@
-//! Tells what the job has appended to a file from what others have, as with `>>results`.
+//! Tells what the job has appended to a file from what others have, as with `>>results`, or
+//! with `script >log`.
 //!
 //! Each append is noted first, without a sync. If a note is lost, the job's own bytes are taken
 //! for somebody else's and set aside, which does no harm.
@@ -15,11 +16,13 @@ use serde::{Deserialize, Serialize};
 use super::fence::{Fence, remove_if_there};
 use super::log::{frame, unframe};
 use super::saved::Key;
+use crate::terminal;
 
 const PREFIX: &str = "appended-";
 const NOTE_LEN: usize = 64;
+const MOST_MESSAGE_BYTES: u64 = 1 << 20;
 
-/// Of a file that the job has only appended to.
+/// Of a file that the job has only appended to, or was given open.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
     /// Where the job's last append ends.
@@ -40,6 +43,25 @@ impl Tail {
     pub fn after(self, len: u64, count: u64) -> Tail {
         let others_end = if len > self.own_end { len } else { self.others_end };
         Tail { own_end: len.saturating_add(count), others_end }
+    }
+
+    /// Once the job has left the file no longer than this.
+    pub fn within(self, len: u64) -> Tail {
+        Tail { own_end: self.own_end.min(len), ..self }
+    }
+
+    /// Counts it as the job's if all that follows are messages of ours, as with `>log 2>&1`.
+    pub fn past_messages(
+        self,
+        len: u64,
+        read: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
+    ) -> Tail {
+        let count = len.saturating_sub(self.own_end);
+        let mut bytes = vec![0; count.min(MOST_MESSAGE_BYTES) as usize];
+        let is_ours = (1..=MOST_MESSAGE_BYTES).contains(&count)
+            && read(&mut bytes, self.own_end).is_ok()
+            && terminal::are_messages(&bytes);
+        if is_ours { Tail { own_end: len, ..self } } else { self }
     }
 
     /// Whether cutting the file from `len` to `shorter` would take bytes of others.

@@ -64,6 +64,8 @@ pub struct State {
     pub links: u32,
     /// While the job has only appended to it.
     pub tail: Option<Tail>,
+    /// In place of that, if it was given open to write anywhere. Others may share its offset.
+    pub shared_tail: Option<Tail>,
     pub given: Option<i32>,
     /// Its length and content in the last committed image.
     pub base: (u64, Arc<Blocks>),

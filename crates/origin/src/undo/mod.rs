@@ -124,6 +124,7 @@ impl Tracker {
         let mut state = file.state.lock();
         // Even without a name, it is not of the job's making.
         (state.is_written, state.tail) = (false, appends.then(|| Tail::at(state.status.0)));
+        state.shared_tail = (!appends).then(|| Tail::at(state.status.0));
         state.given.get_or_insert(number);
         drop(state);
         Ok(file)

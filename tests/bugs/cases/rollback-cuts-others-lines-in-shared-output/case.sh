@@ -2,7 +2,6 @@
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: `pipeline.sh >log`, where a job and another step both write to the log. A worker is killed, and the other step's line is gone, with status 0 and no warning.
 #   The same happens to a file that the job has not written, if a child has run since the checkpoint, or if a new launcher cannot trust the undo directory.
-# Cause: the file goes back to the checkpoint as a whole. Whose bytes are whose is noted only for appends (origin/src/undo/appends.rs), and a child's writes are not seen at all.
 # Seen: 3 of 3. Control: with `>>`, the line is kept in tessellate-set-aside-*.
 # Limit: 90
 build halves

@@ -226,7 +226,8 @@ impl Plan<'_> {
             return self.apply(patch, &file, (key, wanted), source, events);
         }
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
-        let Some(name) = survivor.or(wanted.names.first()).filter(|_| wanted.is_appended) else {
+        let has_others = wanted.is_appended || wanted.is_shared();
+        let Some(name) = survivor.or(wanted.names.first()).filter(|_| has_others) else {
             return Ok(());
         };
         let Some(old) = regular(name)?.as_ref().map(Inode::of_statx) else { return Ok(()) };
@@ -234,7 +235,8 @@ impl Plan<'_> {
         if !is_anothers && staged.is_none_or(|staged| staged.inode != old) {
             let old = name.find()?.context("it has just gone")?;
             let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
-            let patch = (!wanted.is_new()).then(|| self.compare(&old, key, wanted)).transpose()?;
+            let may_be_rewritten = wanted.is_appended && !wanted.is_new();
+            let patch = may_be_rewritten.then(|| self.compare(&old, key, wanted)).transpose()?;
             self.spare_others_bytes(&old, patch.as_ref(), true, (key, wanted), events)?;
         }
         Ok(())

@@ -163,20 +163,28 @@ impl Plan<'_> {
         let (len, end) =
             (file.metadata()?.len(), if wanted.is_new() { 0 } else { wanted.saved.len });
         let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(end));
+        let tail = match wanted.is_shared() {
+            true => tail.past_messages(len, |to, at| file.read_exact_at(to, at)),
+            false => tail,
+        };
         // Others may have sorted it, or cut it in a rollback of their own and appended again.
-        let is_not_our_doing = tail != Tail::ALL_OURS && !wanted.deeds.contains(&Deed::Wrote);
+        let is_not_our_doing =
+            wanted.is_appended && tail != Tail::ALL_OURS && !wanted.deeds.contains(&Deed::Wrote);
         let changed =
             patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
         let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
-        let Some(start) = start.filter(|_| wanted.is_appended) else { return Ok(None) };
+        let Some(start) = start.filter(|_| wanted.is_appended || wanted.is_shared()) else {
+            return Ok(None);
+        };
         let Some(name) = Location::of(file) else { return Ok(None) };
         let beside = self.scratch.aside(&name, key);
         // A temporary directory would take it along when it goes.
         let in_job_dir = (self.fence.is_durable)
             .then(|| self.scratch.aside(&self.fence.directory().into(), key));
-        // Without the log they are most likely the job's own, and do not belong among its results.
+        // Those that are most likely the job's own do not belong among its results.
+        let are_likely_ours = !self.has_log || self.child_ran && wanted.is_shared();
         let (first, second) = match in_job_dir {
-            Some(it) if !self.has_log => (it, Some(beside)),
+            Some(it) if are_likely_ours => (it, Some(beside)),
             other => (beside, other),
         };
         let keep = |aside: Location| self.copy_end(file, start, &aside).map(|open| (aside, open));

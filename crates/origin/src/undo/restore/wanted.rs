@@ -45,6 +45,11 @@ impl Wanted {
         self.later.iter().rev().chain([&self.saved.attributes])
     }
 
+    /// Whether it was given open, as by `>`, so that others may have written between the job's writes.
+    pub fn is_shared(&self) -> bool {
+        self.saved.given.is_some() && !self.is_appended
+    }
+
     pub fn has_copy(&self) -> bool {
         self.deeds.contains(&Deed::Copied)
     }
