@@ -74,24 +74,34 @@ enum Inlet {
     Shut(OwnedFd),
 }
 
+impl SavedOutput {
+    pub(super) fn load(
+        &self,
+        fence: &Fence,
+        source: Option<&mut (dyn Source + '_)>,
+    ) -> Result<Spool> {
+        let mut spool = Spool::new(fence.scratch_file()?, self.start);
+        if let Some(source) = source {
+            for block in &self.blocks {
+                spool.make_room().map_err(|full| full.error).context("cannot hold output")?;
+                spool.add(&source.read(block)?);
+            }
+        }
+        Ok(spool)
+    }
+}
+
 impl HeldOutput {
     /// Goes on from byte `released`.
-    pub fn take_over(
+    pub(super) fn take_over(
         number: i32,
         real: Option<Arc<OwnedFd>>,
         fence: &Arc<Fence>,
         saved: &SavedOutput,
         released: u64,
-        source: Option<&mut (dyn Source + '_)>,
+        spool: Spool,
     ) -> Result<Arc<HeldOutput>> {
         ensure!(real.is_some() || released == saved.end, super::lacks(number));
-        let mut spool = Spool::new(fence.scratch_file()?, saved.start);
-        if let Some(source) = source {
-            for block in &saved.blocks {
-                spool.make_room().map_err(|full| full.error).context("cannot hold output")?;
-                spool.add(&source.read(block)?);
-            }
-        }
         let mut progress = Progress::create(fence, number)?;
         progress.note(released, released, released)?;
         let state = State {

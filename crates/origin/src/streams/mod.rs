@@ -4,6 +4,7 @@
 //! `/dev/stdout`, polls it, hands it to a child), the bytes pass through here.
 
 mod held;
+mod log;
 mod progress;
 mod release;
 mod replayed;
@@ -214,14 +215,15 @@ impl Host {
         saved: &SavedOutput,
         source: Option<&mut (dyn Source + '_)>,
     ) -> Result<Arc<HeldOutput>> {
-        let released = Progress::find_released(fence, number, saved, &self.settings)?;
+        let spool = saved.load(fence, source)?;
+        let released = Progress::find_released(fence, number, saved, &spool, &self.settings)?;
         let real = self.given.output(number);
         let is_shown = |real: &Arc<OwnedFd>| {
             real.is_terminal() || fstat(real).is_ok_and(|it| Kind::of(&it) == Kind::Device)
         };
         let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
             || real.as_ref().is_some_and(is_shown);
-        let output = HeldOutput::take_over(number, real, fence, saved, released, source)?;
+        let output = HeldOutput::take_over(number, real, fence, saved, released, spool)?;
         ensure!(
             !self.settings.is_rerun || is_log || released == 0,
             "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \

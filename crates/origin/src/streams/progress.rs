@@ -1,15 +1,19 @@
 //! How much held output has been released, kept where the next launcher can find it.
 //!
 //! Writing to a pipe and noting that we did cannot be one step. So the note comes before and
-//! after, and a successor that finds only the first knows that it does not know.
+//! after, and a successor that finds only the first knows that it does not know. It asks the log,
+//! if there is one, and otherwise the user.
 
 use std::fs::{self, File};
-use std::ops::RangeInclusive;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::log::LogPlace;
+use super::spool::Spool;
 use super::{SavedOutput, stream_name};
 use crate::Settings;
 use crate::host::boot_id;
@@ -25,6 +29,23 @@ struct Note {
     attempt: u64,
     /// No write goes beyond this. Only this is synced ahead.
     limit: u64,
+    /// Of the first byte that the log has not synced.
+    log: Option<LogPlace>,
+}
+
+impl Note {
+    /// The least and the most that its launcher may have released in all.
+    fn released(&self, spool: &Spool) -> Range<u64> {
+        let has_crashed = self.boot_id != boot_id();
+        let most = if has_crashed { self.limit } else { self.attempt };
+        let is_held = (spool.start()..=spool.end()).contains(&most);
+        let log = self.log.as_ref().filter(|_| is_held && self.done < most);
+        match log.and_then(|log| log.reached(spool, most).ok()) {
+            Some(reached) if has_crashed || reached > self.done => reached..reached,
+            Some(_) => self.done..self.done,
+            None => self.done..most,
+        }
+    }
 }
 
 pub struct Progress {
@@ -40,7 +61,7 @@ impl Progress {
         let file =
             File::options().create(true).write(true).truncate(false).open(fence.own(name))?;
         fence.sync_directory()?;
-        let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0 };
+        let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0, log: None };
         Ok(Progress { file, note, is_durable: fence.is_durable })
     }
 
@@ -49,14 +70,18 @@ impl Progress {
         fence: &Fence,
         number: i32,
         saved: &SavedOutput,
+        spool: &Spool,
         settings: &Settings,
     ) -> Result<u64> {
         let name = stream_name(number);
         let released = match settings.output_received.filter(|_| number == libc::STDOUT_FILENO) {
             Some(received) => received.saturating_sub(bytes_before_job(saved, settings)?),
             None => {
-                let noted = Progress::read_last(fence, number)?.unwrap_or(saved.start..=saved.end);
-                let (least, most) = (saved.start.max(*noted.start()), *noted.end());
+                let noted = match Progress::read_last(fence, number)? {
+                    Some(note) => note.released(spool),
+                    None => saved.start..saved.end,
+                };
+                let (least, most) = (saved.start.max(noted.start), noted.end);
                 let span = if settings.was_adopted { "since the adoption" } else { "in all" };
                 ensure!(
                     least == most,
@@ -76,24 +101,27 @@ impl Progress {
         Ok(released)
     }
 
-    /// What the last launcher may have released in all, if it left a note.
-    fn read_last(fence: &Fence, number: i32) -> Result<Option<RangeInclusive<u64>>> {
+    fn read_last(fence: &Fence, number: i32) -> Result<Option<Note>> {
         for name in fence.list(&prefix(number))?.iter().rev() {
             let bytes = fs::read(fence.own(format!("{}{name}", prefix(number))))?;
             if bytes.is_empty() {
                 continue;
             }
-            let Some((note, _)) = unframe::<Note>(&bytes) else { return Ok(None) };
-            let most = if note.boot_id == boot_id() { note.attempt } else { note.limit };
-            return Ok(Some(note.done..=most));
+            return Ok(unframe(&bytes).map(|(note, _)| note));
         }
         Ok(None)
+    }
+
+    /// The next notes say where to look for the bytes, if `output` is a file.
+    pub fn will_write(&mut self, output: &OwnedFd, position: u64) {
+        self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));
     }
 
     /// A `limit` other than the last one is synced, and so is reaching it.
     pub fn note(&mut self, done: u64, attempt: u64, limit: u64) -> Result<()> {
         let needs_sync = self.is_durable && (limit != self.note.limit || done == limit);
-        let note = Note { boot_id: self.note.boot_id.clone(), done, attempt, limit };
+        let log = self.note.log.clone().filter(|_| done < limit);
+        let note = Note { boot_id: self.note.boot_id.clone(), done, attempt, limit, log };
         self.file.write_all_at(&frame(&note), 0)?;
         if needs_sync {
             self.file.sync_data()?;

@@ -210,6 +210,7 @@ impl HeldOutput {
             return Ok(Step::Reached(from));
         }
         let mut progress = self.progress.lock();
+        progress.will_write(real, from);
         progress.note(from, from, limit)?;
         progress.note(from, from + bytes.len() as u64, limit)?;
         let write = || make_way(real, inode_of(real), bytes, || rustix::io::write(real, bytes));

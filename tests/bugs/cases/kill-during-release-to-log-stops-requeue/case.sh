@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/launching.md: Slurm's own log "just continues".
 # Shows: the launcher is killed in a write of held output to a log. The same command, as after a requeue, halts and asks for --output-received, which only `resume` has.
-# Cause: the write and the note of it are two steps (origin/src/streams/progress.rs). The log could say whether it was made, but others write there too, and Slurm may have emptied it.
 # Seen: 3 of 3.
 # Limit: 90
 needs strace
