@@ -195,7 +195,10 @@ impl Driver {
         match error.downcast_ref::<Undelivered>().filter(|_| self.stop_rule.is_some()) {
             Some(why) => {
                 tell_user(why);
-                self.board.begin_stopping(why.status_instead_of(status));
+                // If we were stopping already, the signal may have killed the reader.
+                let has_left = self.board.begin_stopping(why.status_instead_of(status))
+                    && matches!(why, Undelivered::NoReader { has_read: true });
+                let _ = self.board.keeper.update(|record| record.has_lost_reader |= has_left);
                 self.step_down()
             }
             None => error,

@@ -17,7 +17,7 @@ use tessellate_types::JobId;
 
 use crate::control::{JobDir, State, last_status};
 use crate::record::{self, JobRecord, OtherFormat, Register};
-use crate::{Recipe, Site, may_be_parameter, pool, warn_user};
+use crate::{Recipe, Site, may_be_parameter, pool, remove, tell_user, warn_user};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
@@ -48,6 +48,18 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
     let known = Vec::from_iter(former.iter().chain(&earlier).map(|it| it.job));
     refuse_other_job(job_dir, &known)?;
     let way = match earlier {
+        // Only `resume` can use the rest of its output. A new reader wants that from the start.
+        Some(it)
+            if it.is_cut_off()
+                && it.recipe.identity() == recipe.identity()
+                && !site.output_is_log =>
+        {
+            let version = register.swap(version, &record::blank())?;
+            tell_user("starting afresh, since the program had ended: its unread output is dropped");
+            remove::forget(&it, site);
+            clear_up(job_dir, &JobRecord { holder: None, ..it });
+            Way::Clear(version)
+        }
         Some(it) if it.is_unfinished() && it.recipe.identity() == recipe.identity() => {
             ensure!(
                 site.adoptee.is_none(),
@@ -110,6 +122,10 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
 }
 
 impl JobRecord {
+    fn is_cut_off(&self) -> bool {
+        self.is_unfinished() && self.has_lost_reader
+    }
+
     fn is_unfinished(&self) -> bool {
         // An adoption that was cut short has done nothing.
         let has_begun = self.recipe.adopted_spans.is_none() || self.standing.saved.is_some();

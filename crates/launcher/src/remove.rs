@@ -35,9 +35,7 @@ pub fn remove(site: &Site) -> Result<()> {
         }
         Ok(Some(found)) => {
             let vacant = record::await_vacancy(&register, found)?.context(RUNNING)?;
-            let record = end(&register, vacant)?;
-            forget_elsewhere(&record, site);
-            let _ = StateFiles::of_user().and_then(|files| files.retire(record.job, true));
+            forget(&end(&register, vacant)?, site);
         }
         Ok(None) => refuse_if_running(job_dir)?,
         Err(_) if is_shared && earlier::has_finished(job_dir) => {}
@@ -91,6 +89,12 @@ fn end(register: &Register, (version, mut record): (Version, JobRecord)) -> Resu
         swapped => drop(swapped?),
     }
     Ok(record)
+}
+
+/// Clears up what a job has outside its directory.
+pub(crate) fn forget(record: &JobRecord, site: &Site) {
+    forget_elsewhere(record, site);
+    let _ = StateFiles::of_user().and_then(|files| files.retire(record.job, true));
 }
 
 fn forget_elsewhere(record: &JobRecord, site: &Site) {

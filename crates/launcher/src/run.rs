@@ -45,6 +45,7 @@ pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
         revision: 0,
         holder: None,
         may_have_rival: false,
+        has_lost_reader: false,
         exit_status: None,
         outputs: Default::default(),
         originals: Originals::of_launcher(site.output_is_log)?,

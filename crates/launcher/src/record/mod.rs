@@ -53,6 +53,8 @@ pub struct JobRecord {
     pub holder: Option<Holder>,
     /// Set until the holder has waited out a launcher whose threads may have been running when it took over.
     pub may_have_rival: bool,
+    /// The program has ended, and a reader has left part way through its output, as `head` does.
+    pub has_lost_reader: bool,
     /// What the program had written when it ended.
     pub outputs: Outputs,
     /// The descriptors that the program started with.

@@ -45,7 +45,7 @@ pub enum Release {
 /// Why some output has not reached its reader. It does not count as released.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Undelivered {
-    NoReader,
+    NoReader { has_read: bool },
     Stalled,
 }
 
@@ -60,7 +60,7 @@ enum Step {
 impl Undelivered {
     /// On Linux the program would not have got as far as its exit, but died in a write.
     pub fn status_instead_of(self, status: u8) -> u8 {
-        let signal = if self == Undelivered::NoReader { libc::SIGPIPE } else { libc::SIGTERM };
+        let signal = if self == Undelivered::Stalled { libc::SIGTERM } else { libc::SIGPIPE };
         if status > 128 { status } else { 128 + signal as u8 }
     }
 }
@@ -107,7 +107,7 @@ impl HeldOutput {
                 bail!("{}: {why}", stream_name(self.number))
             }
             Release::NoReader if state.knows_of_loss => Ok(()),
-            Release::NoReader => bail!(Undelivered::NoReader),
+            Release::NoReader => bail!(Undelivered::NoReader { has_read: state.released > 0 }),
             Release::GivenUp => bail!(Undelivered::Stalled),
             Release::Idle | Release::UnderWay => bail!("another launcher has taken over"),
         }
@@ -258,7 +258,7 @@ fn is_character_device(file: &OwnedFd) -> bool {
 impl fmt::Display for Undelivered {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
-            Undelivered::NoReader => "the reader of the program's output has gone",
+            Undelivered::NoReader { .. } => "the reader of the program's output has gone",
             Undelivered::Stalled => "the reader of the program's output takes no more of it",
         })
     }

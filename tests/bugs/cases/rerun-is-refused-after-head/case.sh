@@ -1,7 +1,6 @@
 # Class: broken promise
 # Promise: docs/launching.md: "The job had finished, or the program had failed by itself. | It starts afresh."
 # Shows: `tessellate run --job-dir job -- seq 100000 | head -1`, twice. The second is refused with 125, where natively it prints the line again.
-# Cause: the program has ended, but the job is kept so that `resume` can give the rest. Nothing tells `head` from a `gzip` that met a full disk, and starting afresh would discard that rest.
 # Limit: 90
 for attempt in 1 2; do
   timeout 40 "$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h -- seq 100000 | head -1 >out
