@@ -7,6 +7,6 @@
 **Fix.** The note says where in which file the release began. A successor that is in doubt looks there for each write in turn, past others' lines,
 and goes on after the last that it finds (`origin/src/streams/log.rs`). That works from another machine, and if the log has been emptied.
 
-**Test.** `tests/bugs/cases/kill-during-release-to-log-stops-requeue`.
+**Test.** `tests/bugs/cases/kill-during-release-to-log-stops-requeue`. It had written to the runner's own log, and now has a file to itself.
 
 **Cost.** The note's layout has changed. If the old log has been moved or cannot be read, the job still halts and asks.

@@ -6,14 +6,14 @@
 needs strace
 build halves
 command=("$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h --stdout-is-log -- "$dir/halves" go 5000)
-"${command[@]}" >>"$dir/log" 2>"$dir/err" & launcher=$!
+"${command[@]}" >>"$dir/output" 2>"$dir/err" & launcher=$!
 within 30 grep -q half "$dir/err" || unsure "the program did not start"
-strace -f -p $launcher -o /dev/null -P "$dir/log" -e inject=write:signal=KILL:when=2 2>"$dir/strace" &
+strace -f -p $launcher -o /dev/null -P "$dir/output" -e inject=write:signal=KILL:when=2 2>"$dir/strace" &
 within 30 grep -q attached "$dir/strace" || unsure "needs the right to trace"
 checkpoint
 ends 30 $launcher && [ $status = 137 ] || unsure "the launcher was not killed"
 touch go
-timeout 40 "${command[@]}" >>"$dir/log"
+timeout 40 "${command[@]}" >>"$dir/output"
 status=$?
-[ $status = 0 ] && seq 10000 | cmp - "$dir/log" && holds "the log is whole"
-bug "status $status, and the log has $(wc -l <"$dir/log") of 10000 lines"
+[ $status = 0 ] && seq 10000 | cmp - "$dir/output" && holds "the log is whole"
+bug "status $status, and the log has $(wc -l <"$dir/output") of 10000 lines"
