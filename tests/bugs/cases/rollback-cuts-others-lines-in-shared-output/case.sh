@@ -13,5 +13,14 @@ build halves
   touch go
   ends 30 $launcher && [ $status = 0 ] || unsure "it did not finish" >&2
 } >log
-grep -rq "step's message" . && holds "the line is still there"
-bug "status 0, and the other step's line is gone"
+grep -rq "step's message" . || bug "status 0, and the other step's line is gone"
+
+# The launcher's own messages are no reason to set anything aside.
+mkdir alone; cd alone; rm -r "$dir/job"
+"$ts" run --nodes 2 --job-dir "$dir/job" --checkpoint-every 1000h -- "$dir/halves" go 5 >log 2>&1 & launcher=$!
+within 30 grep -q half log && checkpoint || unsure "no checkpoint"
+kill -9 "$(worker 1)" && within 30 eval '[ "$(status "s[\"recoveries\"]")" = 1 ]' || unsure "no worker was lost"
+touch go
+ends 30 $launcher && [ $status = 0 ] || unsure "it did not finish"
+[ "$(echo *)" = "go log" ] || bug "a job that had its output to itself left: $(echo *)"
+holds "the line is still there"
