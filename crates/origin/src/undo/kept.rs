@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, lstat, open, unlink};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, lstat, open, statvfs, unlink};
 use rustix::io::Errno;
 
 use super::fence::{Fence, remove_if_there};
@@ -93,6 +93,10 @@ impl Kept {
 
     pub fn has_copy(&self, key: Key) -> bool {
         self.files.get(&key).is_some_and(|item| item.has_copy)
+    }
+
+    pub fn free_room(&self) -> u64 {
+        statvfs(self.fence.directory()).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
     }
 
     pub fn linked(&self) -> Vec<Arc<Tracked>> {

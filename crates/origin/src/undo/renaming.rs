@@ -17,10 +17,6 @@ use super::saved::Location;
 use crate::disk;
 use crate::files::{Inode, Kind};
 
-/// In bytes, for a job whose user may yet say that its children can run again.
-const MOST_COPIED_IN_CASE: u64 = 256 << 20;
-const LEAST_COST_OF_A_COPY: u64 = 1 << 20;
-
 /// What a call will have done to names, if it succeeds.
 #[derive(Default)]
 pub struct Renaming {
@@ -200,11 +196,13 @@ impl Ledger {
                 needless.push(file);
             }
         }
-        let mut allowance = if may_run_again { u64::MAX } else { MOST_COPIED_IN_CASE };
         let renamed = self.renamed.keys().filter_map(|key| self.named.get(key).cloned());
-        for file in Vec::from_iter(renamed) {
-            let cost = file.state.lock().status.0.max(LEAST_COST_OF_A_COPY);
-            let Some(rest) = allowance.checked_sub(cost) else { continue };
+        let renamed = Vec::from_iter(renamed);
+        // The user may yet say that it can run again, but must not pay for that with a full disk.
+        let is_in_case = !may_run_again && !renamed.is_empty();
+        let mut allowance = if is_in_case { self.kept.free_room() / 2 } else { u64::MAX };
+        for file in renamed {
+            let Some(rest) = allowance.checked_sub(file.state.lock().status.0) else { continue };
             allowance = rest;
             let is_safe = self.kept.has_copy(file.key) || file.state.lock().is_written;
             if let Some(found) = (!is_safe).then(|| file.find()).flatten() {
