@@ -78,8 +78,13 @@ impl Files {
         }
     }
 
-    pub fn has_opened(&self, file: &Description) -> Result<(), Errno> {
+    pub fn has_opened(&self, file: &Description, how: OFlags) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
+        if how.contains(OFlags::TMPFILE) && file.file_type.is_file() {
+            // The kernel does not tell afterwards.
+            let held = tracker.or_halt(|| file.hold(tracker))?;
+            held.state.lock().can_be_linked = !how.contains(OFlags::EXCL);
+        }
         if file.file_type == FileType::Fifo
             && host.given.passed(file.inode).is_none()
             && let Some(name) = Location::of(file)

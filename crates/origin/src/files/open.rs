@@ -59,7 +59,7 @@ impl Request<'_> {
                 if how.intersects(OFlags::ACCMODE) && !how.contains(OFlags::TRUNC) {
                     self.files.will_build_on(&file)?;
                 }
-                self.files.has_opened(&file)?;
+                self.files.has_opened(&file, how)?;
                 if how.intersects(OFlags::ACCMODE) {
                     self.files.note_output_place(&file);
                 }

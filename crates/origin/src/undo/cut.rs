@@ -64,9 +64,10 @@ impl Tracker {
                 let last_name = Some(OsString::from_vec(description.shown_path()?).into());
                 let seals = seals.map(|seals| seals.bits());
                 described.insert(file.key, SavedFile { last_name, seals, ..state.describe() });
-                let has_other_names = state.is_written && state.links > 0;
+                let needs_link = state.is_written && state.links > 0
+                    || state.can_be_linked && ledger.kept.has_link(file.key);
                 drop(state);
-                if has_other_names {
+                if needs_link {
                     let next = Mark { cut: ledger.log.mark.cut + 1, ..ledger.log.mark };
                     ledger.kept.link(&file, description.as_fd(), next)?;
                 }

@@ -62,6 +62,7 @@ pub struct State {
     pub deeds: Vec<Deed>,
     /// How many names it has, whether or not we know them.
     pub links: u32,
+    pub can_be_linked: bool,
     /// While the job has only appended to it.
     pub tail: Option<Tail>,
     /// In place of that, if it was given open to write anywhere. Others may share its offset.
@@ -242,6 +243,7 @@ impl State {
             links: self.links,
             given,
             last_name: None,
+            can_be_linked: self.can_be_linked,
             seals: None,
         }
     }

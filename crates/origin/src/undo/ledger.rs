@@ -121,14 +121,19 @@ impl Ledger {
             // If one without a name was open at a cut, then that image has it under another key.
             let mut state = State::default();
             state.is_written = status.stx_nlink == 0;
-            if name.is_none() && !Location::shown(open).to_string_lossy().ends_with(" (deleted)") {
-                state.links = status.stx_nlink;
+            if name.is_none() {
+                let shown = Location::shown(open).to_string_lossy().into_owned();
+                state.links = if shown.ends_with(" (deleted)") { 0 } else { status.stx_nlink };
+                // The kernel calls a file from `O_TMPFILE` by a number.
+                let number = shown.rsplit_once("/#").and_then(|it| it.1.strip_suffix(" (deleted)"));
+                state.can_be_linked = number.is_some_and(|it| it.parse::<u64>().is_ok());
             }
             self.insert(key, inode, state)
         });
         let links = status.stx_nlink.saturating_sub(self.kept.has_link(file.key).into());
         let mut state = file.state.lock();
         state.status = (status.stx_size, attributes);
+        state.can_be_linked &= links == 0;
         // A file server may count a deleted file's hidden name, so we trust our own count too.
         state.links = match name {
             Some(_) => links,

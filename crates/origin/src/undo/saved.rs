@@ -165,6 +165,8 @@ pub struct SavedFile {
     pub given: Option<i32>,
     /// What `/proc` called it, if it had no name.
     pub last_name: Option<Location>,
+    /// Whether it came from `O_TMPFILE`, and Linux would still give it a name.
+    pub can_be_linked: bool,
     /// A memfd's.
     pub seals: Option<u32>,
 }

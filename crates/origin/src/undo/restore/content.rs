@@ -20,7 +20,7 @@ use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
 use crate::image::Source;
 use crate::undo::fence::remove_if_there;
 use crate::undo::kept::{self, Form};
-use crate::undo::saved::{Key, Location};
+use crate::undo::saved::{Key, Location, SavedFile};
 use crate::{Events, disk};
 
 /// The way to a file. There may be more files than we can have open.
@@ -263,7 +263,7 @@ impl Plan<'_> {
         let draft = draft.map(|it| self.fence.through(&it));
         let mut options = File::options();
         let file = match &draft {
-            None => self.nameless(wanted.saved.last_name.as_ref())?,
+            None => self.nameless(&wanted.saved)?,
             Some(it) => options.read(true).write(true).create_new(true).mode(0o600).open(it)?,
         };
         self.fill(&file, key, wanted, source, events)?;
@@ -290,7 +290,8 @@ impl Plan<'_> {
         Ok(())
     }
 
-    fn nameless(&self, last_name: Option<&Location>) -> Result<File> {
+    fn nameless(&self, saved: &SavedFile) -> Result<File> {
+        let last_name = saved.last_name.as_ref();
         let text = last_name.map(|name| name.to_string_lossy()).unwrap_or_default();
         if let Some(label) = text.strip_prefix("/memfd:") {
             let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
@@ -299,9 +300,7 @@ impl Plan<'_> {
         // On the file system that it was on, if possible.
         let mut directories = last_name.into_iter().flat_map(|name| name.ancestors().skip(1));
         let mut flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-        // Only one that never had a name may be given one. The kernel calls those by their number.
-        let number = text.rsplit_once("/#").map(|it| it.1.trim_end_matches(" (deleted)"));
-        flags.set(OFlags::EXCL, number.is_none_or(|it| it.parse::<u64>().is_err()));
+        flags.set(OFlags::EXCL, !saved.can_be_linked);
         let made =
             directories.find(|it| it.is_dir()).map(|it| rustix::fs::open(it, flags, Mode::RWXU));
         Ok(made

@@ -3,16 +3,17 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use rustix::fs::{OFlags, fcntl_getfl, fstat};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fstat, linkat};
 use rustix::stdio::{dup2_stderr, stderr};
 
 use super::content::{Staged, Way, has_directory};
 use super::{Plan, Wanted};
 use crate::Events;
-use crate::files::{Inode, examine, reopen};
+use crate::files::{Inode, examine, magic_link, reopen};
 use crate::given::Role;
 use crate::image::Source;
+use crate::undo::kept::{self, Form};
 use crate::undo::saved::Key;
 
 impl Plan<'_> {
@@ -73,6 +74,14 @@ impl Plan<'_> {
         } else {
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
             let file = File::from(reopen(&slot.file, OFlags::RDWR)?);
+            if wanted.saved.can_be_linked && self.names.keys().any(|it| it.leads_to(slot.inode)) {
+                self.keep_linkable(key, &file).with_context(|| {
+                    format!(
+                        "descriptor {number} could not be given a name again; resume with an empty \
+                         file from O_TMPFILE there"
+                    )
+                })?;
+            }
             if !(self.is_recovery && self.is_left_alone(wanted)) {
                 self.fill(&file, key, wanted, source.as_deref_mut(), events)?;
             }
@@ -93,5 +102,14 @@ impl Plan<'_> {
             staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
         }
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
+    }
+
+    /// A file that has lost its last name can never have another, so it gets one of ours.
+    fn keep_linkable(&self, key: Key, file: &File) -> Result<()> {
+        let link = kept::path(self.fence, key, Form::Link);
+        if self.kept_link(key)?.is_none() {
+            linkat(CWD, magic_link(file), CWD, link, AtFlags::SYMLINK_FOLLOW)?;
+        }
+        Ok(())
     }
 }

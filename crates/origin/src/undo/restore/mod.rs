@@ -300,6 +300,7 @@ impl<'a> Plan<'a> {
             (state.links, state.tail) =
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
             state.shared_tail = self.files[&key].is_shared().then(|| Tail::at(saved.len));
+            state.can_be_linked = saved.can_be_linked;
             let file = ledger.insert(key, inode, state);
             ledger.named.insert(key, file.clone());
             ledger.restored.extend(saved.content.is_none().then(|| file.clone()));
