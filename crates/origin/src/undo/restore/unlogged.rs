@@ -11,11 +11,11 @@ use rustix::fs::{FileType, Statx};
 
 use super::Plan;
 use crate::files::Inode;
-use crate::undo::identity::{Time, time};
+use crate::undo::identity::{FileIdentity, Time, time};
 use crate::undo::saved::{Entry, Location, SavedFiles};
 
 /// Threads are stopped while they are listed.
-const MOST_AT_HOME: usize = 256;
+const MOST_AT_HOME: usize = 1024;
 
 pub fn list_home() -> BTreeMap<Location, u64> {
     let entries = env::current_dir().into_iter().flat_map(fs::read_dir).flatten();
@@ -44,13 +44,14 @@ impl Plan<'_> {
                 let changed = self.if_changed(image, &path).filter(|_| !is_searched(&path));
                 let Some(status) = changed else { continue };
                 let is_directory = FileType::from_raw_mode(status.stx_mode.into()).is_dir();
-                let (word, is_only_copy) = (shell_word(&path), past.is_only_copy(&status));
+                let (word, is_older) =
+                    (shell_word(&path), past.is_older(&path, &status, is_in_new));
                 match past.name_of(&path, &status) {
                     Some(old) if old != path => {
                         list.push(format!("{word} (was {})", shell_word(old)));
                     }
-                    Some(_) if is_only_copy && is_directory => to_search.push((path, false)),
-                    _ if is_only_copy => list.push(format!("{word} (older)")),
+                    Some(_) if is_older && is_directory => to_search.push((path, false)),
+                    _ if is_older => list.push(format!("{word} (older)")),
                     _ => {
                         new.extend((!is_in_new).then_some(word));
                         // Something older may have been moved into it.
@@ -84,45 +85,73 @@ impl Plan<'_> {
 
 /// What was there at the cut, by its inode's number.
 struct Past<'a> {
-    cut_at: Time,
-    /// The files, links and pipes that the checkpoint can make again.
-    saved: BTreeSet<(u64, Time)>,
-    /// Of the rest, as far as they are known.
-    names: BTreeMap<u64, &'a Location>,
+    image: &'a SavedFiles,
+    /// The working directory, if the checkpoint lists all of it.
+    home: Option<PathBuf>,
+    /// The files, links and pipes that the checkpoint can make again, each with how many of its
+    /// names that would leave out.
+    saved: BTreeMap<(u64, Time), u32>,
+    /// The names that it cannot bring back, as far as they are known.
+    names: BTreeMap<u64, Vec<&'a Location>>,
 }
 
 impl<'a> Past<'a> {
     fn of(image: &'a SavedFiles) -> Past<'a> {
-        let files = image.files.values().filter(|it| it.content.is_some()).map(|it| &it.attributes);
-        let others = image.names.values().filter_map(|entry| match entry {
-            Entry::Symlink(_, it) | Entry::Special(_, it) => Some(it),
-            _ => None,
-        });
-        let saved = files.chain(others).map(|it| (it.real.inode.number, it.real.born));
-        let number = |entry: &Entry| match entry {
-            Entry::Directory(it) => Some(it.real.inode.number),
-            Entry::File(key) => Some(image.files.get(key)?.attributes.real.inode.number),
-            _ => None,
-        };
-        let touched = image.names.iter().filter_map(|(name, entry)| Some((number(entry)?, name)));
-        let names = image.at_home.iter().map(|(name, &number)| (number, name)).chain(touched);
-        Past { cut_at: image.cut_at, saved: saved.collect(), names: names.collect() }
+        let (mut saved, mut names) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (name, entry) in &image.names {
+            let (attributes, links) = match entry {
+                Entry::Absent => continue,
+                Entry::Directory(it) => (it, None),
+                Entry::Symlink(_, it) | Entry::Special(_, it) => (it, Some(it.links)),
+                Entry::File(key) => {
+                    let file = &image.files[key];
+                    (&file.attributes, file.content.as_ref().map(|_| file.links))
+                }
+            };
+            let FileIdentity { inode, born, .. } = attributes.real;
+            match links.map(|links| saved.entry((inode.number, born)).or_insert(links)) {
+                Some(left_out) => *left_out = left_out.saturating_sub(1),
+                None => names.entry(inode.number).or_default().push(name),
+            }
+        }
+        for file in image.files.values().filter(|it| it.content.is_some()) {
+            let FileIdentity { inode, born, .. } = file.attributes.real;
+            saved.entry((inode.number, born)).or_insert(file.links);
+        }
+        let inputs = image.inputs.names().filter_map(|it| Some((it, it.status().ok()??.st_ino)));
+        for (name, number) in image.at_home.iter().map(|(name, &it)| (name, it)).chain(inputs) {
+            if !image.names.contains_key(name) {
+                names.entry(number).or_default().push(name);
+            }
+        }
+        let home = env::current_dir().ok().filter(|_| image.at_home.len() < MOST_AT_HOME);
+        Past { image, home, saved, names }
     }
 
-    fn is_saved(&self, status: &Statx) -> bool {
-        self.saved.contains(&(status.stx_ino, time(status.stx_btime)))
+    fn names(&self, status: &Statx) -> impl Iterator<Item = &'a Location> {
+        self.names.get(&status.stx_ino).into_iter().flatten().copied()
     }
 
-    fn is_only_copy(&self, status: &Statx) -> bool {
+    /// Whether to remove the name might lose something that was there at the cut, be it only a link.
+    fn is_older(&self, path: &Path, status: &Statx, is_in_new: bool) -> bool {
         let born = time(status.stx_btime);
-        born != Time::default() && born < self.cut_at && !self.is_saved(status)
+        let left_out = self.saved.get(&(status.stx_ino, born));
+        let is_new_name = is_in_new
+            || left_out == Some(&0)
+            || path.parent() == self.home.as_deref()
+                && !self.image.at_home.contains_key(&path.into());
+        let is_safe = left_out.is_some()
+            || self.names(status).any(|it| **it != *path && it.leads_to(Inode::of_statx(status)));
+        let was_here = self.names(status).any(|it| **it == *path) && born == Time::default();
+        was_here || born != Time::default() && born < self.image.cut_at && !(is_new_name && is_safe)
     }
 
     /// The name that it had, if that is known, and is this one or is free.
     fn name_of(&self, path: &Path, status: &Statx) -> Option<&'a Path> {
-        let is_free = |it: &Location| it.status().is_ok_and(|status| status.is_none());
-        let old = *self.names.get(&status.stx_ino).filter(|it| ****it == *path || is_free(it))?;
-        (time(status.stx_btime) <= self.cut_at && !self.is_saved(status)).then_some(old)
+        let is_free = |it: &&Location| it.status().is_ok_and(|status| status.is_none());
+        let same = self.names(status).find(|it| ***it == *path);
+        let old = same.or_else(|| self.names(status).find(is_free))?;
+        (time(status.stx_btime) <= self.image.cut_at).then_some(old)
     }
 }
 
