@@ -44,6 +44,7 @@ pub struct Ledger {
     pub absences: Absences,
     pub translation: Arc<Translation>,
     pub child_ran: bool,
+    pub has_names_since_child: bool,
     /// Another process has written for the job, and a power failure could lose that.
     pub has_unknown_writes: bool,
     pub is_irreversible: bool,
@@ -78,6 +79,7 @@ impl Ledger {
             absences: Absences::default(),
             translation: Arc::default(),
             child_ran: false,
+            has_names_since_child: false,
             has_unknown_writes: false,
             is_irreversible: false,
             is_unrepeatable: false,
@@ -183,6 +185,7 @@ impl Ledger {
             self.inputs.look_again(location, doings);
         }
         if self.touched.insert(location.clone()) {
+            self.has_names_since_child = true;
             self.log.add(Record::Name(location.clone(), entry));
         }
         Ok(found)

@@ -268,7 +268,9 @@ impl Tracker {
             ledger.kept.doubt_copies();
             ledger.has_unknown_writes = true;
             ledger.inputs.will_start_child();
-            if !std::mem::replace(&mut ledger.child_ran, true) {
+            // Once more if names have changed, to show which directories a child can have met.
+            let is_first = !std::mem::replace(&mut ledger.child_ran, true);
+            if std::mem::take(&mut ledger.has_names_since_child) || is_first {
                 ledger.log.add(Record::Child(program));
             }
             ledger.log.flush()?;

@@ -1,9 +1,10 @@
 //! Files that others have put in a directory which the job made or moved after the cut.
 //!
 //! What the job did to them is undone too. They stay in a directory that is moved back, and are
-//! set aside from one that goes.
+//! set aside from one that goes. None is deleted, since nothing shows for certain who made it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
 
 use anyhow::Result;
 
@@ -12,8 +13,30 @@ use super::content::has_directory;
 use super::scratch::is_set_aside;
 use crate::Events;
 use crate::undo::identity::Time;
-use crate::undo::log::Deed;
+use crate::undo::log::{Deed, Record};
 use crate::undo::saved::{Entry, Key, Location};
+
+/// The names that the job had touched when it last started a child, and those since.
+#[derive(Default)]
+pub struct Visits {
+    before: BTreeSet<Location>,
+    since: Vec<Location>,
+}
+
+impl Visits {
+    pub fn note(&mut self, record: &Record) {
+        match record {
+            Record::Name(name, _) => self.since.push(name.clone()),
+            Record::Child(_) => self.before.extend(self.since.drain(..)),
+            _ => {}
+        }
+    }
+
+    pub fn may_have_made(&self, name: &Location) -> bool {
+        !self.before.is_empty()
+            && name.ancestors().skip(1).any(|it| self.before.contains(&it.into()))
+    }
+}
 
 /// The topmost directory above the name that was none at the cut.
 fn lost_ancestor(names: &BTreeMap<Location, Entry>, name: &Location) -> Option<Location> {
@@ -35,34 +58,63 @@ pub fn take(names: &mut BTreeMap<Location, Entry>) -> BTreeMap<Location, Key> {
 impl Plan<'_> {
     /// Directories are in place. Each name is logged, so that the next restore keeps to it.
     pub(super) fn place_adrift(&mut self, events: &dyn Events) -> Result<()> {
-        let mut homes = Vec::new();
+        let (mut homes, mut reaches, mut childs) = (Vec::new(), BTreeMap::new(), 0);
         for (name, key) in std::mem::take(&mut self.adrift) {
-            let wanted = self.files.get_mut(&key).expect("a name leads to a file of the plan");
+            let wanted = &self.files[&key];
             let is_changed = wanted.has_copy() || wanted.deeds.contains(&Deed::Moved);
-            // One that is newer than the cut is most likely a child's, which will make it again.
-            let born = wanted.saved.attributes.real.born;
-            let is_old = born != Time::default() && self.image.is_some_and(|it| born < it.cut_at);
-            if !is_changed || self.child_ran && !is_old || !wanted.names.is_empty() {
+            if !is_changed || !wanted.names.is_empty() {
                 continue;
             }
+            let born = wanted.saved.attributes.real.born;
+            let is_old = born != Time::default() && self.image.is_some_and(|it| born < it.cut_at);
             let lost = lost_ancestor(&self.names, &name);
+            let mut above = lost.as_ref().unwrap_or(&name).ancestors().map(Location::from);
+            let Some(beside) = above.find(has_directory) else { continue };
+            // The child will make it again, so it does not belong among the results.
+            let goes_to_job_dir = wanted.may_be_childs
+                && !is_old
+                && *reaches
+                    .entry(beside.parent().map(Location::from))
+                    .or_insert_with(|| self.can_move_to_job_dir(&beside));
             let mut home = name.clone();
-            if lost.is_some() || !has_directory(&name) || self.names.contains_key(&name) {
-                let mut above = lost.as_ref().unwrap_or(&name).ancestors().map(Location::from);
-                let Some(beside) = above.find(has_directory) else { continue };
+            if goes_to_job_dir {
+                home = self.scratch.aside(&self.fence.directory().into(), key);
+                childs += 1;
+            } else if lost.is_some() || beside != name || self.names.contains_key(&name) {
                 home = self.scratch.aside(&beside, key);
                 events.warn(&format!(
                     "{} was not made by the job, and is now {}",
                     name.display(),
                     home.display()
                 ));
-                homes.extend((!self.names.contains_key(&name)).then_some((name, Entry::Absent)));
             }
-            wanted.names.push(home.clone());
+            if home != name && !self.names.contains_key(&name) {
+                homes.push((name, Entry::Absent));
+            }
+            self.files.entry(key).and_modify(|it| it.names.push(home.clone()));
             homes.push((home, Entry::File(key)));
+        }
+        if childs > 0 {
+            let all = self.scratch.aside(&self.fence.directory().into(), "*");
+            events.warn(&format!(
+                "files that were most likely a child's are kept as {}",
+                all.display()
+            ));
         }
         self.names.extend(homes.iter().cloned());
         self.scratch.will_place(homes)
+    }
+
+    /// Only trying tells: mounts are not the only bounds to a rename.
+    fn can_move_to_job_dir(&self, beside: &Location) -> bool {
+        let draft = self.scratch.draft(beside, "trial");
+        let (from, to) = (self.fence.through(&draft), self.fence.own("trial"));
+        let can_move = self.fence.is_durable
+            && self.scratch.will_make([draft]).is_ok()
+            && File::create_new(&from).is_ok()
+            && fs::rename(&from, &to).is_ok();
+        let _ = fs::remove_file(if can_move { to } else { from });
+        can_move
     }
 
     /// What has been set aside is not needed for the job to go on.

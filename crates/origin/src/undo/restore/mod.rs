@@ -123,9 +123,13 @@ impl<'a> Plan<'a> {
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
         let mut offsets = BTreeMap::new();
         let mut last_new = BTreeSet::new();
+        let mut visits = adrift::Visits::default();
         for record in records {
-            if let Record::Name(_, Entry::File(key)) = &record {
-                files.entry(*key).and_modify(|file| file.was_named = true);
+            visits.note(&record);
+            if let Record::Name(name, Entry::File(key)) = &record
+                && let Some(file) = files.get_mut(key).filter(|it| !it.was_named)
+            {
+                (file.was_named, file.may_be_childs) = (true, visits.may_have_made(name));
             }
             match record {
                 Record::Name(location, _) if names.contains_key(&location) => {

@@ -11,6 +11,8 @@ pub struct Wanted {
     pub is_logged: bool,
     /// Whether a record gives it a name, even one that was not there at the cut.
     pub was_named: bool,
+    /// Whether the job first met it in a directory that a child had had the chance to fill.
+    pub may_be_childs: bool,
     pub deeds: Vec<Deed>,
     /// Whether all that it has ever done is to append.
     pub is_appended: bool,
@@ -27,6 +29,7 @@ impl Wanted {
             names,
             is_logged: false,
             was_named: false,
+            may_be_childs: false,
             deeds,
             later,
         }
