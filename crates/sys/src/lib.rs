@@ -30,6 +30,7 @@ pub mod first_signals;
 pub mod frozen;
 pub mod idle;
 pub mod interrupt;
+pub mod lease;
 pub mod limits;
 mod mapped;
 pub mod memory;

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, statx};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
+use tessellate_sys::lease::Lease;
 
 use super::{Plan, Wanted};
-use crate::files::reopen_as_owner;
 use crate::image::Source;
 use crate::undo::appends::Tail;
 use crate::undo::file::{BLOCK, block_len, each_block_with_data, read_block};
@@ -17,6 +20,8 @@ use crate::undo::kept::{self, Form, Hashes};
 use crate::undo::log::Deed;
 use crate::undo::saved::{Key, Location};
 use crate::{Events, Trust, disk};
+
+const MOST_TRIES_FOR_LEASE: usize = 20;
 
 /// How a file differs from what it was.
 pub struct Patch {
@@ -122,13 +127,18 @@ impl Plan<'_> {
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<()> {
-        let mut aside =
-            self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events)?;
+        let spare =
+            || self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events);
+        let aside = spare()?;
         if patch.changes_len {
-            // Others went on appending while the copy was synced.
-            aside.as_mut().map(|(file, copy)| io::copy(file, copy)).transpose()?;
+            let may_be_shared = wanted.is_appended && file.metadata()?.len() > 0;
+            let lease = may_be_shared.then(|| have_alone(file));
+            // Others went on appending meanwhile.
+            let mut aside = aside.map_or_else(spare, |it| Ok(Some(it)))?;
+            aside.as_mut().map(|copy| io::copy(&mut &*file, copy)).transpose()?;
             file.set_len(patch.len)?;
-            aside.map(|(_, copy)| disk::sync(&copy)).transpose()?;
+            drop(lease);
+            aside.map(disk::sync).transpose()?;
         }
         for &index in &patch.surplus {
             file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
@@ -150,8 +160,8 @@ impl Plan<'_> {
         self.apply(&self.compare(file, key, wanted)?, file, (key, wanted), source, events)
     }
 
-    /// The file is about to lose whatever `patch` says differs, and maybe its end. Returns it and
-    /// the copy, if one was made, each open at its end.
+    /// The file is about to lose whatever `patch` says differs, and maybe its end. Returns the
+    /// copy, if one was made. Then both are at their ends.
     pub(super) fn spare_others_bytes(
         &self,
         file: &File,
@@ -159,7 +169,7 @@ impl Plan<'_> {
         loses_end: bool,
         (key, wanted): (Key, &Wanted),
         events: &dyn Events,
-    ) -> Result<Option<(File, File)>> {
+    ) -> Result<Option<File>> {
         let (len, end) =
             (file.metadata()?.len(), if wanted.is_new() { 0 } else { wanted.saved.len });
         let tail = self.tails.get(&key).copied().unwrap_or(Tail::at(end));
@@ -199,14 +209,24 @@ impl Plan<'_> {
         Ok(Some(open))
     }
 
-    fn copy_end(&self, file: &File, start: u64, aside: &Location) -> io::Result<(File, File)> {
-        let mut file = File::from(reopen_as_owner(file, OFlags::RDONLY)?);
+    fn copy_end(&self, mut file: &File, start: u64, aside: &Location) -> io::Result<File> {
         file.seek(SeekFrom::Start(start))?;
         let fenced = self.fence.through(aside);
         let mut copy = File::options().write(true).create_new(true).mode(0o600).open(&fenced)?;
         let copied = io::copy(&mut file, &mut copy).and_then(|_| disk::sync(&copy));
         copied.inspect_err(|_| drop(std::fs::remove_file(&fenced)))?;
         self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
-        Ok((file, copy))
+        Ok(copy)
     }
+}
+
+/// No call cuts a file only if it has not grown. `None` if somebody keeps it open.
+fn have_alone(file: &File) -> Option<Lease<'_>> {
+    for _ in 0..MOST_TRIES_FOR_LEASE {
+        match Lease::take(file.as_fd()) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(1)),
+            taken => return taken.ok(),
+        }
+    }
+    None
 }

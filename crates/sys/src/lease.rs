@@ -1,0 +1,39 @@
+//! Having a file to ourselves for a moment.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::{io, thread};
+
+use libc::{F_SETLEASE, F_UNLCK, F_WRLCK, c_int, fcntl, gettid};
+
+use crate::{checked, signals};
+
+const F_SETOWN_EX: c_int = 15;
+const F_OWNER_TID: c_int = 0;
+
+/// While it lasts, nobody else has the file open, and whoever opens it waits. That includes us.
+pub struct Lease<'a>(BorrowedFd<'a>);
+
+impl Lease<'_> {
+    /// It would block if the file is open through any other description.
+    pub fn take(file: BorrowedFd) -> io::Result<Lease> {
+        // Each opener signals the lease's owner, so that is a thread which is deaf, and then gone.
+        let take = || {
+            signals::set_blocked(u64::MAX, true);
+            // SAFETY: the one pointer is to two numbers, as in `f_owner_ex`.
+            unsafe {
+                checked(fcntl(file.as_raw_fd(), F_SETOWN_EX, [F_OWNER_TID, gettid()].as_ptr()))?;
+                checked(fcntl(file.as_raw_fd(), F_SETLEASE, F_WRLCK)).map(|_| Lease(file))
+            }
+        };
+        thread::scope(|scope| {
+            thread::Builder::new().spawn_scoped(scope, take)?.join().expect("a panic aborts")
+        })
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        // SAFETY: the call takes only numbers.
+        unsafe { fcntl(self.0.as_raw_fd(), F_SETLEASE, F_UNLCK) };
+    }
+}
