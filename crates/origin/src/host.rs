@@ -83,6 +83,7 @@ pub struct Shared {
     first_process: Table,
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
+    earlier_signs: Vec<PathBuf>,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
@@ -140,6 +141,9 @@ impl Host {
             parents.try_for_each(crate::disk::sync).context("syncing the job's directory")?;
         }
         let prefix = format!("launcher-{}-", boot_id());
+        let signs = fs::read_dir(&directory)?.flatten();
+        let signs = signs.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+        let earlier_signs = signs.map(|it| it.path()).collect();
         let (lock, name) =
             tempfile::Builder::new().prefix(&prefix).tempfile_in(&directory)?.keep()?;
         // Where there are no locks, a successor cannot take it either, and assumes that we live.
@@ -155,6 +159,7 @@ impl Host {
             first_process,
             last_tracker: Mutex::default(),
             sign_of_life: (name, lock),
+            earlier_signs,
             _temporary: temporary,
         }));
         // Each file that the job has written takes two descriptors of ours.
@@ -221,6 +226,11 @@ impl Host {
     /// Whether it is certain that no other launcher of this job can wake up inside a `write`.
     pub(crate) fn is_only_launcher(&self) -> Result<bool> {
         Ok(self.other_launchers()?.is_empty())
+    }
+
+    /// Those that launchers made before ours was.
+    pub(crate) fn earlier_signs_of_life(&self) -> &[PathBuf] {
+        &self.earlier_signs
     }
 
     /// For each that may be alive, whether it is on this machine.

@@ -64,6 +64,10 @@ impl Tail {
         if is_ours { Tail { own_end: len, ..self } } else { self }
     }
 
+    pub fn is_shared(self, len: u64) -> bool {
+        self.would_lose(len, 0)
+    }
+
     /// Whether cutting the file from `len` to `shorter` would take bytes of others.
     pub fn would_lose(self, len: u64, shorter: u64) -> bool {
         len > shorter && (len > self.own_end || self.others_end > shorter)

@@ -161,6 +161,8 @@ impl Plan<'_> {
         else {
             return Ok(false);
         };
+        // One that is paused here would keep its room.
+        self.end_earlier_launchers(events)?;
         if self.host.other_launchers()?.contains(&true) {
             return Ok(false);
         }
@@ -237,7 +239,15 @@ impl Plan<'_> {
             let old = File::from(reopen_as_owner(old, OFlags::RDONLY)?);
             let may_be_rewritten = wanted.is_appended && !wanted.is_new();
             let patch = may_be_rewritten.then(|| self.compare(&old, key, wanted)).transpose()?;
+            let len = old.metadata()?.len();
+            // Those on other machines show only by what they have appended.
+            let is_shared =
+                staged.is_some() && self.tails.get(&key).is_some_and(|it| it.is_shared(len));
             self.spare_others_bytes(&old, patch.as_ref(), true, (key, wanted), events)?;
+            let is_open = || wanted.saved.given.is_none() && self.has_other_writer(name);
+            if wanted.is_appended && (is_shared || is_open()) {
+                self.keep_for_others(name, key, events)?;
+            }
         }
         Ok(())
     }

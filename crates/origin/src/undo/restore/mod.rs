@@ -12,10 +12,12 @@ mod given;
 mod names;
 mod patch;
 mod scratch;
+mod sharers;
 mod survey;
 mod unlogged;
 mod wanted;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -64,6 +66,7 @@ pub struct Plan<'a> {
     /// Whether nothing of an earlier epoch can still write to a file.
     is_alone: bool,
     survivors: BTreeMap<Key, Survivor>,
+    descriptors: OnceCell<sharers::Descriptors>,
 }
 
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
@@ -196,6 +199,7 @@ impl<'a> Plan<'a> {
             is_recovery: false,
             is_alone: false,
             survivors: BTreeMap::new(),
+            descriptors: OnceCell::new(),
         })
     }
 
@@ -244,6 +248,7 @@ impl<'a> Plan<'a> {
         self.place_adrift(&*events)?;
         self.survivors = self.survey(last.as_deref())?;
         self.forget_what_the_user_took();
+        self.clear_way_to_shared_files(&*events)?;
         let mut staged = self.stage_all(source, &*events)?;
         self.place_all(&mut staged, &*events)?;
         appends::discard(self.fence)?;

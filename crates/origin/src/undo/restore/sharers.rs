@@ -1,0 +1,164 @@
+//! Files for which a new inode would not do, since others have a way to the old one.
+//!
+//! Only an earlier launcher that may wake inside a `write` makes new inodes necessary. It has been
+//! replaced, and has nothing left to do but to exit. So if it is on this machine, we end it instead.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::fs::StatxAttributes;
+use rustix::process::{Pid, PidfdFlags, Signal, geteuid, getpid, pidfd_open, pidfd_send_signal};
+
+use super::survey::regular;
+use super::{Plan, Wanted};
+use crate::Events;
+use crate::files::Inode;
+use crate::undo::saved::{Key, Location};
+
+/// For a launcher to die. One that is stuck in the kernel does not.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The descriptors of the other processes that we may look into, by the names of their files.
+pub struct Descriptors(BTreeMap<PathBuf, Vec<Descriptor>>);
+
+struct Descriptor {
+    process: Pid,
+    link: PathBuf,
+}
+
+impl Descriptors {
+    /// It follows no link, which could lead to a server that does not answer.
+    fn list() -> Descriptors {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
+            let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
+            let Some(process) = number.and_then(Pid::from_raw).filter(|it| *it != getpid()) else {
+                continue;
+            };
+            let links = fs::read_dir(entry.path().join("fd")).into_iter().flatten().flatten();
+            for link in links.map(|it| it.path()) {
+                if let Ok(name) = fs::read_link(&link) {
+                    all.entry(name).or_default().push(Descriptor { process, link });
+                }
+            }
+        }
+        Descriptors(all)
+    }
+
+    /// Those that can write the file, and still could a moment ago.
+    fn writers(&self, name: &Location) -> impl Iterator<Item = &Descriptor> {
+        self.0.get(&**name).into_iter().flatten().filter(|it| it.writes(name))
+    }
+}
+
+impl Descriptor {
+    fn writes(&self, name: &Location) -> bool {
+        rustix::fs::lstat(&self.link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
+            && rustix::fs::stat(&self.link).is_ok_and(|it| name.leads_to(Inode::of(&it)))
+    }
+
+    fn holds_lock(&self) -> bool {
+        let info = fs::read_to_string(self.link.to_string_lossy().replace("/fd/", "/fdinfo/"));
+        info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
+    }
+
+    fn parent(&self) -> Option<Pid> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process)).ok()?;
+        let number = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+        Pid::from_raw(number.trim().parse().ok()?)
+    }
+}
+
+impl Plan<'_> {
+    /// Ends the earlier launchers, if that is possible and some file must keep its inode.
+    pub(super) fn clear_way_to_shared_files(&mut self, events: &dyn Events) -> Result<()> {
+        if self.is_alone || !self.has_log {
+            return Ok(());
+        }
+        let mut written = self.files.iter().filter(|(_, it)| it.was_ever_written());
+        if written.any(|(key, wanted)| self.must_keep_inode(*key, wanted)) {
+            self.is_alone = self.end_earlier_launchers(events)?;
+        }
+        Ok(())
+    }
+
+    fn must_keep_inode(&self, key: Key, wanted: &Wanted) -> bool {
+        let Some(survivor) = self.survivors.get(&key) else { return false };
+        let cannot_be_replaced = |name: &Location| {
+            regular(name).ok().flatten().is_some_and(|it| {
+                it.stx_uid != geteuid().as_raw() && !geteuid().is_root()
+                    || it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+            })
+        };
+        let is_shared = |name| wanted.is_appended && self.has_other_writer(name);
+        wanted.needs_own_inode()
+            || survivor.name.as_ref().is_some_and(|it| cannot_be_replaced(it) || is_shared(it))
+    }
+
+    /// Whether a process on this machine has it open to write, other than launchers and their nodes.
+    pub(super) fn has_other_writer(&self, name: &Location) -> bool {
+        let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
+        launchers.push(getpid());
+        let is_ours = |it: &Descriptor| {
+            launchers.contains(&it.process) || it.parent().is_none_or(|it| launchers.contains(&it))
+        };
+        !self.descriptors.get_or_init(Descriptors::list).writers(name).all(is_ours)
+    }
+
+    /// Each by the descriptor that locks its sign of life.
+    fn earlier_launchers(&self) -> impl Iterator<Item = (&Descriptor, Location)> {
+        let all = self.descriptors.get_or_init(Descriptors::list);
+        self.host.earlier_signs_of_life().iter().map(Location::from).flat_map(|sign| {
+            let holders = Vec::from_iter(all.writers(&sign).filter(|it| it.holds_lock()));
+            holders.into_iter().map(move |it| (it, sign.clone()))
+        })
+    }
+
+    /// Returns whether none is left.
+    pub(super) fn end_earlier_launchers(&self, events: &dyn Events) -> Result<bool> {
+        let mut has_struck = false;
+        for (descriptor, sign) in self.earlier_launchers() {
+            // Looked at once more, since its pid could have gone to another until we held it.
+            let held = pidfd_open(descriptor.process, PidfdFlags::empty()).ok();
+            let Some(held) = held.filter(|_| descriptor.writes(&sign)) else { continue };
+            self.fence.check()?;
+            if pidfd_send_signal(held, Signal::KILL).is_ok() {
+                has_struck = true;
+                events.warn(&format!(
+                    "ended process {}, an earlier launcher that could still write to the job's files",
+                    descriptor.process
+                ));
+            }
+        }
+        let began = Instant::now();
+        while has_struck
+            && self.host.other_launchers()?.contains(&true)
+            && began.elapsed() < PATIENCE
+        {
+            sleep(Duration::from_millis(10));
+        }
+        self.is_only_launcher()
+    }
+
+    /// The file at the name is about to lose it. Whoever has it open will go on appending to it.
+    pub(super) fn keep_for_others(
+        &self,
+        name: &Location,
+        key: Key,
+        events: &dyn Events,
+    ) -> Result<()> {
+        let aside = self.scratch.aside(name, format!("{key}-old"));
+        if fs::hard_link(self.fence.through(name), self.fence.through(&aside)).is_ok() {
+            events.warn(&format!(
+                "what others append to {} without opening it again will be in {}",
+                name.display(),
+                aside.display()
+            ));
+        }
+        self.fence.check()
+    }
+}
