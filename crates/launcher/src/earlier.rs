@@ -17,6 +17,7 @@ use tessellate_types::JobId;
 
 use crate::control::{JobDir, State, last_status};
 use crate::record::{self, JobRecord, OtherFormat, Register};
+use crate::state_files::StateFiles;
 use crate::{Recipe, Site, may_be_parameter, pool, remove, tell_user, warn_user};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
@@ -117,6 +118,7 @@ fn clear_up(job_dir: &Path, earlier: &JobRecord) {
         warn_user("another command was cut short here, and its files are not undone");
     }
     let _ = fs::remove_dir_all(JobDir::undo_directory(job_dir, earlier.job));
+    StateFiles::remove_spare_log(earlier.job);
     let stores = earlier.stores.iter().filter(|name| pool::is_local(name));
     stores.for_each(|name| Store::demolish(&job_dir.join(name)));
 }

@@ -16,6 +16,7 @@ use crate::pool::Pool;
 use crate::record::{self, Deposed, JobRecord, Keeper};
 use crate::resume::Unrestorable;
 use crate::signals::{self, StopRule, Stopped};
+use crate::state_files::StateFiles;
 use crate::stats::StatsFile;
 use crate::watch::Watchers;
 use crate::{Site, tell_user, warn_user};
@@ -110,6 +111,7 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
     let JobRecord { job, recipe, originals, .. } = keeper.record();
     let settings = Settings {
         directory: site.job_dir.as_deref().map(|job_dir| JobDir::undo_directory(job_dir, job)),
+        spare_directory: site.job_dir.as_ref().and_then(|_| StateFiles::spare_log(job)),
         rerun_children: recipe.rerun_children || site.rerun_children,
         reset_connections: recipe.reset_connections || site.reset_connections,
         output_received: site.output_received,

@@ -95,6 +95,7 @@ fn end(register: &Register, (version, mut record): (Version, JobRecord)) -> Resu
 pub(crate) fn forget(record: &JobRecord, site: &Site) {
     forget_elsewhere(record, site);
     let _ = StateFiles::of_user().and_then(|files| files.retire(record.job, true));
+    StateFiles::remove_spare_log(record.job);
 }
 
 fn forget_elsewhere(record: &JobRecord, site: &Site) {

@@ -47,6 +47,16 @@ impl StateFiles {
         &self.0
     }
 
+    /// For a second copy of the job's undo log.
+    pub fn spare_log(job: JobId) -> Option<PathBuf> {
+        Some(StateFiles::of_user().ok()?.0.join(format!("undo/{:016x}", job.0)))
+    }
+
+    /// For a job that will not be resumed.
+    pub fn remove_spare_log(job: JobId) {
+        let _ = StateFiles::spare_log(job).map(fs::remove_dir_all);
+    }
+
     pub fn unfinished(&self) -> Vec<Entry> {
         let files = fs::read_dir(self.0.join("jobs")).into_iter().flatten().flatten();
         let job = |it: fs::DirEntry| u64::from_str_radix(it.file_name().to_str()?, 16).ok();

@@ -29,6 +29,8 @@ pub struct Settings {
     /// For undo records. It must be this job's alone, and the same for each of its launchers.
     /// Without one a temporary directory is used, and nothing is synced.
     pub directory: Option<PathBuf>,
+    /// Elsewhere, for a second copy of those records that no checkpoint can make up for.
+    pub spare_directory: Option<PathBuf>,
     /// It is safe to run again a child process that has run before.
     pub rerun_children: bool,
     /// It is safe for the job to find its connections reset, and to send again what it has sent.
@@ -192,7 +194,8 @@ impl Host {
     pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
         // Its log says what the next rollback writes, and where.
         ours::check(&self.directory)?;
-        Fence::raise(&self.directory, epoch, self.settings.directory.is_some())
+        let Settings { directory, spare_directory, .. } = &self.settings;
+        Fence::raise(&self.directory, epoch, directory.is_some(), spare_directory.clone())
     }
 
     /// A later launcher on this machine knows by it what an earlier one has left running.

@@ -291,7 +291,7 @@ fn record(ledger: &mut Ledger, places: &[(Option<Location>, Intent)]) -> anyhow:
             // The call will fail.
             _ if location.find()?.is_none() => {}
             Intent::Remove => ledger.will_unlink(location, &mut renaming)?,
-            Intent::Alter => ledger.will_alter(location, &mut renaming)?,
+            Intent::Alter => ledger.will_alter(location, places.len() > 1, &mut renaming)?,
             Intent::Move | Intent::Exchange => {}
         }
     }

@@ -159,6 +159,8 @@ impl Tracker {
         ledger.renamed.retain(|_, mark| *mark >= image.mark);
         ledger.directories.retain(|_, path| in_use.contains(path));
         log::discard_before(&self.fence, image.mark)?;
+        // A launcher that has been replaced does not get this far.
+        let _ = self.fence.spare.lock().discard_before(image.mark);
         Ok(ledger.kept.discard_before(image.mark)?)
     }
 }

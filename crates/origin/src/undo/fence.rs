@@ -11,9 +11,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tessellate_types::Epoch;
 
 use super::saved::{Location, is_silly_name};
+use super::spare::Spare;
 use crate::disk;
 
 const PREFIX: &str = "epoch-";
@@ -23,6 +25,7 @@ pub struct Fence {
     pub epoch: Epoch,
     /// Whether a launcher might need the directory after this machine has lost power.
     pub is_durable: bool,
+    pub spare: Mutex<Spare>,
     directory: PathBuf,
     gate: PathBuf,
     /// The way to the root through the gate.
@@ -30,10 +33,16 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub fn raise(directory: &Path, epoch: Epoch, is_durable: bool) -> Result<Fence> {
+    pub fn raise(
+        directory: &Path,
+        epoch: Epoch,
+        is_durable: bool,
+        spare: Option<PathBuf>,
+    ) -> Result<Fence> {
         let gate = directory.join(format!("{PREFIX}{}", epoch.0));
         let root = gate.join(PathBuf::from_iter(gate.iter().skip(1).map(|_| "..")));
-        let fence = Fence { epoch, is_durable, directory: directory.to_owned(), gate, root };
+        let spare = Spare::at(spare).into();
+        let fence = Fence { epoch, is_durable, spare, directory: directory.to_owned(), gate, root };
         match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.with_context(|| format!("making {}", fence.gate.display()))?,
@@ -132,6 +141,7 @@ impl Fence {
 
     /// The mark stays, for a launcher that wakes after the job has ended.
     pub fn clear_directory(&self) -> Result<()> {
+        self.spare.lock().remove();
         let can_go = |name: &String| name != FINISHED && !is_silly_name(name.as_ref());
         for name in self.list("")?.into_iter().filter(can_go) {
             remove_if_there(&self.directory.join(name))?;

@@ -21,7 +21,7 @@ use super::saved::{Key, Location, Mark};
 use crate::disk;
 use crate::files::{Inode, forget_times, magic_link, unnoticed};
 
-const PREFIX: &str = "kept-";
+pub const PREFIX: &str = "kept-";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
@@ -93,6 +93,10 @@ impl Kept {
 
     pub fn has_copy(&self, key: Key) -> bool {
         self.files.get(&key).is_some_and(|item| item.has_copy)
+    }
+
+    pub fn path(&self, key: Key, form: Form) -> PathBuf {
+        path(&self.fence, key, form)
     }
 
     pub fn free_room(&self) -> u64 {

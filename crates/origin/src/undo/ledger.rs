@@ -16,7 +16,7 @@ use super::fence::Fence;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
 use super::inputs::{Doings, Inputs};
-use super::kept::Kept;
+use super::kept::{Form, Kept};
 use super::log::{Deed, Log, Record};
 use super::saved::{Entry, Key, Location, Mark, is_silly_name};
 use crate::files::{Inode, examine};
@@ -186,6 +186,11 @@ impl Ledger {
         }
         if self.touched.insert(location.clone()) {
             self.has_names_since_child = true;
+            if !matches!(entry, Entry::Absent | Entry::File(_))
+                && !self.names.contains_key(location)
+            {
+                self.log.want_spare(None);
+            }
             self.log.add(Record::Name(location.clone(), entry));
         }
         Ok(found)
@@ -217,6 +222,7 @@ impl Ledger {
 
     pub fn keep_copy(&mut self, file: &Tracked, open: BorrowedFd) -> Result<()> {
         self.kept.copy(file, open, self.log.mark)?;
+        self.log.want_spare(Some(self.kept.path(file.key, Form::Copy)));
         self.will_do(file, Deed::Copied);
         Ok(())
     }

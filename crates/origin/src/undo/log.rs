@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::fence::{Fence, remove_if_there};
 use super::saved::{Entry, Key, Location, Mark, SavedFile};
 
-const PREFIX: &str = "log-";
+pub const PREFIX: &str = "log-";
 /// Holds the mark before which the log has been discarded, and the names of those that are left.
 const FLOOR: &str = "floor";
 /// Beside each log: how long it is at least. One that is cut short would pass for one that is torn.
@@ -73,13 +74,18 @@ impl Log {
         self.unwritten.push(record);
     }
 
+    /// The change is to something that no checkpoint holds. `kept` has its content, if that is lost.
+    pub fn want_spare(&self, kept: Option<PathBuf>) {
+        self.fence.spare.lock().want(self.mark, kept);
+    }
+
     /// The change that the records describe may be made once this has succeeded.
     pub fn flush(&mut self) -> Result<()> {
         if !self.unwritten.is_empty() {
             let (file, length) = match &mut self.file {
                 Some(file) => file,
                 none => {
-                    let path = self.fence.own(format!("{PREFIX}{}", self.mark));
+                    let path = self.fence.own(name(self.mark));
                     let opened = File::options().create(true).append(true).open(path);
                     self.fence.check()?;
                     self.fence.sync_directory()?;
@@ -99,9 +105,12 @@ impl Log {
             // No successor has sealed the log without these records. The note may lag, or be lost.
             self.fence.check()?;
             let _ = length.write_all_at(&frame(&synced), 0);
+            self.fence.spare.lock().follow(&self.fence, self.mark, true);
             return Ok(());
         }
-        self.fence.check()
+        self.fence.check()?;
+        self.fence.spare.lock().follow(&self.fence, self.mark, false);
+        Ok(())
     }
 }
 
@@ -117,18 +126,34 @@ pub fn seal_since(fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
     for name in names.into_iter().filter(|name| *name >= mark.to_string()) {
         let note = fs::read(fence.own(format!("{LENGTH}{name}"))).unwrap_or_default();
         let bytes = fs::read(fence.own(format!("{PREFIX}{name}")))?;
-        let mut rest = &bytes[..];
-        while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
-            records.extend(batch);
-            rest = after;
-        }
-        // The last batch may be torn, and then its change was never made.
-        let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
-        let is_short = unframe::<usize>(&note).is_some_and(|it| it.0 > bytes.len() - rest.len());
-        ensure!(!more_follows && !is_short, "the undo log {PREFIX}{name} is damaged");
-        replace(fence, &format!("{PREFIX}{name}"), &bytes[..bytes.len() - rest.len()])?;
+        let name = format!("{PREFIX}{name}");
+        let (more, len) = read(&bytes, unframe(&note).map_or(0, |it| it.0), &name)?;
+        records.extend(more);
+        replace(fence, &name, &bytes[..len])?;
     }
     Ok(records)
+}
+
+/// Returns one log's records, and how many bytes they take.
+pub fn read(bytes: &[u8], least_len: usize, name: &str) -> Result<(Vec<Record>, usize)> {
+    let (mut records, mut rest) = (Vec::new(), bytes);
+    while let Some((batch, after)) = unframe::<Vec<Record>>(rest) {
+        records.extend(batch);
+        rest = after;
+    }
+    // The last batch may be torn, and then its change was never made.
+    let more_follows = (1..rest.len()).any(|at| unframe::<Vec<Record>>(&rest[at..]).is_some());
+    let len = bytes.len() - rest.len();
+    ensure!(!more_follows && len >= least_len, "the undo log {name} is damaged");
+    Ok((records, len))
+}
+
+pub fn name(mark: Mark) -> String {
+    format!("{PREFIX}{mark}")
+}
+
+pub fn names(fence: &Fence) -> Result<Vec<String>> {
+    Ok(fence.list(PREFIX)?.iter().map(|it| format!("{PREFIX}{it}")).collect())
 }
 
 fn replace(fence: &Fence, name: &str, bytes: &[u8]) -> Result<()> {

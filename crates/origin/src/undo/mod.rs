@@ -21,6 +21,7 @@ mod log;
 mod renaming;
 mod restore;
 mod saved;
+mod spare;
 mod syncing;
 
 use std::collections::BTreeSet;

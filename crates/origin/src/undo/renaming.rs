@@ -11,6 +11,7 @@ use rustix::fs::{Access, AtFlags, CWD, FileType, accessat};
 
 use super::file::{State, Tracked};
 use super::identity::time;
+use super::kept::Form;
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
 use super::saved::Location;
@@ -55,8 +56,16 @@ impl Ledger {
         Ok(())
     }
 
-    pub fn will_alter(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
+    pub fn will_alter(
+        &mut self,
+        name: &Location,
+        is_link: bool,
+        renaming: &mut Renaming,
+    ) -> Result<()> {
         renaming.subject = self.touch(name)?.map(|(file, _)| (file, name.clone()));
+        if !is_link && renaming.subject.as_ref().is_some_and(|it| !it.0.state.lock().is_written) {
+            self.log.want_spare(None);
+        }
         Ok(())
     }
 
@@ -73,6 +82,8 @@ impl Ledger {
         let is_linked = needs_link && self.kept.link(&file, found.as_fd(), self.log.mark)?;
         if !is_written && (!is_linked || self.kept.has_copy(file.key)) {
             self.keep_copy(&file, found.as_fd())?;
+        } else if !is_written {
+            self.log.want_spare(Some(self.kept.path(file.key, Form::Link)));
         }
         if disk::may_be_remote(&found) {
             self.busy.await_close(file.inode);
@@ -109,6 +120,7 @@ impl Ledger {
             self.irreversible(format!("moved or removed {name}, which it was given open"));
         }
         if !file.state.lock().is_written {
+            self.log.want_spare(None);
             self.will_do(&file, Deed::Moved);
         }
         Ok(Some((file, found)))

@@ -126,7 +126,8 @@ impl Plan<'_> {
         let survivor = self.survivors.get(&key);
         if wanted.is_only_copy() {
             let survivor = survivor.context("it is missing")?;
-            ensure!(survivor.len == wanted.saved.len || self.child_ran, "it has changed");
+            let may_differ = self.child_ran || wanted.is_left_to_user;
+            ensure!(survivor.len == wanted.saved.len || may_differ, "it has changed");
             return self.stage_survivor(key, wanted, survivor).map(Some);
         }
         // An `O_TMPFILE` that has had a name since could never be given one again.

@@ -90,7 +90,12 @@ impl<'a> Plan<'a> {
         image: Option<&'a SavedFiles>,
     ) -> Result<Plan<'a>> {
         let mark = image.map_or(Mark::default(), |image| image.mark);
-        Plan::of_records(host, fence, image, log::seal_since(fence, mark)?)
+        let mut records = Vec::new();
+        if image.is_some() && log::floor(fence)?.is_none() {
+            records = fence.spare.lock().bring_back(fence, mark)?;
+        }
+        records.extend(log::seal_since(fence, mark)?);
+        Plan::of_records(host, fence, image, records)
     }
 
     /// Returns the files to how the job first found them. From then on they are not the job's, and
@@ -226,12 +231,13 @@ impl<'a> Plan<'a> {
         events: Arc<dyn Events>,
     ) -> Result<Restored> {
         if let Some(image) = self.image.filter(|_| !self.has_log) {
+            let lost = self.do_without_lost_copies()?;
             if !self.host.settings.keep_new_files {
-                self.refuse_new_names(image)?;
+                self.refuse_new_names(image, &lost)?;
             }
             events.warn(
                 "the undo log is gone, so files that the job first touched after its last \
-                 checkpoint, if any, stay as they are",
+                 checkpoint, if any, may stay as they are",
             );
         }
         let last = self.host.take_last_tracker();

@@ -12,6 +12,8 @@ use rustix::fs::{FileType, Statx};
 use super::Plan;
 use crate::files::Inode;
 use crate::undo::identity::{FileIdentity, Time, time};
+use crate::undo::kept::{self, Form};
+use crate::undo::log::Deed;
 use crate::undo::saved::{Entry, Location, SavedFiles};
 
 /// Threads are stopped while they are listed.
@@ -27,8 +29,23 @@ pub fn list_home() -> BTreeMap<Location, u64> {
 }
 
 impl Plan<'_> {
+    /// Returns the names of files that the job has changed, and that the spare log had no room for.
+    /// They can only be moved back.
+    pub(super) fn do_without_lost_copies(&mut self) -> Result<Vec<Location>> {
+        let mut lost = Vec::new();
+        for (&key, wanted) in self.files.iter_mut().filter(|it| it.1.saved.content.is_none()) {
+            if wanted.has_copy() && !kept::path(self.fence, key, Form::Copy).try_exists()? {
+                let was_written = wanted.was_ever_written();
+                lost.extend(wanted.names.first().filter(|_| was_written).cloned());
+                wanted.deeds.retain(|it| *it == Deed::Moved);
+                (wanted.is_appended, wanted.is_left_to_user) = (false, was_written);
+            }
+        }
+        Ok(lost)
+    }
+
     /// It can look only where the job is known to have worked.
-    pub(super) fn refuse_new_names(&self, image: &SavedFiles) -> Result<()> {
+    pub(super) fn refuse_new_names(&self, image: &SavedFiles, lost: &[Location]) -> Result<()> {
         let mut directories: BTreeSet<PathBuf> = env::current_dir().into_iter().collect();
         for (location, entry) in &image.names {
             directories.extend(location.parent().map(Path::to_owned));
@@ -37,7 +54,8 @@ impl Plan<'_> {
         }
         let is_searched = |path: &Path| directories.iter().any(|it| it.starts_with(path));
         let mut to_search = Vec::from_iter(directories.iter().map(|it| (it.clone(), false)));
-        let (past, mut list, mut new) = (Past::of(image), Vec::new(), Vec::new());
+        let (past, mut new) = (Past::of(image), Vec::new());
+        let mut list = Vec::from_iter(lost.iter().map(|it| format!("{} (older)", shell_word(it))));
         while let Some((directory, is_in_new)) = to_search.pop() {
             for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path())
             {
@@ -75,7 +93,7 @@ impl Plan<'_> {
     fn if_changed(&self, image: &SavedFiles, path: &Path) -> Option<Statx> {
         let location = Location::from(path);
         let status = location.examine().ok()??;
-        let is_known = image.names.contains_key(&location) || image.inputs.has(&location);
+        let is_known = self.names.contains_key(&location) || image.inputs.has(&location);
         let is_ours = self.host.is_on_way_to_undo(path)
             || self.host.given.slots().values().any(|slot| slot.inode == Inode::of_statx(&status));
         // A rename, too, sets this time.

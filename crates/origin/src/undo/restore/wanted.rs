@@ -13,6 +13,8 @@ pub struct Wanted {
     pub was_named: bool,
     /// Whether the job first met it in a directory that a child had had the chance to fill.
     pub may_be_childs: bool,
+    /// Its old content is lost, and the user has said that it will do as it is.
+    pub is_left_to_user: bool,
     pub deeds: Vec<Deed>,
     /// Whether all that it has ever done is to append.
     pub is_appended: bool,
@@ -29,6 +31,7 @@ impl Wanted {
             names,
             is_logged: false,
             was_named: false,
+            is_left_to_user: false,
             may_be_childs: false,
             deeds,
             later,
