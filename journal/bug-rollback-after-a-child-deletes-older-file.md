@@ -4,6 +4,6 @@
 
 **Cause.** Once a child had run, every such file was taken for the child's.
 
-**Fix.** One that was born before the checkpoint cannot be, and is kept. For newer ones, see `rollback-after-a-child-deletes-others-new-file`, which is open.
+**Fix.** One that was born before the checkpoint cannot be, and is kept. For newer ones, see [the later fix](bug-rollback-after-a-child-deletes-others-new-file.md).
 
 **Test.** `tests/bugs/cases/rollback-after-a-child-deletes-older-file`.

@@ -48,9 +48,9 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
 - **G.** With the undo log lost, a restore left the end of the job's own journal in the working directory, as if others had appended it. That was a regression, fixed by aa9b577.
-- **H, still open.** An adopted program moves or deletes, after a checkpoint, what it had made before the adoption, and then the undo log is lost. The documents admit that this is not undone.
+- **H, [since fixed](bug-lost-log-loses-what-job-first-changed.md).** An adopted program moves or deletes, after a checkpoint, what it had made before the adoption, and then the undo log is lost. The documents admit that this is not undone.
   `resume` lists the new name, and the campaign's operator removes it as the job's own. Then the job halts over a missing file, or goes on and the program fails.
-  The message [now says what was only moved](bug-lost-log-invites-deleting-moved-data.md). Trial 46 still ends in a halt, which is `lost-log-loses-what-job-first-changed`.
+  The message [now says what was only moved](bug-lost-log-invites-deleting-moved-data.md). Trial 46 then still ended in a halt, which was `lost-log-loses-what-job-first-changed`.
 - **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
   71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
 

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/promises.md, `Finishes`.
 # Shows: the job renames an input of over 256 MiB, and a child deletes it. Then the launcher is lost, and `resume --rerun-children` halts: the input is missing.
-# Cause: it is copied before the child starts only with `--rerun-children`. A link would cost nothing, but the child would count it.
 # Limit: 90
 . "$here/steps.sh"
 echo old >file; truncate -s 300M file; mkdir in; echo too >in/b

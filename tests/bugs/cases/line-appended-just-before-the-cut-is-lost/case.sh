@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/files-and-failures.md: what a file that the job only appends to loses "is kept as `tessellate-set-aside-*`".
 # Shows: what another process appends between a rollback's last look at the file and its `ftruncate` is lost. Here that call is delayed.
-# Cause: Linux has no call that cuts a file only if its length is unchanged, and appenders take no lock.
 # Limit: 90
 needs strace
 . "$here/steps.sh"

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/promises.md, `Finishes`
 # Shows: the job gives its input a second name after the checkpoint. The undo log is lost. `resume` calls that name older, and the program fails to make it again.
-# Cause: `is_only_copy` in `undo/restore/unlogged.rs` does not see that the older name still leads there.
 # Limit: 60
 build linker
 echo A >in

@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/promises.md, `Finishes`
 # Shows: the user has an older second name for a file that the job changes. The undo log is lost. `resume` lists that name as if the job had made it.
-# Cause: `is_saved` in `undo/restore/unlogged.rs` judges the inode, and not the name.
 # Limit: 60
 build linker
 mkfifo pipe; ln pipe mine

@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: rollback-after-a-child-deletes-older-file, before the job's first checkpoint.
-# Cause: a file's birth is compared with the time of a checkpoint, and there is none.
 # Limit: 90
 build steps
 echo alpha >../old
