@@ -54,7 +54,26 @@ impl Directory {
                 let _ = fs::remove_file(path);
             }
         }
-        Ok(directory)
+        directory.sync().map(|()| directory)
+    }
+
+    /// All that it holds. It may just have been copied back from a backup, and we will vouch for it.
+    fn sync(&self) -> io::Result<()> {
+        let shelves = self.jobs()?.map(|job| self.job(job).path);
+        for directory in shelves.chain([self.0.clone()]) {
+            let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+            let files = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
+            for path in files.map(|it| it.path()).chain([directory]) {
+                // What has gone or cannot be read is nothing that we would vouch for.
+                match File::open(path).map_or(Ok(()), |file| file.sync_all()) {
+                    Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+                    synced => synced?,
+                }
+            }
+        }
+        // Its own name. The parent may be on a file system that has no sync.
+        let _ = File::open(self.0.join("..")).and_then(|it| it.sync_all());
+        Ok(())
     }
 
     /// Makes one up if there is none.

@@ -3,7 +3,6 @@
 # Shows: a node's store is copied back from a backup, and its daemon is started on it. The power fails before the kernel has written the copy out.
 #   The store's identity is then empty, so it counts as a stranger, whatever it has confirmed meanwhile.
 #   `scripts/campaign-faults --seed 325752 --trials 16 --only 9` loses a job in this way.
-# Cause: `Directory::identity` in `store/src/disk/mod.rs` syncs only what it has just made. Fix: sync all that a store holds when its daemon starts.
 # Seen: at 13fc655 too.
 # Limit: 60
 if [ $$ != 1 ]; then
