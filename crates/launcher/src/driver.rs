@@ -168,7 +168,7 @@ impl Driver {
     /// A signal that is meant to end the job ends its children too, and with them its success.
     fn await_children(&self, status: u8, origin: &Origin) -> Result<()> {
         let is_told_to_end = signals::is_told_to_end(self.board.clone(), status);
-        if !origin.await_children(is_told_to_end) {
+        if !origin.await_children(is_told_to_end)? {
             origin.retire();
             ensure!(
                 status != 0 || self.board.is_stopping(),

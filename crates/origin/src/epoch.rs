@@ -13,6 +13,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use tessellate_linux::Cluster;
 use tessellate_protocol::loan::Scope;
+use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Tid};
 
 use crate::files::{BorrowedRoom, Files, SavedDescriptors};
@@ -157,6 +158,7 @@ impl Origin {
                 let files =
                     saved.descriptors.rebuild(saved.table.job, host, &pipes, &mut restored)?;
                 restored.finish()?;
+                *files.disks.names.lock() = saved.written_by_children.clone();
                 let table = saved.table.clone();
                 let origin = Origin::start(cluster, &saved.program, events, table, files, mark);
                 origin.set_usage(saved.usage);
@@ -187,10 +189,12 @@ impl Origin {
         if job.has_descendant() {
             return Err(NotNow("a process that a child has started is running".into()));
         }
+        job.files.children_have_ended();
         let (outputs, inputs) = host.cut_streams()?;
         let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
-        let process = ProcessImage { table, program, usage: job.usage(), descriptors };
+        let (usage, written_by_children) = (job.usage(), job.files.disks.names.lock().clone());
+        let process = ProcessImage { table, program, usage, descriptors, written_by_children };
         let files = tracker.cut(open)?;
         host.streams.let_flow(false);
         Ok(Cut { process, files, outputs, inputs })
@@ -201,8 +205,7 @@ impl Origin {
         self.0.files.room.borrow()
     }
 
-    /// Each is the size of a file system that has a store.
-    pub fn note_store_disks(&self, disks: &BTreeSet<u64>) {
+    pub fn note_store_disks(&self, disks: &BTreeSet<Disk>) {
         self.0.files.room.note_store_disks(disks);
     }
 
@@ -255,6 +258,7 @@ impl Origin {
     /// submitted later are interrupted.
     pub fn retire(&self) {
         self.end_calls();
+        self.0.files.stop_watching_room();
         self.0.kill_descendants();
         self.0.files.close_all();
     }

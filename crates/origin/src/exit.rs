@@ -12,6 +12,8 @@ use crate::image::{Sink, Source};
 use crate::streams::{HeldOutput, SavedOutput};
 use crate::{Host, Origin, Outputs, disk};
 
+const SYNCING: &str = "syncing the job's output";
+
 /// Each stream with its final length.
 #[derive(Default)]
 pub struct Tail {
@@ -25,14 +27,11 @@ pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 impl Origin {
     /// For when the program has ended. Its files are closed, and then its children have time to end.
     /// Returns false if `is_to_stop` has cut that short.
-    pub fn await_children(&self, is_to_stop: impl Fn() -> bool) -> bool {
+    pub fn await_children(&self, is_to_stop: impl Fn() -> bool) -> Result<bool> {
         self.end_calls();
-        if let Some(tracker) = self.0.files.tracker() {
-            let writers = self.0.files.writers().into_iter().filter(|it| disk::may_be_remote(it));
-            writers.for_each(|writer| tracker.ask_of_writes(&Arc::downgrade(&writer)));
-        }
+        self.0.files.ask_writers().inspect_err(|_| self.retire())?;
         self.0.files.close_descriptors();
-        self.0.await_descendants(is_to_stop)
+        Ok(self.0.await_descendants(is_to_stop))
     }
 
     /// For when the job's end is final. Those that are left go on, and so does their output.
@@ -60,18 +59,23 @@ impl Origin {
             // A log that cannot be written is no reason to halt.
             let _ = disk::sync(std::io::stderr());
         }
-        let Some(tracker) = files.tracker() else {
-            if !is_recorded {
-                return Ok(Outputs::default());
+        files.children_have_ended();
+        let (mut outputs, names) = (Vec::new(), files.disks.names.lock().clone());
+        let is_wholesale = is_recorded || names.len() > disk::MOST_SYNCED_SINGLY;
+        if let Some(tracker) = files.tracker() {
+            self.shut();
+            outputs = tracker.sync_outputs()?;
+        } else {
+            files.disks.sync(is_recorded, |it| self.0.events.warn(it)).context(SYNCING)?;
+            if is_wholesale {
+                files.disks.sync_places().context(SYNCING)?;
             }
-            let places = files.output_places.lock().clone();
-            let places = places.values().map(|it| &**it);
-            disk::sync_unknown_writes(places, |it| self.0.events.warn(it))
-                .context("syncing the job's output")?;
-            return Ok(Outputs::of_standard_output());
-        };
-        self.shut();
-        tracker.sync_outputs()
+        }
+        names.sync(is_wholesale)?;
+        if is_recorded {
+            outputs.extend(names.describe(&outputs)?);
+        }
+        Ok(Outputs::new(outputs))
     }
 
     /// Whether a successor may be putting the job's files back.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Block, Segment, Usage};
 
 use crate::files::SavedDescriptors;
+use crate::output::Names;
 use crate::process::Table;
 use crate::streams::{SavedInput, SavedOutput};
 use crate::undo::{Location, SavedFiles};
@@ -37,6 +38,7 @@ pub(crate) struct ProcessImage {
     pub program: Location,
     pub usage: Usage,
     pub descriptors: SavedDescriptors,
+    pub written_by_children: Names,
 }
 
 impl OriginImage {

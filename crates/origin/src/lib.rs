@@ -6,7 +6,7 @@
 //! - `process` has the threads, signals, timers and children, and `files` the descriptors and sockets.
 //! - `undo` returns files to a checkpoint. `streams` holds back or replays what cannot be returned.
 //! - An `epoch` starts from the `program`, from a checkpoint's `image`, or from an `adopted` process.
-//! - `disk` has the syncs. The `outputs` are what an `exit` leaves.
+//! - `disk` has the syncs. The `output` is what an `exit` leaves.
 //! - The `host` is what outlasts epochs, with the descriptors that the launcher was `given`.
 
 mod adopted;
@@ -18,7 +18,7 @@ mod files;
 mod given;
 mod host;
 mod image;
-mod outputs;
+mod output;
 mod pool;
 mod process;
 mod program;
@@ -38,7 +38,7 @@ pub use files::BorrowedRoom;
 pub use given::Originals;
 pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};
-pub use outputs::Outputs;
+pub use output::Outputs;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};

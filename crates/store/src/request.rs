@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_protocol::commit::{Ledger, Mark, Sweep};
+use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::Relay;
@@ -81,8 +82,7 @@ pub struct Inventory {
     pub is_copy: bool,
     /// The daemon that served it in this epoch is known to be dead, and so is that one's worker.
     pub deserted_epoch: Option<Epoch>,
-    /// The size of its file system, by which any machine may know that again.
-    pub disk_bytes: u64,
+    pub disk: Option<Disk>,
     /// What may still be written there.
     pub free_bytes: u64,
     /// With the size of each.

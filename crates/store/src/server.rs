@@ -10,6 +10,7 @@ use rustix::fs::{Advice, StatVfsMountFlags, fadvise, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_net::{Credentials, Session, encode};
+use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobId, Segment};
 
 use crate::client::{Relay, Routine, Successes, Upload};
@@ -178,7 +179,7 @@ impl Store {
             is_ledger_damaged: ledger.is_none(),
             is_copy: self.directory.job(job).is_copy(),
             deserted_epoch: self.directory.job(job).deserted_epoch(),
-            disk_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+            disk: fs::File::open(self.path()).and_then(Disk::of).ok(),
             free_bytes: writable.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),
             segments,

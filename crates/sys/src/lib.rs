@@ -24,6 +24,7 @@ pub mod capabilities;
 pub mod child;
 pub mod cpu;
 pub mod descriptor;
+mod disk;
 mod fault;
 mod file_version;
 pub mod first_signals;
@@ -52,6 +53,7 @@ pub mod vdso;
 mod window;
 
 pub use alarm::Alarm;
+pub use disk::Disk;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use file_version::file_version;
 pub use revalidate::{revalidate, revalidate_paths};

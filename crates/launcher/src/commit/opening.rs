@@ -157,7 +157,7 @@ fn open(
     };
     let epochs = BTreeSet::from_iter(record.standing.stores().iter().map(deserted));
     let deserted_epoch = epochs.first().copied().flatten().filter(|_| epochs.len() == 1);
-    let disks = present.values().map(|(_, inventory)| inventory.disk_bytes).collect();
+    let disks = present.values().filter_map(|(_, inventory)| inventory.disk.clone()).collect();
     let formers = present.values().map(|(it, _)| it.clone());
     let formers: Vec<_> = formers.filter(|store| !members.contains(store)).collect();
     catalog.outsiders = formers.iter().map(|store| store.address.clone()).collect();

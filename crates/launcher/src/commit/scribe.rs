@@ -10,6 +10,7 @@ use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf
 use tessellate_store::{
     self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
 };
+use tessellate_sys::Disk;
 use tessellate_types::{Author, Block, Checkpoint, Segment};
 
 use super::mirrors::Mirrors;
@@ -33,7 +34,7 @@ pub struct Scribe {
     leader: Leader<Identity, Block>,
     machines: BTreeMap<Identity, Machine>,
     /// The size of each file system that has a store.
-    pub disks: BTreeSet<u64>,
+    pub disks: BTreeSet<Disk>,
     /// Moves on after each failure, so that a full or distant store is not chosen again and again.
     pub turn: usize,
     /// The last thing that went wrong in the current task.
@@ -105,7 +106,7 @@ impl Scribe {
     fn choose_mirrors(&mut self, answers: &[Option<Inventory>]) {
         let mirrors = self.mirrors.as_mut().expect("they were asked");
         mirrors.choose(answers);
-        self.disks.extend(answers.iter().flatten().map(|it| it.disk_bytes));
+        self.disks.extend(answers.iter().flatten().filter_map(|it| it.disk.clone()));
         self.leader.use_mirrors(mirrors.chosen().map(|it| it.store.clone()).collect());
     }
 
@@ -131,7 +132,7 @@ impl Scribe {
             if !inventory.damaged.is_empty() && self.has_warned_of.insert(member.store.clone()) {
                 warn_user(&format!("the store at {} has damaged segments", member.address));
             }
-            self.disks.insert(inventory.disk_bytes);
+            self.disks.extend(inventory.disk);
             self.machines.insert(member.store.clone(), inventory.machine);
         }
         self.check_mirrors();

@@ -232,9 +232,14 @@ impl Files {
         names: [(Name, Intent); N],
         change: impl FnOnce([Name; N]) -> Outcome<T>,
     ) -> Outcome<T> {
-        let Some(tracker) = self.tracker() else { return change(names.map(|(name, _)| name)) };
+        let places = || names.each_ref().map(|(name, intent)| (place(name, *intent), *intent));
+        let Some(tracker) = self.tracker() else {
+            let places = places();
+            return change(names.map(|(name, _)| name))
+                .inspect(|_| self.has_changed_names(&places));
+        };
         let mut ledger = tracker.ledger.lock();
-        let places = names.each_ref().map(|(name, intent)| (place(name, *intent), *intent));
+        let places = places();
         let (renaming, usual) = tracker.or_halt(|| {
             let mut usual = Vec::new();
             for (place, intent) in places.clone() {
@@ -259,6 +264,7 @@ impl Files {
             Err(_) => ledger.has_failed(renaming),
         })?;
         let result = result?;
+        self.has_changed_names(&places);
         if let [(Some(location), Intent::Alter), ..] = &places[..] {
             ledger.inputs.was_altered(location);
         }

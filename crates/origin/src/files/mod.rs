@@ -7,6 +7,7 @@
 mod adopted;
 mod changes;
 mod control;
+mod crowding;
 mod description;
 mod epoll;
 mod guard;
@@ -33,10 +34,10 @@ mod timer;
 mod unreadable;
 mod wait;
 mod write;
+mod written;
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -46,7 +47,7 @@ pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 pub(crate) use resolve::MOST_LINKS;
 pub use room::BorrowedRoom;
-use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_getfl, flock};
+use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use saved::SavedDescriptors;
 pub(crate) use sockets::KeptSockets;
@@ -65,7 +66,7 @@ use self::sockets::Network;
 use self::table::Table;
 use crate::cancel::Cancel;
 use crate::epoch::Rollback;
-use crate::undo::Location;
+use crate::output::Disks;
 use crate::{Asker, Job, Served, disk};
 
 /// The descriptor tables, working directories and umasks of the job's process and of the children
@@ -86,10 +87,10 @@ pub(crate) struct Files {
     has_locks: AtomicBool,
     /// What children have closed, but cannot really be closed yet: see [`Files::spare_locks`].
     kept_open: Mutex<Vec<Arc<Description>>>,
-    /// Without a rollback, a directory on each device where the guest has had a file open to write.
-    pub output_places: Mutex<HashMap<u64, PathBuf>>,
     /// See [`Files::for_child`].
     idle_terminal: Mutex<Option<Arc<Description>>>,
+    pub disks: Arc<Disks>,
+    gauges: crowding::Gauges,
     pub rollback: Option<Rollback>,
 }
 
@@ -109,34 +110,8 @@ impl Files {
         let table = first_table().expect("the launcher can look at its own descriptors");
         let umask = table.umask;
         let files = Files::with(process, table, umask, None);
-        files.writers().iter().for_each(|file| files.note_output_place(file));
+        files.note_given_outputs();
         files
-    }
-
-    /// The regular files that are open to write, but for a log, whose failure is no reason to halt.
-    pub fn writers(&self) -> Vec<Arc<Description>> {
-        let tables = Vec::from_iter(self.tables.read().values().cloned());
-        let mut files = Vec::new();
-        for table in tables {
-            let table = table.lock();
-            let slots = table.iter().filter(|(fd, _)| fd.0 != libc::STDERR_FILENO);
-            files.extend(slots.map(|(_, slot)| slot.file.clone()));
-        }
-        files.retain(|file| {
-            matches!(file.kind, Kind::Regular(_))
-                && fcntl_getfl(file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE))
-        });
-        files
-    }
-
-    fn note_output_place(&self, file: &Description) {
-        if self.rollback.is_none()
-            && matches!(file.kind, Kind::Regular(_))
-            && !self.output_places.lock().contains_key(&file.inode.device)
-            && let Some(directory) = Location::of(file).as_deref().and_then(|it| it.parent())
-        {
-            self.output_places.lock().insert(file.inode.device, directory.into());
-        }
     }
 
     fn with(process: Tid, table: Table, launcher_umask: u32, rollback: Option<Rollback>) -> Files {
@@ -144,8 +119,9 @@ impl Files {
             launcher_umask,
             has_locks: false.into(),
             kept_open: Mutex::default(),
-            output_places: Mutex::default(),
             idle_terminal: Mutex::default(),
+            disks: rollback.as_ref().map_or_else(Disks::new, |it| it.tracker.disks.clone()),
+            gauges: Default::default(),
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),

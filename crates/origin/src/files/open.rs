@@ -61,7 +61,7 @@ impl Request<'_> {
                 }
                 self.files.has_opened(&file, how)?;
                 if how.intersects(OFlags::ACCMODE) {
-                    self.files.note_output_place(&file);
+                    self.files.has_opened_to_write(&file);
                 }
                 file
             }

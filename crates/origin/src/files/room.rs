@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -11,9 +12,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, fstat, fstatvfs, openat};
+use rustix::fs::{Mode, OFlags, openat};
 use rustix::process::{Resource, getrlimit};
 use tessellate_linux::calls::{Change, FileCall};
+use tessellate_sys::Disk;
 
 use super::request::{Outcome, Request, Stop};
 use super::{Description, Files, Kind};
@@ -33,8 +35,7 @@ struct State {
     is_borrowed: bool,
     returned_at: Option<Instant>,
     has_committed: bool,
-    /// The sizes of the stores' file systems. A device's number means nothing on another machine.
-    store_disks: BTreeSet<u64>,
+    store_disks: BTreeSet<Disk>,
     is_closed: bool,
 }
 
@@ -58,8 +59,8 @@ impl Room {
         self.0.lock().has_committed = true;
     }
 
-    pub fn note_store_disks(&self, disks: &BTreeSet<u64>) {
-        self.0.lock().store_disks.extend(disks.iter().filter(|&&bytes| bytes > 0));
+    pub fn note_store_disks(&self, disks: &BTreeSet<Disk>) {
+        self.0.lock().store_disks.extend(disks.iter().cloned());
     }
 
     /// The epoch is over, so nothing waits any more.
@@ -67,7 +68,7 @@ impl Room {
         self.0.lock().is_closed = true;
     }
 
-    fn may_return(&self) -> bool {
+    pub fn may_return(&self) -> bool {
         let state = self.0.lock();
         let is_recent = state.returned_at.is_some_and(|at| at.elapsed() < FREEING_TIME);
         !state.is_closed && (state.is_borrowed || is_recent)
@@ -117,14 +118,19 @@ impl Files {
     }
 
     /// Whether its file system may hold a checkpoint, files that are kept for a rollback, or a stream.
-    fn is_crowded(&self, file: impl AsFd) -> bool {
+    pub(super) fn is_crowded(&self, file: impl AsFd) -> bool {
         let Some(Rollback { host, tracker }) = &self.rollback else { return false };
         let has_committed = self.room.0.lock().has_committed;
-        let has_store =
-            disk_bytes(&file).is_some_and(|it| self.room.0.lock().store_disks.contains(&it));
-        let has_undo = fstat(&file).is_ok_and(|it| tracker.fence.device().ok() == Some(it.st_dev));
-        has_committed && (has_store || has_undo)
+        let home = File::open(tracker.fence.directory()).and_then(Disk::of);
+        let has_undo =
+            Disk::of(&file).is_ok_and(|it| home.is_ok_and(|home| home.may_share_room(&it)));
+        has_committed && (has_undo || self.holds_store(&file))
             || has_undo && (host.streams.takes_room() || !tracker.ledger.lock().kept.is_empty())
+    }
+
+    pub(super) fn holds_store(&self, file: impl AsFd) -> bool {
+        let Ok(disk) = Disk::of(file) else { return false };
+        self.room.0.lock().store_disks.iter().any(|it| it.may_share_room(&disk))
     }
 }
 
@@ -146,7 +152,7 @@ impl Request<'_> {
             // What could never fit is not our doing.
             FileCall::Change(Change::Allocate { fd, len, .. }) => {
                 let file = self.file(*fd).ok()?;
-                (*len <= disk_bytes(&file)?).then(|| self.files.halt_if_crowded(&file))
+                (*len <= Disk::of(&file).ok()?.bytes).then(|| self.files.halt_if_crowded(&file))
             }
             FileCall::Open { path, .. }
             | FileCall::Change(
@@ -166,10 +172,6 @@ impl Request<'_> {
             _ => None,
         }
     }
-}
-
-fn disk_bytes(file: impl AsFd) -> Option<u64> {
-    fstatvfs(file).ok().map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize))
 }
 
 fn lacks_room<T>(outcome: &Outcome<T>) -> bool {

@@ -71,7 +71,8 @@ pub fn spawn(
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
     job.files.guess_inputs(&recipe.cwd, &recipe.settings);
-    start(job, caller, recipe, embargo).map_err(|failure| match failure {
+    job.files.expect_writes_by(&recipe);
+    job.watching_room(|| start(job, caller, recipe, embargo)).map_err(|failure| match failure {
         Failure::Refused(errno) => Errno(errno),
         // The program would take an errno for the command's own failure, and go on without it.
         Failure::Unfit(why) => {

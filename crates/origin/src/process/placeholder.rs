@@ -160,6 +160,7 @@ fn watch(job: &Arc<Job>, id: Tid, pid: i32) {
         false => Ending::Exited(exit.status as u8),
     };
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
+    job.files.child_has_ended(pid);
     job.note_silent(pid);
     job.family.note_end();
     job.update(|table| table.end_child(id, ending, cpu));

@@ -45,8 +45,6 @@ pub struct Ledger {
     pub translation: Arc<Translation>,
     pub child_ran: bool,
     pub has_names_since_child: bool,
-    /// Another process has written for the job, and a power failure could lose that.
-    pub has_unknown_writes: bool,
     pub is_irreversible: bool,
     pub is_unrepeatable: bool,
     pub has_traffic: bool,
@@ -80,7 +78,6 @@ impl Ledger {
             translation: Arc::default(),
             child_ran: false,
             has_names_since_child: false,
-            has_unknown_writes: false,
             is_irreversible: false,
             is_unrepeatable: false,
             has_traffic: false,

@@ -56,12 +56,14 @@ use self::log::Record;
 use crate::Events;
 use crate::cancel::Cancel;
 use crate::files::{Inode, Kind};
+use crate::output::Disks;
 
 pub struct Tracker {
     pub fence: Arc<Fence>,
     /// Held across each change to a name, so that paths stay true.
     pub ledger: Mutex<Ledger>,
     pub appends: appends::Appends,
+    pub disks: Arc<Disks>,
     /// The descriptors whose offsets are in this generation's log. The ledger may be held for long.
     moved_offsets: Mutex<BTreeSet<i32>>,
     save_ended: Condvar,
@@ -267,7 +269,6 @@ impl Tracker {
             let mut ledger = self.ledger.lock();
             let needless_links = ledger.prepare_for_child(may_run_again)?;
             ledger.kept.doubt_copies();
-            ledger.has_unknown_writes = true;
             ledger.inputs.will_start_child();
             // Once more if names have changed, to show which directories a child can have met.
             let is_first = !std::mem::replace(&mut ledger.child_ran, true);

@@ -13,12 +13,9 @@ use super::Tracker;
 use super::cut::parents;
 use super::file::Tracked;
 use super::saved::Location;
-use crate::disk;
+use crate::disk::{self, is_lost_write};
 use crate::files::Description;
-use crate::outputs::{Output, Outputs};
-
-/// Beyond this many files, it is quicker to sync their whole file systems first.
-const MOST_SYNCED_SINGLY: usize = 256;
+use crate::output::{LostWrite, Output};
 
 impl Tracker {
     /// For a sync or a close of the guest's. If that fails, it has used up the news of a lost write,
@@ -30,11 +27,6 @@ impl Tracker {
                 self.has_lost_write.store(true, SeqCst);
             }
         })
-    }
-
-    /// The job has begun with writes that we know nothing of.
-    pub fn was_adopted(&self) {
-        self.ledger.lock().has_unknown_writes = true;
     }
 
     /// For a file that is being saved. A failure halts the job, since the guest would not hear of it.
@@ -80,32 +72,38 @@ impl Tracker {
         &self,
         files: impl ExactSizeIterator<Item = &'a Arc<Tracked>>,
     ) -> io::Result<bool> {
-        if files.len() <= MOST_SYNCED_SINGLY {
+        if files.len() <= disk::MOST_SYNCED_SINGLY {
             return Ok(false);
         }
         let directory =
             |file: &Arc<Tracked>| Some(file.state.lock().names.last()?.parent()?.into());
         disk::sync_file_systems(BTreeSet::from_iter(files.filter_map(directory)).into_iter())
-            .map(|_| true)
+            .map(|()| true)
+    }
+
+    /// Notes the file systems that the job has used, also in earlier epochs.
+    pub fn note_places(&self) {
+        let ledger = self.ledger.lock();
+        let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.names());
+        let directories = BTreeSet::from_iter(parents(names));
+        drop(ledger);
+        directories.iter().for_each(|it| self.disks.note_path(it));
     }
 
     /// No image holds what a child wrote, or what an adopted process had written and closed.
     pub(super) fn sync_unknown_writes(&self) -> Result<()> {
-        let mut ledger = self.ledger.lock();
-        // Cleared first, since a child may start while a checkpoint that was given up is still here.
-        if !std::mem::take(&mut ledger.has_unknown_writes) || !self.fence.is_durable {
-            return Ok(());
+        if self.disks.is_in_doubt() {
+            self.note_places();
         }
-        let names = ledger.names.keys().chain(&ledger.touched).chain(ledger.inputs.names());
-        let directories = BTreeSet::from_iter(parents(names));
-        drop(ledger);
-        disk::sync_unknown_writes(directories.iter().map(|it| &**it), |it| self.events.warn(it))
-            .inspect_err(|_| self.ledger.lock().has_unknown_writes = true)
-            .context("syncing what other processes wrote for the job")
+        let synced = self.disks.sync(self.fence.is_durable, |it| self.events.warn(it));
+        if let Some(lost) = synced.as_ref().err().and_then(|it| it.downcast_ref::<LostWrite>()) {
+            self.halt(lost.to_string());
+        }
+        synced.context("syncing what other processes wrote for the job")
     }
 
     /// For when the program has ended, and nothing can write its files any more.
-    pub fn sync_outputs(&self) -> Result<Outputs> {
+    pub fn sync_outputs(&self) -> Result<Vec<Output>> {
         let ledger = self.ledger.lock();
         let written = ledger.named.values().filter(|file| file.state.lock().is_written);
         let written = Vec::from_iter(written.cloned());
@@ -130,10 +128,6 @@ impl Tracker {
             Some(state.read(found, |open| Output::of(name, is_given, open)))
         };
         let outputs = written.iter().filter(|_| self.fence.is_durable).filter_map(describe);
-        Ok(Outputs::new(outputs.collect::<io::Result<_>>().context("reading the job's output")?))
+        outputs.collect::<io::Result<_>>().context("reading the job's output")
     }
-}
-
-fn is_lost_write(error: &io::Error) -> bool {
-    error.raw_os_error().is_some_and(|it| it == libc::EIO || disk::is_full(it))
 }

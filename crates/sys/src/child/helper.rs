@@ -5,8 +5,6 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::syncfs;
-
 use crate::checked;
 use crate::signals::replace_mask;
 
@@ -70,17 +68,14 @@ pub fn leave_helper(kept: &[BorrowedFd], life: impl FnOnce() -> io::Result<()>) 
     fork_keeping(kept, without_our_handlers).map(drop)
 }
 
-/// Syncs the file system of `directory` in a helper. A thread that was stuck in that would
-/// keep our process from ending.
-pub fn sync_at_a_distance(directory: BorrowedFd) -> io::Result<()> {
-    let (pid, mut socket) = fork_keeping(&[directory], |mut socket| {
-        // The first call also reports any write that ever failed there, whoever made it.
-        syncfs(directory).or_else(|_| syncfs(directory))?;
-        socket.write_all(&[0])
-    })?;
-    let synced = socket.read_exact(&mut [0]);
+/// Has a helper answer, since a thread that was stuck on a disk would keep our process from ending.
+/// `question` may take no lock but the C allocator's.
+pub fn ask_at_a_distance(question: impl FnOnce() -> bool) -> io::Result<bool> {
+    let (pid, mut socket) = fork_helper(|mut socket| socket.write_all(&[question().into()]))?;
+    let mut answer = [0];
+    let answered = socket.read_exact(&mut answer);
     super::reap(pid);
-    synced
+    answered.map(|()| answer != [0])
 }
 
 /// Only for a forked copy, where no other descriptor has an owner that will use it again.

@@ -12,8 +12,8 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 pub use family::{Mark, Reaper};
+pub use helper::{ask_at_a_distance, leave_helper, leave_relay};
 use helper::{await_input, close_all_but, fork_helper};
-pub use helper::{leave_helper, leave_relay, sync_at_a_distance};
 pub use reserved::{Bell, Failure, News, Recipe, Reserved, Settings};
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: The disk has room for the output or for a checkpoint. One is committed, and then a child writes the output. Nobody checks its status. The job should halt. It exits 0 with the output cut short.
-# Cause: A child's writes go straight to the kernel, so crates/origin/src/files/room.rs never sees them fail.
 # Seen: 3 of 3. Control: natively the output fits (run first, below).
 # Limit: 90
 needs unshare

@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/failures.md: "The program's status is given only once its files are on disk."
 # Shows: A child writes to a disk that the program itself never touches, and the disk fails before that is synced. The job should halt. It warns, and records status 0.
-# Cause: `sync_unknown_writes` cannot tell such a disk from one that the job has nothing to do with: see `unrelated-disk-holds-up-the-job`.
 # Seen: with the fix of that case, and at 13fc655.
 # Limit: 90
 needs_root; needs mkfs.ext4 unshare

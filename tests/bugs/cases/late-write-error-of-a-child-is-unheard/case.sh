@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/failures.md: "The program's status is given only once its files are on disk."
 # Shows: A child writes a file in the working directory. The device refuses the blocks later, as a thin volume does when its pool is full. The job should halt. It records status 0, and says nothing.
-# Cause: `sync_file_systems` passes over the error of its first `syncfs`, which may be about anybody's write, however old. The second has nothing left to report.
 # Seen: with the fix of `childs-output-lost-with-power`, and at 13fc655.
 # Limit: 90
 needs_root; needs mkfs.ext4 unshare

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/files-and-failures.md: "A write that fails after the program was told that it succeeded halts the job"
 # Shows: As `others-sync-hides-a-write-error-at-exit`, in a job without checkpoints. The job should halt. It gives status 0, with the file cut short.
-# Cause: `await_children` asks the descriptions only if the job tracks its files.
 # Seen: with the fix of that case.
 # Limit: 120
 if [ $$ != 1 ]; then

@@ -2,7 +2,6 @@
 # Promise: docs/failures.md: "The program's status is given only once its files are on disk."
 # Shows: As `own-output-on-a-failed-disk-gets-status-0`, but the first file that the job writes on that disk is in a scratch directory, which it removes.
 #   The job should halt. It warns, and records status 0.
-# Cause: `note_output_place` keeps one directory for each device, by name, and `sync_file_systems` passes over one that has gone.
 # Seen: with the fix of that case.
 # Limit: 90
 needs_root; needs mkfs.ext4 unshare

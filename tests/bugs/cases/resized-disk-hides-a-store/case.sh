@@ -2,7 +2,6 @@
 # Promise: docs/failures.md: "If it finds none on a file system that holds a committed checkpoint, or files or streams that are kept for a rollback, the job halts."
 # Shows: As the first part of `recovery-data-crowds-out-the-output`, but the file system's size changes after the checkpoint, as a ZFS dataset's does whenever its pool is written to.
 #   The job should halt. The program is told that there is no room, and exits 0 with its output cut short.
-# Cause: `files/room.rs` knows a store's file system only by the size that it had at a checkpoint.
 # Seen: with the fix of that case, and at 13fc655. Control: that case.
 # Limit: 90
 needs unshare

@@ -362,6 +362,7 @@ impl<'a> Plan<'a> {
             fence: self.fence.clone(),
             ledger: ledger.into(),
             appends: Appends::new(self.fence.clone()),
+            disks: crate::output::Disks::new(),
             moved_offsets: Default::default(),
             save_ended: Default::default(),
             syncs: Default::default(),

@@ -5,12 +5,13 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::undo::Location;
 
-/// So much of each end of a file tells it from another.
-const SAMPLE_BYTES: u64 = 4096;
+const BLOCK: u64 = 1 << 20;
 /// The job's record must stay small.
 const MOST_RECORDED_BYTES: usize = 256 << 10;
 
@@ -20,16 +21,16 @@ pub struct Outputs(Vec<Output>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Output {
-    name: Location,
+    pub(super) name: Location,
     is_given: bool,
     len: u64,
-    sample: [u8; 8],
+    hash: [u8; 16],
 }
 
 impl Output {
     pub fn of(name: Location, is_given: bool, file: &File) -> io::Result<Output> {
         let len = file.metadata()?.len();
-        Ok(Output { name, is_given, len, sample: sample(file, len)? })
+        Ok(Output { name, is_given, len, hash: hash(file, len)? })
     }
 
     /// It may have grown, since a log is appended to by others too.
@@ -38,7 +39,10 @@ impl Output {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 self.name.metadata().is_ok_and(|it| it.len() >= self.len)
             }
-            file => file.and_then(|it| sample(&it, self.len)).is_ok_and(|it| it == self.sample),
+            file => file.is_ok_and(|file| {
+                file.metadata().is_ok_and(|it| it.len() >= self.len)
+                    && hash(&file, self.len).is_ok_and(|it| it == self.hash)
+            }),
         };
         ensure!(is_whole, "{} is no longer as the program left it", self.name.display());
         Ok(())
@@ -49,13 +53,6 @@ impl Outputs {
     pub(crate) fn new(mut outputs: Vec<Output>) -> Outputs {
         outputs.sort_by_key(|it| (!it.is_given, std::cmp::Reverse(it.len)));
         Outputs(outputs)
-    }
-
-    /// It is the only file that we know of in a job without checkpoints.
-    pub(crate) fn of_standard_output() -> Outputs {
-        let name = Location::of(io::stdout()).filter(|name| name.is_file());
-        let describe = |name: Location| Output::of(name.clone(), true, &File::open(&*name)?);
-        Outputs(name.into_iter().flat_map(describe).collect())
     }
 
     /// As many as a record has room for.
@@ -74,11 +71,40 @@ impl Outputs {
     }
 }
 
-fn sample(file: &File, len: u64) -> io::Result<[u8; 8]> {
-    let (mut bytes, mut hasher) = (vec![0; len.min(SAMPLE_BYTES) as usize], blake3::Hasher::new());
-    for at in [0, len.saturating_sub(SAMPLE_BYTES)] {
-        file.read_exact_at(&mut bytes, at)?;
-        hasher.update(&bytes);
+/// Of its first `len` bytes. Holes are not read, so blocks of zeroes are left out.
+fn hash(file: &File, len: u64) -> io::Result<[u8; 16]> {
+    let (mut bytes, mut hasher, mut at) =
+        (vec![0; len.min(BLOCK) as usize], blake3::Hasher::new(), 0);
+    while at < len {
+        let block = &mut bytes[..BLOCK.min(len - at) as usize];
+        match file.read_exact_at(block, at) {
+            // Somebody has cut it short already.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            read => read?,
+        }
+        at += BLOCK;
+        if block.iter().any(|&byte| byte != 0) {
+            hasher.update(&at.to_le_bytes()).update(block);
+        } else {
+            at = match seek(file, SeekFrom::Data(at)) {
+                Ok(data) => at.max(data - data % BLOCK),
+                Err(Errno::NXIO) => len,
+                Err(_) => at,
+            };
+        }
     }
     Ok(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+#[test]
+fn a_hole_is_as_good_as_zeroes_and_no_byte_is_passed_over() {
+    let ([sparse, dense], len) = ([(); 2].map(|()| tempfile::tempfile().unwrap()), 5 * BLOCK + 7);
+    dense.write_all_at(&vec![0; len as usize], 0).unwrap();
+    sparse.set_len(len).unwrap();
+    let mut seen = std::collections::BTreeSet::new();
+    for at in [3 * BLOCK + 5, len - 1, BLOCK] {
+        [&sparse, &dense].iter().for_each(|file| file.write_all_at(&[1], at).unwrap());
+        assert_eq!(hash(&sparse, len).unwrap(), hash(&dense, len).unwrap());
+        assert!(seen.insert(hash(&sparse, len).unwrap()));
+    }
 }

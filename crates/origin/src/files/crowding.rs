@@ -1,0 +1,159 @@
+//! As `room`, for children. Their writes go straight to the kernel, so we never see one fail. We
+//! watch the disks instead, and halt if one that we take room on may have filled.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::fs::{fstat, fstatvfs};
+
+use super::Files;
+use crate::disk::is_full;
+use crate::{Job, start_thread};
+
+/// A file system refuses writes a little before it says that it has no room.
+const SLACK: u64 = 1 << 20;
+/// What ext4 keeps even from root.
+const ROOTS_SLACK: u64 = 16 << 20;
+/// No disk is filled faster than this, in bytes a second.
+const FASTEST: u64 = 8 << 30;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Gauges(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    by_device: BTreeMap<u64, Gauge>,
+    /// A child has started since the last look that came after all had ended.
+    is_wanted: bool,
+    /// Those that are being started, and so are not among the job's descendants yet.
+    starting: usize,
+    has_thread: bool,
+}
+
+/// Of free bytes.
+struct Gauge {
+    first: u64,
+    least: u64,
+}
+
+impl Gauge {
+    /// A child may fill a disk and clear up again between two looks, but not without writing that
+    /// much. One that was full at first is judged at the child's end, which may have made room.
+    fn may_have_filled(&self, written: u64) -> bool {
+        let is_near = self.least as f64 <= FASTEST as f64 * SHORTEST_PAUSE.as_secs_f64();
+        self.first > SLACK && (self.least <= SLACK || is_near && written + SLACK >= self.first)
+    }
+}
+
+impl Job {
+    /// Watches from before `start` starts a child, until the last descendant has ended.
+    pub(crate) fn watching_room<T>(self: &Arc<Job>, start: impl FnOnce() -> T) -> T {
+        if self.files.rollback.is_none() {
+            return start();
+        }
+        let mut state = self.files.gauges.0.lock();
+        (state.is_wanted, state.starting) = (true, state.starting + 1);
+        self.files.look(&mut state, None);
+        if !std::mem::replace(&mut state.has_thread, true) {
+            let job = self.clone();
+            start_thread("origin-room", move || job.watch_room());
+        }
+        drop(state);
+        let outcome = start();
+        self.files.gauges.0.lock().starting -= 1;
+        outcome
+    }
+
+    fn watch_room(&self) {
+        let mut pause = SHORTEST_PAUSE;
+        loop {
+            thread::sleep(pause);
+            let mut state = self.files.gauges.0.lock();
+            if !state.is_wanted {
+                state.has_thread = false;
+                return;
+            }
+            if state.starting == 0 && !self.has_descendant() {
+                self.files.look_once_more(&mut state);
+                continue;
+            }
+            self.files.look(&mut state, None);
+            let least = state.by_device.values().map(|it| it.least).min().unwrap_or(u64::MAX);
+            pause = Duration::from_secs_f64(least as f64 / FASTEST as f64)
+                .clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        }
+    }
+}
+
+impl Files {
+    /// For before its parent can hear of it. It must not have been reaped.
+    pub fn child_has_ended(&self, pid: i32) {
+        let counts = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+        let count = |name| counts.lines().find_map(|it| it.strip_prefix(name)?.parse().ok());
+        if count("write_bytes: ") != Some(0) {
+            self.disks.note_dirty_pages();
+        }
+        self.look(&mut self.gauges.0.lock(), Some(count("wchar: ").unwrap_or(0)));
+    }
+
+    /// The epoch is over, and what its children did will not count.
+    pub fn stop_watching_room(&self) {
+        self.gauges.0.lock().is_wanted = false;
+    }
+
+    /// For before a checkpoint or the exit counts what they did.
+    pub fn children_have_ended(&self) {
+        self.look_once_more(&mut self.gauges.0.lock());
+    }
+
+    fn look_once_more(&self, state: &mut State) {
+        self.look(state, Some(0));
+        state.is_wanted = false;
+        state.by_device.clear();
+    }
+
+    /// At a child's end, it is told how many bytes that has `written`.
+    fn look(&self, state: &mut State, written: Option<u64>) {
+        let Some(tracker) = self.tracker().filter(|_| state.is_wanted) else { return };
+        let home = tracker.fence.directory();
+        let home = File::open(home).ok().map(|it| (home.to_owned(), it));
+        let is_ours =
+            |it: &File| self.is_crowded(it) || self.room.may_return() && self.holds_store(it);
+        let places = self.disks.open_places().into_iter().chain(home);
+        for (path, directory) in places.filter(|(_, it)| is_ours(it)) {
+            let (Ok(status), Some(free)) = (fstat(&directory), free_bytes(&directory)) else {
+                continue;
+            };
+            let new = Gauge { first: free, least: free };
+            let gauge = state.by_device.entry(status.st_dev).or_insert(new);
+            gauge.least = gauge.least.min(free);
+            // Only a write tells of a quota.
+            let write = || tracker.fence.scratch_file()?.write_all(&[0]);
+            let is_refused = || write().is_err_and(|it| it.raw_os_error().is_some_and(is_full));
+            let is_full = || free <= SLACK || path == tracker.fence.directory() && is_refused();
+            if gauge.may_have_filled(written.unwrap_or(0)) || written.is_some() && is_full() {
+                tracker.halt(format!(
+                    "a child may have found no room on the file system of {}, beside what the job \
+                     keeps to recover: make some, and go on with --rerun-children",
+                    path.display()
+                ));
+            }
+        }
+    }
+}
+
+/// `None` if the file system does not say.
+fn free_bytes(directory: &File) -> Option<u64> {
+    let disk = fstatvfs(directory).ok().filter(|it| it.f_blocks > 0)?;
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+    let for_root = bytes(disk.f_bfree).saturating_sub(ROOTS_SLACK);
+    let is_root = rustix::process::geteuid().is_root();
+    Some(bytes(disk.f_bavail).max(if is_root { for_root } else { 0 }))
+}

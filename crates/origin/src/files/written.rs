@@ -1,0 +1,117 @@
+//! Notes where the job writes, for whatever the undo tracker does not answer for.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustix::fs::{OFlags, fcntl_getfl};
+use tessellate_sys::child::Recipe;
+use tessellate_sys::descriptor::take_write_error;
+
+use super::guard::Intent;
+use super::{Description, Files, Kind};
+use crate::disk;
+use crate::undo::Location;
+
+/// What stands around a name in a shell's line, or in an option's value.
+const SEPARATORS: &[u8] = b" \t\n<>|;&()'\"`=,";
+
+impl Files {
+    /// The regular files that are open to write, but for a log, whose failure is no reason to halt.
+    fn writers(&self) -> Vec<Arc<Description>> {
+        let tables = Vec::from_iter(self.tables.read().values().cloned());
+        let mut files = Vec::new();
+        for table in tables {
+            let table = table.lock();
+            let slots = table.iter().filter(|(fd, _)| fd.0 != libc::STDERR_FILENO);
+            files.extend(slots.map(|(_, slot)| slot.file.clone()));
+        }
+        files.retain(|file| {
+            matches!(file.kind, Kind::Regular(_))
+                && fcntl_getfl(file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE))
+        });
+        files
+    }
+
+    /// If another process's sync was told of a lost write first, only these still know.
+    pub fn ask_writers(&self) -> Result<()> {
+        for writer in self.writers() {
+            if let Some(error) = take_write_error(writer.as_fd()).err().filter(disk::is_lost_write)
+            {
+                let what = "a write that the program was told had succeeded has failed";
+                return Err(error)
+                    .context(format!("{}: {what}", Location::shown(&writer).display()));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_given_outputs(&self) {
+        self.writers().iter().for_each(|file| self.has_opened_to_write(file));
+    }
+
+    pub(super) fn has_opened_to_write(&self, file: &Description) {
+        let is_regular = matches!(file.kind, Kind::Regular(_));
+        if let Some(name) = is_regular.then(|| Location::of(file)).flatten() {
+            self.disks.note_file(file.inode.device, &name);
+            if self.rollback.is_none() {
+                self.disks.names.lock().add(name);
+            }
+        }
+    }
+
+    pub(super) fn has_changed_names(&self, places: &[(Option<Location>, Intent)]) {
+        if self.rollback.is_none() {
+            let directories = places.iter().filter_map(|(name, _)| name.as_ref()?.parent());
+            directories.for_each(|it| self.disks.note_path(it));
+        }
+        let mut names = self.disks.names.lock();
+        match places {
+            [(Some(name), Intent::Remove)] => names.remove(name),
+            [(Some(from), _), (Some(to), intent)] => {
+                names.add_alias(from, to);
+                match intent {
+                    Intent::Exchange => names.add_alias(to, from),
+                    Intent::Move if from != to => names.remove(from),
+                    _ => {}
+                }
+            }
+            // A file that had no name has got one.
+            [(None, _), (Some(to), Intent::Link)] if self.rollback.is_none() => {
+                names.add(to.clone())
+            }
+            _ => {}
+        }
+    }
+
+    /// It may write anywhere, but these are likely, and so no failure there is taken for another's.
+    pub fn expect_writes_by(&self, child: &Recipe<Arc<Description>>) {
+        if let Some(cwd) = Location::of(&child.cwd) {
+            let words = child.settings.args.iter().skip(1);
+            let words = words.flat_map(|it| it.as_bytes().split(|byte| SEPARATORS.contains(byte)));
+            let directories = words.filter_map(|it| Path::new(OsStr::from_bytes(it)).parent());
+            let directories = BTreeSet::from_iter(directories.chain([Path::new("")]));
+            directories.into_iter().for_each(|it| self.disks.note_path(&cwd.join(it)));
+        }
+        self.note_places();
+        self.disks.expect_writes();
+    }
+
+    /// The job has begun with writes that we know nothing of.
+    pub fn was_adopted(&self) {
+        self.note_given_outputs();
+        self.note_places();
+        self.disks.note_dirty_pages();
+    }
+
+    fn note_places(&self) {
+        if !self.disks.is_in_doubt() {
+            self.disks.note_path(Path::new("."));
+            self.tracker().inspect(|tracker| tracker.note_places());
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Where the job's output is, so that a checkpoint or a status counts only once it is on disk.
+//!
+//! The undo tracker answers for the files that the program writes in a job with checkpoints. This
+//! answers for the rest: what children write, and everything in a job without checkpoints.
+//!
+//! - `names` has the files, where they are known, and `listed` what is recorded of them at the end.
+//! - A file system that the job is known to use is synced, and any write that fails there counts.
+//! - The machine's `other` disks are synced too, but the job may have nothing to do with those.
+
+mod listed;
+mod names;
+mod other;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+pub use listed::{Output, Outputs};
+pub use names::Names;
+use parking_lot::Mutex;
+use rustix::fs::{StatVfsMountFlags, fstatvfs, syncfs};
+
+use self::other::Outset;
+use crate::disk::{self, open_directory};
+use crate::undo::Location;
+
+/// It stays lost, though the kernel tells of it only once.
+#[derive(Clone, Debug)]
+pub struct LostWrite(String);
+
+impl LostWrite {
+    fn at(place: &Path, error: &io::Error) -> LostWrite {
+        LostWrite(format!(
+            "a write to the file system of {} has failed, and may have been the job's: {error}",
+            place.display()
+        ))
+    }
+}
+
+impl std::fmt::Display for LostWrite {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for LostWrite {}
+
+pub struct Disks {
+    pub names: Mutex<Names>,
+    /// A directory on each device that the job is known to use.
+    places: Mutex<BTreeMap<u64, PathBuf>>,
+    /// `None` unless something has been written behind our back since the last sync.
+    doubt: Mutex<Option<Doubt>>,
+    /// Held throughout a sync, since one that was given up may still be under way.
+    lost: Mutex<Option<LostWrite>>,
+    /// The devices that were mounted before the job began. It may want to unmount any other.
+    older: BTreeSet<u64>,
+}
+
+struct Doubt {
+    outset: Outset,
+    /// By their devices in `places`. Once anybody's sync has been told of a failed write, only a
+    /// directory that was open before still hears of it.
+    listeners: BTreeMap<u64, Option<File>>,
+    may_have_dirtied: bool,
+}
+
+impl Disks {
+    pub fn new() -> Arc<Disks> {
+        let (names, places, doubt, lost) = Default::default();
+        Arc::new(Disks { names, places, doubt, lost, older: other::mounted_devices() })
+    }
+
+    pub fn note_file(&self, device: u64, name: &Location) {
+        if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
+            self.places.lock().entry(device).or_insert_with(|| directory.into());
+        }
+    }
+
+    /// The job may write there, or somewhere below it. It need not exist yet.
+    pub fn note_path(&self, path: &Path) {
+        let is_directory = |it: &fs::Metadata| it.is_dir();
+        let mut above = path.ancestors().filter(|it| !Location::from(it).is_kernels());
+        let found = above.find_map(|it| Some((it, it.metadata().ok().filter(is_directory)?)));
+        if let Some((directory, status)) = found
+            && !self.places.lock().contains_key(&status.dev())
+            && let Ok(directory) = directory.canonicalize()
+        {
+            self.places.lock().insert(status.dev(), directory);
+        }
+    }
+
+    /// Those that can be written, each with its directory or the nearest above that is still there.
+    pub fn open_places(&self) -> Vec<(PathBuf, File)> {
+        let places = self.places.lock().clone();
+        places.into_values().filter_map(|path| open_place(&path).map(|it| (path, it))).collect()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.lock().is_some()
+    }
+
+    /// Before a child starts or writes somewhere new, once the places have been noted.
+    pub fn expect_writes(&self) {
+        let doubt = &mut *self.doubt.lock();
+        let doubt = doubt.get_or_insert_with(Doubt::new);
+        let places = self.places.lock().clone();
+        for (device, path) in places {
+            doubt.listeners.entry(device).or_insert_with(|| {
+                let directory = open_place(&path)?;
+                // A server refuses other people's writes all the time, and the news waits for a sync.
+                if disk::may_be_remote(&directory) {
+                    let _ = syncfs(&directory);
+                }
+                self.older.contains(&device).then_some(directory)
+            });
+        }
+    }
+
+    pub fn note_dirty_pages(&self) {
+        // A checkpoint that was given up may have synced since the child began.
+        self.doubt.lock().get_or_insert_with(Doubt::new).may_have_dirtied = true;
+    }
+
+    /// For what children have written. Unless it `must_last` a loss of power, this is only to hear
+    /// of failures. An error that is not a [`LostWrite`] may pass.
+    pub fn sync(&self, must_last: bool, warn: impl Fn(&str)) -> Result<()> {
+        let mut lost = self.lost.lock();
+        if let Some(lost) = &*lost {
+            return Err(lost.clone().into());
+        }
+        let Some(doubt) = self.doubt.lock().take() else { return Ok(()) };
+        if !must_last && !doubt.may_have_dirtied {
+            return Ok(());
+        }
+        let synced = self.sync_used(&doubt).and_then(|used| match must_last {
+            true => other::sync_all(used, &doubt.outset, warn),
+            false => Ok(()),
+        });
+        if let Err(error) = &synced {
+            *lost = error.downcast_ref().cloned();
+            let current = &mut *self.doubt.lock();
+            let mut listeners = current.take().map(|it| it.listeners).unwrap_or_default();
+            listeners.extend(doubt.listeners);
+            *current = Some(Doubt { listeners, ..doubt });
+        }
+        synced
+    }
+
+    /// Returns their devices.
+    fn sync_used(&self, doubt: &Doubt) -> Result<BTreeSet<u64>> {
+        let (places, mut synced) = (self.places.lock().clone(), BTreeSet::new());
+        for (device, path) in places {
+            let listener = doubt.listeners.get(&device).and_then(Option::as_ref);
+            let opened = listener.is_none().then(|| open_place(&path)).flatten();
+            let Some(directory) = listener.or(opened.as_ref()) else { continue };
+            let outcome = disk::sync_file_system(directory).and_then(|()| directory.metadata());
+            synced.insert(outcome.map_err(|error| LostWrite::at(&path, &error))?.dev());
+        }
+        Ok(synced)
+    }
+
+    /// For the names that the program has changed in a job without checkpoints.
+    pub fn sync_places(&self) -> Result<()> {
+        for (path, directory) in self.open_places() {
+            // The first call also tells of others' failures. Each of the program's files is asked.
+            let sync = || disk::sync_file_system(&directory);
+            sync().or_else(|_| sync()).map_err(|error| LostWrite::at(&path, &error))?;
+        }
+        Ok(())
+    }
+}
+
+impl Doubt {
+    fn new() -> Doubt {
+        Doubt { outset: Outset::now(), listeners: BTreeMap::new(), may_have_dirtied: false }
+    }
+}
+
+fn open_place(path: &Path) -> Option<File> {
+    let directory = path.ancestors().find_map(|it| open_directory(it).ok())?;
+    let is_read_only =
+        fstatvfs(&directory).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY));
+    (!is_read_only).then_some(directory)
+}

@@ -1,0 +1,240 @@
+//! This machine's disks that the job is not known to use. A child may have written to any.
+//!
+//! A network file system is not among them, since it may be a dead server's and never answer.
+//! A disk that cannot be synced is searched. If nothing there can be the job's, it earns only a warning.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::{Result, bail};
+use parking_lot::Mutex;
+use rustix::fs::{Access, AtFlags, CWD, FileType, Statx, StatxFlags, major, makedev, minor, statx};
+use rustix::time::{ClockId, Timespec, clock_gettime};
+
+use super::LostWrite;
+use crate::disk::{self, open_directory};
+
+/// A disk that completes no transfer for this long is stuck.
+const STANDSTILL: Duration = Duration::from_secs(15);
+/// For one whose transfers we cannot count.
+const BLIND_PATIENCE: Duration = Duration::from_secs(120);
+/// Of the times that a file system keeps in whole seconds, at worst.
+const COARSEST_SECONDS: i64 = 2;
+
+/// How things stood before the writes that are in doubt.
+pub struct Outset {
+    at: Timespec,
+    /// No write can have seemed to succeed on these.
+    broken: BTreeSet<u64>,
+}
+
+impl Outset {
+    pub fn now() -> Outset {
+        let at = clock_gettime(ClockId::RealtimeCoarse);
+        let is_broken = |path: &PathBuf| match open_directory(path) {
+            Ok(directory) => disk::is_shut_down(directory),
+            Err(error) => error.raw_os_error() == Some(libc::EIO),
+        };
+        let disks = writable_disks().unwrap_or_default().into_iter();
+        let broken = disks.filter(|(_, paths)| paths.iter().any(is_broken));
+        Outset { at, broken: broken.map(|(device, _)| device).collect() }
+    }
+
+    /// Whether anything at or below `top` that we may write has changed since.
+    fn finds_change(&self, top: &Path) -> io::Result<bool> {
+        let look = |path: &Path| {
+            let flags =
+                AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+            Ok(statx(
+                CWD,
+                path,
+                flags,
+                StatxFlags::BASIC_STATS | StatxFlags::BTIME | StatxFlags::MNT_ID,
+            )?)
+        };
+        let (mount, mut paths) = (look(top)?.stx_mnt_id, vec![top.to_owned()]);
+        // Of the usual file systems, only ext4 with small inodes has neither nanoseconds nor births.
+        let has_births = look(top)?.stx_mask & StatxFlags::BTIME.bits() != 0;
+        let is_exact = has_births && open_directory(top).is_ok_and(|it| !disk::may_be_remote(it));
+        while let Some(path) = paths.pop() {
+            let Some(status) = if_within_reach(look(&path))? else { continue };
+            if status.stx_mnt_id != mount {
+                continue;
+            }
+            let is_ours = status.stx_uid == rustix::process::geteuid().as_raw();
+            let may_write = || rustix::fs::access(&path, Access::WRITE_OK).is_ok();
+            if self.precedes(&status, is_exact) && (is_ours || may_write()) {
+                return Ok(true);
+            }
+            if FileType::from_raw_mode(status.stx_mode.into()).is_dir() {
+                for entry in if_within_reach(fs::read_dir(&path))?.into_iter().flatten() {
+                    paths.push(entry?.path());
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn precedes(&self, Statx { stx_ctime: changed, .. }: &Statx, is_exact: bool) -> bool {
+        let slack = if changed.tv_nsec == 0 && !is_exact { COARSEST_SECONDS } else { 0 };
+        (changed.tv_sec + slack, changed.tv_nsec.into()) >= (self.at.tv_sec, self.at.tv_nsec)
+    }
+}
+
+fn if_within_reach<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotFound, PermissionDenied};
+    match outcome {
+        Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// All but those that are `synced` already.
+pub fn sync_all(synced: BTreeSet<u64>, outset: &Outset, warn: impl Fn(&str)) -> Result<()> {
+    for (device, paths) in writable_disks()? {
+        let is_synced = |path: &PathBuf| path.metadata().is_ok_and(|it| synced.contains(&it.dev()));
+        // A file can be mounted too.
+        let paths = Vec::from_iter(paths.into_iter().filter(|it| !it.is_file()));
+        let Some(path) = paths.first().filter(|_| !paths.iter().any(is_synced)).cloned() else {
+            continue;
+        };
+        let tops = paths.clone();
+        let sync = move || {
+            let open = |top: &PathBuf| if_within_reach(open_directory(top));
+            let directory = tops.iter().find_map(|top| open(top).transpose());
+            directory.is_none_or(|it: io::Result<File>| it.and_then(disk::sync_file_system).is_ok())
+        };
+        let has_synced = ask_disk((device, Errand::Sync), sync)?;
+        if has_synced == Some(true) {
+            continue;
+        }
+        if !outset.broken.contains(&device) {
+            let outset = Outset { at: outset.at, broken: BTreeSet::new() };
+            let search = move || paths.iter().any(|top| outset.finds_change(top).unwrap_or(true));
+            let may_be_written = ask_disk((device, Errand::Search), search)?;
+            if has_synced.is_some() && may_be_written != Some(false) {
+                bail!(LostWrite::at(&path, &io::Error::from_raw_os_error(libc::EIO)));
+            } else if may_be_written == Some(true) {
+                bail!(
+                    "the disk of {} stands still, and a child may have written to it",
+                    path.display()
+                );
+            }
+        }
+        warn(&format!(
+            "cannot sync {}: what other processes wrote there may not last",
+            path.display()
+        ));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Errand {
+    Sync,
+    Search,
+}
+
+/// Has a helper answer the question. It waits for as long as the disk completes transfers.
+fn ask_disk(
+    errand @ (device, _): (u64, Errand),
+    question: impl FnOnce() -> bool + Send + 'static,
+) -> io::Result<Option<bool>> {
+    /// Those that have yet to return, each with its disk's count when we gave up.
+    static STUCK: Mutex<BTreeMap<(u64, Errand), Option<u64>>> = Mutex::new(BTreeMap::new());
+    let mut count = completed_transfers(device, errand.1);
+    if STUCK.lock().get(&errand) == Some(&count) {
+        return Ok(None);
+    }
+    let (to_answer, answer) = mpsc::channel();
+    thread::Builder::new().name("disk".into()).spawn(move || {
+        let answer = tessellate_sys::child::ask_at_a_distance(question);
+        let mut stuck = STUCK.lock();
+        stuck.remove(&errand);
+        to_answer.send(answer)
+    })?;
+    loop {
+        let patience = if count.is_some() { STANDSTILL } else { BLIND_PATIENCE };
+        if let Ok(answer) = answer.recv_timeout(patience) {
+            return answer.map(Some);
+        }
+        if std::mem::replace(&mut count, completed_transfers(device, errand.1)) == count {
+            let mut stuck = STUCK.lock();
+            let answer = answer.try_recv().inspect_err(|_| _ = stuck.insert(errand, count));
+            return answer.ok().transpose();
+        }
+    }
+}
+
+/// `None` unless the file system is on one block device.
+fn completed_transfers(device: u64, errand: Errand) -> Option<u64> {
+    let path = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
+    let column = if errand == Errand::Search { 0 } else { 4 };
+    fs::read_to_string(path).ok()?.split_whitespace().nth(column)?.parse().ok()
+}
+
+struct Mount {
+    device: u64,
+    place: PathBuf,
+    is_writable_disk: bool,
+}
+
+fn mounts() -> io::Result<Vec<Mount>> {
+    let lines = fs::read("/proc/self/mountinfo")?;
+    Ok(lines.split(|&byte| byte == b'\n').filter_map(mount).collect())
+}
+
+pub fn mounted_devices() -> BTreeSet<u64> {
+    mounts().unwrap_or_default().iter().map(|it| it.device).collect()
+}
+
+/// Each with its mount points.
+fn writable_disks() -> io::Result<BTreeMap<u64, Vec<PathBuf>>> {
+    let mut disks = BTreeMap::<_, Vec<_>>::new();
+    for mount in mounts()?.into_iter().filter(|it| it.is_writable_disk) {
+        disks.entry(mount.device).or_default().push(mount.place);
+    }
+    Ok(disks)
+}
+
+/// From a line of `mountinfo`.
+fn mount(line: &[u8]) -> Option<Mount> {
+    let mut words = line.split(|&byte| byte == b' ');
+    let (device, place, options) = (words.nth(2)?, words.nth(1)?, words.next()?);
+    let kind = words.skip_while(|word| *word != b"-").nth(1)?;
+    let is_disk = !device.starts_with(b"0:") || matches!(kind, b"btrfs" | b"zfs" | b"overlay");
+    let (high, low) = str::from_utf8(device).ok()?.split_once(':')?;
+    Some(Mount {
+        device: makedev(high.parse().ok()?, low.parse().ok()?),
+        place: unescape(place),
+        is_writable_disk: is_disk && options.starts_with(b"rw"),
+    })
+}
+
+/// A backslash is followed by three octal digits.
+fn unescape(word: &[u8]) -> PathBuf {
+    let mut pieces = word.split(|&byte| byte == b'\\');
+    let mut path = pieces.next().unwrap_or_default().to_vec();
+    for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[test]
+fn only_disks_that_can_be_written_are_taken_from_the_mounts() {
+    let disk =
+        |line: &str| mount(line.as_bytes()).filter(|it| it.is_writable_disk).map(|it| it.place);
+    assert_eq!(disk(r"3 1 8:1 / /a\040b rw shared:1 - ext4 /dev/sda1 rw"), Some("/a b".into()));
+    assert_eq!(disk("3 1 0:30 / /b rw - btrfs /dev/sdb rw"), Some("/b".into()));
+    assert_eq!(disk("3 1 8:1 / /c ro - ext4 /dev/sda1 rw"), None);
+    assert_eq!(disk("3 1 0:31 / /d rw - nfs4 server:/ rw"), None);
+}
