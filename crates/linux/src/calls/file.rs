@@ -197,24 +197,29 @@ pub enum Groundwork {
 }
 
 impl FileCall {
-    /// The descriptor that a transfer or a lock may wait for.
-    pub fn transfers_on(&self) -> Option<Fd> {
+    /// The descriptors of a call that may wait, and keeps its files meanwhile. `poll` does not: Linux
+    /// looks its numbers up again whenever it wakes.
+    pub fn waits_on(&self) -> Vec<Fd> {
         match *self {
-            FileCall::Read { fd, .. } | FileCall::Write { fd, .. } | FileCall::Socket(fd, _) => {
-                Some(fd)
-            }
-            FileCall::LockFile { fd, .. } | FileCall::LockRange { fd, .. } => Some(fd),
-            _ => None,
+            FileCall::Read { fd, .. }
+            | FileCall::Write { fd, .. }
+            | FileCall::Socket(fd, _)
+            | FileCall::LockFile { fd, .. }
+            | FileCall::LockRange { fd, .. }
+            | FileCall::EpollWait { epoll: fd, .. } => vec![fd],
+            FileCall::Copy { from, to, send: true, .. } => vec![from.0, to.0],
+            _ => Vec::new(),
         }
     }
 
     /// Tells from a transfer's reply, or the lack of one, whether its system call may come back.
-    /// The origin then keeps the file for that thread, whatever becomes of its number.
+    /// The origin then keeps the files for that thread, whatever becomes of their numbers.
     pub fn is_cut_short(&self) -> impl Fn(Option<&FileReply>) -> bool + use<> {
         let (is_transfer, wanted) = (
-            self.transfers_on().is_some(),
+            !self.waits_on().is_empty(),
             match self {
                 FileCall::Write { total, .. } => *total,
+                FileCall::Copy { len, send: true, .. } => *len,
                 FileCall::Socket(_, SocketCall::Send(it)) => {
                     it.bytes.len() as u64 + u64::from(!it.is_whole)
                 }

@@ -81,7 +81,7 @@ impl Request<'_> {
         let is_posix = matches!(command, libc::F_SETLK | libc::F_SETLKW);
         let file = self.with_table(|table| {
             table.has_posix_locks |= is_posix;
-            match (&self.stream, table.get(fd)) {
+            match (self.kept.first().map(|it| &it.1), table.get(fd)) {
                 (Some(kept), _) if !is_posix => Ok(kept.clone()),
                 // As on Linux. To close the descriptor has given up the process's locks.
                 (Some(kept), Ok(named)) if !Arc::ptr_eq(kept, &named) => Err(Errno::EBADF),

@@ -168,8 +168,7 @@ impl Files {
     ) -> Served {
         let is_resumed = matches!(groundwork, Some(Groundwork::Resumed { .. }));
         let is_rest = matches!(groundwork, Some(Groundwork::Resumed { is_rest: true, .. }));
-        let named = || self.table(caller.process).ok()?.lock().get(call.transfers_on()?).ok();
-        let stream = is_resumed.then(|| self.take_kept(caller)).flatten().or_else(named);
+        let kept = self.files_of(caller, &call, is_resumed);
         let (settled, survey, deadline) = match groundwork {
             Some(Groundwork::Settled(overlap)) => (Some(overlap), None, None),
             Some(Groundwork::Surveyed(survey)) => (None, Some(survey), None),
@@ -178,7 +177,6 @@ impl Files {
         };
         // Nobody may move the offset between checking the overlap and making the call.
         let _settling = settled.is_some().then(|| self.mapped.settling.lock());
-        let is_lock = matches!(call, FileCall::LockFile { .. } | FileCall::LockRange { .. });
         let never = Cancel::default();
         let (Asker::Near(node) | Asker::Far(node)) = asker;
         let request = Request {
@@ -193,7 +191,7 @@ impl Files {
             survey,
             deadline,
             is_rest,
-            stream: stream.filter(|file| file.kind == Kind::Stream || is_lock),
+            kept,
         };
         let outcome = request.serve_with_room(&call);
         if !self.writes.lock().contains_key(&caller.thread) {
@@ -201,12 +199,12 @@ impl Files {
         }
         request.embargoes.lock().clear();
         let may_go_on = matches!(outcome, Ok(_) | Err(Stop::Interrupted | Stop::Paused(_)));
-        if let Some(stream) = &request.stream
+        if !request.kept.is_empty()
             && may_go_on
             && call.is_cut_short()(outcome.as_ref().ok())
             && let Ok(table) = self.table(caller.process)
         {
-            table.lock().keep_for(caller.thread, stream.clone());
+            table.lock().keep_for(caller.thread, request.kept.iter().map(|it| it.1.clone()));
         }
         let reply = match outcome {
             Ok(reply) => {
@@ -224,9 +222,25 @@ impl Files {
         Served::Done(Ok(Reply::File(reply)))
     }
 
-    /// The file of the caller's unfinished transfer.
-    pub fn take_kept(&self, caller: Caller) -> Option<Arc<Description>> {
-        self.table(caller.process).ok()?.lock().take_kept(caller.thread)
+    /// Those that a call keeps while it waits. If it is resumed, they are the ones that it had.
+    fn files_of(
+        &self,
+        caller: Caller,
+        call: &FileCall,
+        is_resumed: bool,
+    ) -> Vec<(Fd, Arc<Description>)> {
+        let mut kept = if is_resumed { self.take_kept(caller) } else { Vec::new() }.into_iter();
+        let named = |fd| self.table(caller.process).ok()?.lock().get(fd).ok();
+        let find = |fd| Some((fd, kept.next().or_else(|| named(fd))?));
+        let files: Vec<_> = call.waits_on().into_iter().map_while(find).collect();
+        let is_lock = matches!(call, FileCall::LockFile { .. } | FileCall::LockRange { .. });
+        let may_wait = is_lock || files.iter().any(|(_, file)| file.kind == Kind::Stream);
+        if may_wait { files } else { Vec::new() }
+    }
+
+    /// The files of the caller's unfinished call.
+    pub fn take_kept(&self, caller: Caller) -> Vec<Arc<Description>> {
+        self.table(caller.process).map(|it| it.lock().take_kept(caller.thread)).unwrap_or_default()
     }
 
     /// Gives `child` a copy of what `parent` has.

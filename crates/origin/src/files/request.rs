@@ -74,8 +74,8 @@ pub struct Request<'a> {
     pub deadline: Option<JobTime>,
     /// It sends what is left of a call of the guest's, which therefore ends with a count.
     pub is_rest: bool,
-    /// The file of a transfer or a lock. Its number may no longer lead to it.
-    pub stream: Option<Arc<Description>>,
+    /// The files of a call that may wait. Their numbers may no longer lead to them.
+    pub kept: Vec<(Fd, Arc<Description>)>,
 }
 
 impl Request<'_> {
@@ -193,8 +193,8 @@ impl Request<'_> {
 
     /// Its offset and its file's bytes are up to date, and stay here until the call ends.
     pub fn file(&self, fd: Fd) -> Outcome<Arc<Description>> {
-        let file =
-            self.stream.clone().map_or_else(|| self.with_table(|table| table.get(fd)), Ok)?;
+        let kept = self.kept.iter().find(|it| it.0 == fd).map(|it| it.1.clone());
+        let file = kept.map_or_else(|| self.with_table(|table| table.get(fd)), Ok)?;
         self.files.check_is_real(&file)?;
         self.will_use(&file)?;
         Ok(file)

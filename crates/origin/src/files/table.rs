@@ -39,13 +39,13 @@ impl Table {
         Table { slots, has_posix_locks: false, cwd: self.cwd.clone(), ..*self }
     }
 
-    /// Holds the file of a thread's unfinished transfer, as the kernel would, checkpoints included.
-    pub fn keep_for(&mut self, thread: Tid, file: Arc<Description>) {
-        self.put(Fd(-thread.0), file, true);
+    /// Holds the files of a thread's unfinished call, as the kernel would, checkpoints included.
+    pub fn keep_for(&mut self, thread: Tid, files: impl Iterator<Item = Arc<Description>>) {
+        hidden(thread).zip(files).for_each(|(fd, file)| drop(self.put(fd, file, true)));
     }
 
-    pub fn take_kept(&mut self, thread: Tid) -> Option<Arc<Description>> {
-        self.slots.remove(&Fd(-thread.0)).map(|slot| slot.file)
+    pub fn take_kept(&mut self, thread: Tid) -> Vec<Arc<Description>> {
+        hidden(thread).filter_map(|fd| self.slots.remove(&fd)).map(|slot| slot.file).collect()
     }
 
     pub fn get(&self, fd: Fd) -> Result<Arc<Description>, Errno> {
@@ -89,6 +89,11 @@ impl Table {
     pub fn set_close_on_exec(&mut self, range: RangeInclusive<Fd>) {
         self.slots.range_mut(range).for_each(|(_, slot)| slot.close_on_exec = true);
     }
+}
+
+/// A call has at most two files.
+fn hidden(thread: Tid) -> impl Iterator<Item = Fd> {
+    [Fd(-2 * thread.0), Fd(-2 * thread.0 - 1)].into_iter()
 }
 
 fn visible(fd: Fd) -> Result<Fd, Errno> {

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, a call that waits keeps its file, whatever becomes of the descriptor
 # Shows: a thread waits in `sendfile` for room in a pipe. Another puts a second file under the pipe's number. After a checkpoint the bytes go to that file.
-# Cause: only a call with one descriptor keeps its file when it is interrupted (`transfers_on` in crates/linux/src/calls/file.rs).
 # Limit: 60
 build waiter
 "$ts" run -n 2 --job-dir "$dir/job" -- "$dir/waiter" "$dir/go" >"$dir/said" & job=$!
