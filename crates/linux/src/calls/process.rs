@@ -93,6 +93,8 @@ pub enum ProcessCall {
         clear_handlers: bool,
         /// Whether all other threads are stopped for as long as it is played.
         stops_job: bool,
+        /// The caller's own mask, which it keeps meanwhile.
+        blocked: SigSet,
     },
     /// Gives the caller, a child that is being played, this memory and a thread of its own. Answers
     /// [`NewThread`].

@@ -60,7 +60,8 @@ pub fn begin(cx: &mut Context, request: Request, memory: Memory) -> SysResult {
     if stops_job {
         cx.machine.begin_fork().map_err(|_| Stop::Interrupted(Restart::Always))?;
     }
-    let fork = ProcessCall::Fork { clear_handlers: request.clears_handlers(), stops_job };
+    let (clear_handlers, blocked) = (request.clears_handlers(), cx.thread.signals.mask);
+    let fork = ProcessCall::Fork { clear_handlers, stops_job, blocked };
     let child: Tid = cx.query(fork).inspect_err(|_| {
         if stops_job {
             cx.machine.end_fork(&[]);

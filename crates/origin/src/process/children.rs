@@ -46,7 +46,7 @@ impl Table {
     /// Fails if the id is taken.
     pub fn fork(
         &mut self,
-        parent: Caller,
+        (parent, blocked): (Caller, SigSet),
         id: Tid,
         clear_handlers: bool,
         deadline: Option<JobTime>,
@@ -63,7 +63,7 @@ impl Table {
             parent.thread,
             actions,
             limits.clone(),
-            Role::Played { deadline, swept: SWEEP_START },
+            Role::Played { deadline, swept: SWEEP_START, parent_blocks: blocked },
         );
         process.is_dumpable = *is_dumpable;
         process.names.insert(parent.thread, name);
@@ -81,6 +81,7 @@ impl Table {
             cpu: CpuTimes::default(),
         };
         self.children.insert(id, child);
+        self.heed_fatal_signal(parent.process);
         true
     }
 

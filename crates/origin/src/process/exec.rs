@@ -15,6 +15,7 @@ use tessellate_types::Tid;
 
 use super::placeholder::Placeholder;
 use super::separate::longest_play;
+use super::table::Table;
 use crate::Job;
 use crate::cancel::Cancel;
 use crate::files::{Description, Embargo};
@@ -23,7 +24,7 @@ use crate::files::{Description, Embargo};
 /// run, so it is the same before and after `execve`, to the guest and to the kernel.
 pub fn fork(
     job: &Arc<Job>,
-    parent: Caller,
+    (parent, blocked): (Caller, SigSet),
     clear_handlers: bool,
     stops_job: bool,
 ) -> Result<Tid, Errno> {
@@ -45,7 +46,13 @@ pub fn fork(
         let deadline = job.events.now() + longest_play(job.usage().resident_bytes);
         let deadline = stops_job.then_some(deadline);
         // An id outlives its process if the child ran no program, or the job has been restored.
-        if job.update(|table| table.fork(parent, id, clear_handlers, deadline)) {
+        let fork = |table: &mut Table| match table.process(parent.process).is_doomed(parent.thread)
+        {
+            // It goes before it can see this.
+            true => Err(Errno::EAGAIN),
+            false => Ok(table.fork((parent, blocked), id, clear_handlers, deadline)),
+        };
+        if job.update(fork)? {
             job.reserved.lock().insert(id, placeholder);
             job.mirror_group(id);
             job.files.fork(parent.process, id);

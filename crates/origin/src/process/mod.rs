@@ -90,8 +90,8 @@ pub(crate) fn serve(
             let has_looked = |table: &mut Table| !table.awaits_receiver(own, target, signal);
             job.wait_until(cancel, |table| has_looked(table).then_some(()))?.into()
         }
-        ProcessCall::Fork { clear_handlers, stops_job } => {
-            reply(exec::fork(job, caller, clear_handlers, stops_job))
+        ProcessCall::Fork { clear_handlers, stops_job, blocked } => {
+            reply(exec::fork(job, (caller, blocked), clear_handlers, stops_job))
         }
         ProcessCall::Spawn { command, blocked } => {
             if let Some(tracker) = job.files.tracker() {

@@ -31,7 +31,7 @@ pub struct Vigil {
 impl Table {
     /// Whether the job is to go on after the program has ended in this way.
     pub fn awaits_orphans(&self, ending: Ending) -> bool {
-        matches!(ending, Ending::Exited(_)) && self.processes.values().any(Process::is_separate)
+        matches!(ending, Ending::Exited(_)) && self.processes.len() > 1
     }
 
     /// That of the job's threads, of the runners that live, and of what those have waited for.
@@ -73,7 +73,7 @@ impl Table {
 }
 
 impl Job {
-    /// For when the program's last thread has gone.
+    /// For when the program's last thread has gone, and again for one that was playing a child then.
     pub(super) fn end_program(&self) -> Result<(), Interrupted> {
         let table = self.table.lock();
         let fate = table.processes[&self.pid].fate;

@@ -33,7 +33,7 @@ impl Process {
     /// Whether it would go on, were it not for the end of the job.
     pub fn outlives_job(&self) -> bool {
         let is_told = self.death_signal != 0 || self.has_fatal_signal();
-        self.is_separate() && self.fate.is_none() && !is_told
+        !matches!(self.role, Role::Job) && self.fate.is_none() && !is_told
     }
 }
 
@@ -46,7 +46,7 @@ impl Job {
     pub(crate) fn note_sweep(&self, child: Tid, fd: Fd) {
         let mut table = self.table.lock();
         let role = table.processes.get_mut(&child).map(|process| &mut process.role);
-        if let Some(Role::Played { deadline: Some(deadline), swept }) = role
+        if let Some(Role::Played { deadline: Some(deadline), swept, .. }) = role
             && fd.0 > *swept
         {
             (*deadline, *swept) = ((*deadline).max(self.events.now() + SWEEP_PATIENCE), fd.0);
@@ -69,12 +69,8 @@ impl Table {
     }
 
     /// They end with the job. The threads that play them could otherwise keep it waiting for ever.
-    /// If forked children go on, so do the children that they are starting.
-    pub fn kill_stand_ins(&mut self, spares_orphans: bool) {
-        let is_programs = |id| self.children.get(id).is_some_and(|it| it.parent == Some(self.job));
-        let played = self.processes.iter().filter(|(id, process)| {
-            process.is_played() && (!spares_orphans || is_programs(*id) && !process.stops_job())
-        });
+    pub fn kill_stand_ins(&mut self) {
+        let played = self.processes.iter().filter(|(_, process)| process.is_played());
         for id in Vec::from_iter(played.map(|(&id, _)| id)) {
             self.kill(id);
         }

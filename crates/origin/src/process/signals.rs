@@ -13,7 +13,7 @@ use tessellate_linux::calls::{
 };
 use tessellate_types::Tid;
 
-use super::table::{Fate, Notice, Process, Table};
+use super::table::{Fate, Notice, Process, Role, Table};
 
 /// For each queue. Beyond it a sender gets `EAGAIN`.
 const MAX_QUEUED: usize = 1 << 16;
@@ -223,8 +223,36 @@ impl Table {
             } else {
                 self.offer_to_all(id);
             }
+            self.heed_fatal_signal(id);
         }
         Ok(())
+    }
+
+    /// A thread that is playing a child takes no signal of its own, perhaps for ever. But one that
+    /// kills does not wait for that.
+    pub fn heed_fatal_signal(&mut self, id: Tid) {
+        let process = &self.processes[&id];
+        if process.is_played() || process.stopped_by.is_some() {
+            return;
+        }
+        let kills = |&signal: &i32| process.actions.get(signal).is_fatal(signal);
+        let mut is_main_away = false;
+        for (child, played) in &self.processes {
+            let Role::Played { deadline: None, parent_blocks, .. } = played.role else { continue };
+            if self.children[child].parent != Some(id) {
+                continue;
+            }
+            is_main_away |= played.main == process.main;
+            let Some(own) = process.threads.get(&played.main) else { continue };
+            let offered = own.signals(true) | process.pending.signals(played.main == process.main);
+            let allowed = offered - parent_blocks;
+            if let Some(signal) = (1..=LAST_SIGNAL).filter(|&it| allowed.contains(it)).find(kills) {
+                return self.doom(id, Fate::Ends(Ending::Killed(signal)));
+            }
+        }
+        if is_main_away && process.has_fatal_signal() {
+            self.offer_to_all(id);
+        }
     }
 
     /// Sends those of `signals` that are pending to the real process that takes the caller's place.
@@ -258,8 +286,8 @@ impl Table {
         let Target::Thread { thread, .. } = target else { return process.awaits_main(signal) };
         let Some(thread) = process.find_thread(id, thread) else { return false };
         // One that is playing a child looks before it is itself again, and may need the sender first.
-        let is_away = self.processes.iter().any(|(&other, it)| other != id && it.main == thread);
-        !is_away && process.threads[&thread].0.iter().any(|pending| pending.is_news)
+        !self.is_away(id, thread)
+            && process.threads[&thread].0.iter().any(|pending| pending.is_news)
     }
 
     /// Takes a signal for delivery, dropping any ignored ones that come before it.

@@ -107,6 +107,8 @@ pub enum Role {
         deadline: Option<JobTime>,
         /// The highest descriptor that it has closed.
         swept: i32,
+        /// The mask that the thread has as itself.
+        parent_blocks: SigSet,
     },
     /// A child with memory and threads of its own.
     Separate(Layout),
@@ -148,10 +150,6 @@ impl Process {
 
     pub fn is_played(&self) -> bool {
         matches!(self.role, Role::Played { .. })
-    }
-
-    pub fn is_separate(&self) -> bool {
-        matches!(self.role, Role::Separate(_))
     }
 
     pub fn is_doomed(&self, thread: Tid) -> bool {
@@ -257,15 +255,24 @@ impl Table {
         self.exit_thread(caller, code);
     }
 
+    /// Whether a thread of process `id` is playing a child.
+    pub fn is_away(&self, id: Tid, thread: Tid) -> bool {
+        self.processes.iter().any(|(&other, it)| other != id && it.main == thread)
+    }
+
     /// Returns whether it was its process's last.
     pub fn end_exit(&mut self, id: Tid) -> bool {
         // Once the job has ended, threads leave without having begun to.
         if self.is_finished {
             return false;
         }
-        let process = self.process(id);
-        process.departing -= 1;
-        process.departing == 0 && process.threads.is_empty()
+        self.process(id).departing -= 1;
+        let process = &self.processes[&id];
+        // A child of `vfork` outlives the program, and may be waiting for its files to be closed.
+        let has_exited =
+            id == self.job && matches!(process.fate, Some(Fate::Ends(Ending::Exited(_))));
+        let is_lent = |&thread| has_exited && self.is_away(id, thread);
+        process.departing == 0 && process.threads.keys().all(is_lent)
     }
 
     pub fn exit_thread(&mut self, Caller { process: id, thread }: Caller, code: u8) {
@@ -310,11 +317,11 @@ impl Table {
             return;
         }
         if let (true, Fate::Ends(ending)) = (id == self.job, fate) {
-            let awaits_orphans = self.awaits_orphans(ending);
-            if !awaits_orphans && !self.saves_at_end {
-                return self.finish(ending.shell_status());
+            match (self.awaits_orphans(ending), self.saves_at_end) {
+                (false, false) => return self.finish(ending.shell_status()),
+                (false, true) => self.kill_stand_ins(),
+                (true, _) => {}
             }
-            self.kill_stand_ins(awaits_orphans);
         }
         self.process(id).fate = Some(fate);
         self.poke_all(id);

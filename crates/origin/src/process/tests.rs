@@ -142,9 +142,9 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
 fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
     let (mut table, other) = two_threads();
     let id = Tid(555);
-    assert!(table.fork(other, id, false, None));
+    assert!(table.fork((other, SigSet::EMPTY), id, false, None));
     table.make_real(Caller { process: id, ..other }, id.0);
-    assert!(!table.fork(other, id, false, None));
+    assert!(!table.fork((other, SigSet::EMPTY), id, false, None));
     assert!(table.try_wait(MAIN, Children::One(id), libc::WEXITED).unwrap().is_none());
     table.end_child(id, Ending::Exited(3), CpuTimes::default());
     let reaped = table.try_wait(MAIN, Children::Any, libc::WEXITED).unwrap().unwrap();
@@ -156,7 +156,7 @@ fn a_child_is_waited_for_once_under_the_id_that_its_parent_was_given() {
 fn a_child_that_keeps_the_job_stopped_is_told_to_separate() {
     let (mut table, other) = two_threads();
     let (child, deadline) = (Caller { process: Tid(555), ..other }, JobTime(0) + SECOND);
-    table.fork(other, child.process, false, Some(deadline));
+    table.fork((other, SigSet::EMPTY), child.process, false, Some(deadline));
     assert_eq!(table.watch_stand_ins(JobTime(0), true), Some(deadline));
     assert!(table.outbox.is_empty());
     table.watch_stand_ins(deadline, true);

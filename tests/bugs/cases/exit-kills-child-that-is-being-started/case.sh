@@ -2,7 +2,6 @@
 # Promise: as on Linux, where a child of `vfork` outlives its parent
 # Shows: a program exits while the child of a `posix_spawn` waits to open a named pipe, which a forked child opens a second later. The command never runs,
 #   and the status is 0.
-# Cause: such a child is played by one of the program's threads, and is killed so that the program can end.
 # Control: the native run, which is checked first.
 # Limit: 120
 build job

@@ -1,7 +1,6 @@
 # Class: hang
 # Promise: as on Linux, where a fatal signal ends a process that is waiting in `vfork`
 # Shows: a program's only thread is in `vfork`, whose child is blocked. Its alarm goes off, and the job never ends.
-# Cause: a signal is found to be fatal only when a thread takes it (origin/src/process/signals.rs), and the only thread is playing the child.
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 60
 build job
