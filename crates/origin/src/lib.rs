@@ -46,7 +46,7 @@ pub use streams::Undelivered;
 use tessellate_linux::calls::{Call, Caller, FileCall, ProcessCall, Reply};
 use tessellate_linux::{Cluster, Interrupted};
 use tessellate_protocol::loan::{Descriptor, Scope, ToBorrower, ToLender};
-use tessellate_sys::child::{Mark, Sent};
+use tessellate_sys::child::{Mark, Process, Sent};
 use tessellate_types::{JobTime, NodeId, OWN_FAILURE, Tid, Usage};
 pub use undo::is_set_aside;
 
@@ -102,6 +102,8 @@ pub(crate) struct Job {
     pool: Arc<Pool>,
     /// The way to the process of each child that has yet to call `execve`.
     reserved: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
+    /// The processes of children that have ended, and have yet to be waited for.
+    zombies: Mutex<HashMap<Tid, Arc<Process>>>,
     family: process::Family,
     senders: Mutex<Vec<process::Sender>>,
 }
@@ -139,6 +141,7 @@ impl Origin {
             is_retired: RwLock::default(),
             pool: Arc::default(),
             reserved: Mutex::default(),
+            zombies: Mutex::default(),
             family: process::Family::new(mark),
             senders: Mutex::default(),
         });

@@ -19,6 +19,8 @@ const SWEEP_START: i32 = 32;
 pub struct Child {
     /// Who may wait for it. Nobody can once its parent, itself a child, has ended or become real.
     pub parent: Option<Tid>,
+    /// Its parent, once that has become real, and until it ends. The kernel has it wait for the child.
+    pub real_parent: Option<Tid>,
     /// The parent's thread that made it.
     pub maker: Tid,
     /// As it was at `execve`. Before that, its process has it.
@@ -72,6 +74,7 @@ impl Table {
         self.processes.insert(id, process);
         let child = Child {
             parent: Some(parent.process),
+            real_parent: None,
             maker: parent.thread,
             death_signal: 0,
             real_pid: None,
@@ -83,6 +86,12 @@ impl Table {
         self.children.insert(id, child);
         self.heed_fatal_signal(parent.process);
         true
+    }
+
+    /// The job's process, if the child's own parent has gone or is going.
+    pub fn living_parent(&self, id: Tid) -> Tid {
+        let parent = self.children.get(&id).and_then(|child| child.parent);
+        parent.filter(|parent| self.processes[parent].fate.is_none()).unwrap_or(self.job)
     }
 
     pub fn group_and_session(&self, id: Tid) -> [Tid; 2] {
@@ -117,9 +126,8 @@ impl Table {
         let child = self.children.get_mut(&id).expect("the caller is a child");
         (child.real_pid, child.death_signal) = (Some(pid), death_signal);
         self.hand_signals_over(caller, SigSet::ALL, pid);
-        if self.children.values().any(|child| child.parent == Some(id)) {
-            self.warn("execve: a child's new program cannot wait for the children that it had");
-        }
+        let own = self.children.values_mut().filter(|child| child.parent == Some(id));
+        own.for_each(|child| child.real_parent = Some(id));
         if pid != id.0 {
             self.warn(
                 "execve: a child from before a recovery or a resume keeps its pid only for the \
@@ -174,7 +182,8 @@ impl Table {
     /// To those that asked for one, of the children that this thread or any has made.
     pub fn send_death_signals(&mut self, parent: Tid, thread: Option<Tid>) {
         let is_meant = |child: &Child| {
-            child.parent == Some(parent) && thread.is_none_or(|thread| child.maker == thread)
+            child.parent.or(child.real_parent) == Some(parent)
+                && thread.is_none_or(|thread| child.maker == thread)
         };
         let meant = self.children.iter().filter(|(_, child)| is_meant(child));
         let meant =
@@ -194,6 +203,8 @@ impl Table {
     pub fn end_child(&mut self, id: Tid, ending: Ending, cpu: CpuTimes) {
         self.children.get_mut(&id).expect("a child ends once").cpu = cpu;
         self.semaphores.undo(id);
+        self.send_death_signals(id, None);
+        self.children.values_mut().for_each(|child| _ = child.real_parent.take_if(|it| *it == id));
         self.report(id, ChildEvent::Ended(ending));
     }
 
@@ -216,8 +227,8 @@ impl Table {
     }
 
     fn forget_child(&mut self, id: Tid) {
-        let real_pid = self.children.remove(&id).and_then(|child| child.real_pid);
-        self.outbox.extend(real_pid.map(Notice::Reap));
+        self.children.remove(&id);
+        self.outbox.push(Notice::Reap(id));
     }
 
     /// `None` if some of `which` exist, but none has anything to tell. The options are `waitid`'s.

@@ -38,7 +38,7 @@ pub fn fork(
         return Err(Errno::EAGAIN);
     }
     loop {
-        let placeholder = Placeholder::new(job, None).map_err(|error| {
+        let placeholder = Placeholder::new(job, None, parent.process).map_err(|error| {
             job.events.warn(&format!("fork: the launcher cannot start a process: {error}"));
             Errno::EAGAIN
         })?;
@@ -100,19 +100,7 @@ fn start(
         return Err(Failure::Unfit("the limit on file locks must be unlimited".into()));
     }
     job.family.will_grow().map_err(unfit)?;
-    let known = job.reserved.lock().get(&caller.process).cloned();
-    let placeholder = match known {
-        Some(placeholder) => placeholder,
-        // A child from a checkpoint may have lost its process. All of its threads must use the
-        // same new one.
-        None => {
-            let new = Placeholder::new(job, Some(caller.process)).map_err(unfit)?;
-            let placeholder = job.reserved.lock().entry(caller.process).or_insert(new).clone();
-            job.mirror_group(caller.process);
-            placeholder
-        }
-    };
-    placeholder.start(caller, recipe, embargo)
+    Placeholder::of(job, caller.process).map_err(unfit)?.start(caller, recipe, embargo)
 }
 
 fn recipe(

@@ -121,6 +121,11 @@ impl Job {
     /// Returns when they have gone.
     pub(crate) fn kill_descendants(&self) {
         self.park_placeholders();
+        self.kill_programs();
+        self.zombies.lock().clear();
+    }
+
+    fn kill_programs(&self) {
         let Some(_reaper) = self.family.state.lock().reaper.take() else { return };
         // If it fails, so does the next epoch's attempt, before any file is changed.
         if let Err(error) = self.family.mark.kill_all() {
@@ -131,8 +136,7 @@ impl Job {
         let running = table.children.values().filter_map(|child| child.running_pid());
         running.for_each(|pid| drop(child::kill(pid, libc::SIGKILL)));
         self.table_changed.wait_while(&mut table, |table| table.has_running_child());
-        let ended = table.children.values_mut().filter_map(|child| child.real_pid.take());
-        ended.for_each(child::reap);
+        table.children.values_mut().for_each(|child| child.real_pid = None);
     }
 
     /// For when the program has ended, and its files are closed. Returns false if it is cut short.

@@ -69,7 +69,10 @@ pub fn process_group() -> Tid {
 impl Table {
     /// An orphan is told of the launcher's parent, as the job's own process is.
     pub fn parent_of(&self, id: Tid) -> Tid {
-        self.children.get(&id).and_then(|child| child.parent).unwrap_or_else(|| relatives()[0])
+        self.children
+            .get(&id)
+            .and_then(|it| it.parent.or(it.real_parent))
+            .unwrap_or_else(|| relatives()[0])
     }
 }
 

@@ -32,8 +32,8 @@ pub(crate) use host::{adopted_table, first_table, process_group};
 pub(crate) use outside::Sender;
 pub use outside::{Repeat, Stance};
 pub(crate) use placeholder::Placeholder;
-use table::Notice;
 pub(crate) use table::Table;
+use table::{Fate, Notice};
 use tessellate_linux::calls::{Caller, ProcessCall, ProcessReply, SemaphoreCall, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
@@ -104,7 +104,7 @@ pub(crate) fn serve(
         ProcessCall::ExitProcess(ending) => {
             // Otherwise the descriptors stay, for its other threads, which run on until they hear.
             if job.table.lock().process(own).is_played() {
-                job.release(own);
+                job.release(own, Some(ending));
             }
             job.update(|table| table.exit_process(caller, ending));
             DONE
@@ -124,7 +124,8 @@ pub(crate) fn serve(
             DONE
         }
         ProcessCall::ProcessGone(cpu_time) => {
-            job.release(own);
+            let fate = job.table.lock().process(own).fate;
+            job.release(own, fate.and_then(Fate::ending));
             job.update(|table| table.bury(own, cpu_time));
             DONE
         }
@@ -295,16 +296,10 @@ impl Job {
                     let events = self.events.clone();
                     self.files.loans.wind_up(move || events.finished(status));
                 }
-                Notice::Reap(pid) => tessellate_sys::child::reap(pid),
+                Notice::Reap(child) => drop(self.zombies.lock().remove(&child)),
                 Notice::Signal(pid, signal) => drop(tessellate_sys::child::kill(pid, signal)),
             }
         }
-    }
-
-    /// Lets go of what a child held outside the table.
-    fn release(&self, child: Tid) {
-        self.reserved.lock().remove(&child);
-        self.files.exit(child);
     }
 
     /// Acts on the passing of time, until the job ends.

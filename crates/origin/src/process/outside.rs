@@ -42,12 +42,11 @@ impl Stance {
     }
 }
 
-/// A started program, to which the launcher's pid means its parent.
+/// A started program, which the guest may know by another id.
 #[derive(Clone, Copy)]
 pub struct Sender {
     pub pid: i32,
     pub id: Tid,
-    pub parent: Tid,
     pub ended: Option<Instant>,
 }
 
@@ -112,14 +111,6 @@ impl Table {
         self.post(id, None, pending(sent)).is_ok() && is_new
     }
 
-    /// The sender may have read the program's pid from a file. It will hardly mean to kill its
-    /// parent with a signal for which the program is ready.
-    fn is_rather_for_program(&self, parent: Tid, signal: i32) -> bool {
-        let program = &self.processes[&self.job];
-        let is_ready = program.awaited.contains(signal) || program.actions.get(signal).is_handler();
-        is_ready && self.vigil.is_none() && !self.processes[&parent].withstands(signal)
-    }
-
     /// Posts those that are due, and returns when the next is.
     pub fn post_repeats(&mut self, now: JobTime) -> Option<JobTime> {
         let owed = self.processes.iter().filter(|(_, it)| !it.repeats.is_empty());
@@ -181,6 +172,10 @@ impl crate::Job {
         senders.push(sender);
     }
 
+    pub(super) fn running_sender(&self, pid: i32) -> Option<Tid> {
+        self.senders.lock().iter().find(|it| it.pid == pid && it.ended.is_none()).map(|it| it.id)
+    }
+
     pub(super) fn note_silent(&self, pid: i32) {
         let mut senders = self.senders.lock();
         senders
@@ -196,10 +191,8 @@ impl crate::Job {
             return false;
         }
         self.update(|table| {
-            let parent = sender.map(|it| it.parent).filter(|&parent| table.is_guest(parent));
-            let parent = parent.filter(|&parent| !table.is_rather_for_program(parent, sent.signal));
             let sent = Sent { sender: sender.map_or(sent.sender, |it| it.id.0), ..sent };
-            table.post_from_outside(child.or(parent).unwrap_or(table.job), sent)
+            table.post_from_outside(child.unwrap_or(table.job), sent)
         });
         true
     }

@@ -29,8 +29,8 @@ pub enum Notice {
     ThreadExited(Tid),
     Warning(String),
     Finished(u8),
-    /// The guest is done with this real process, which has ended.
-    Reap(i32),
+    /// The guest is done with this child, which has ended.
+    Reap(Tid),
     /// For a real process.
     Signal(i32, i32),
 }
@@ -119,6 +119,12 @@ pub enum Fate {
     Ends(Ending),
     /// A real process has taken its place.
     Replaced,
+}
+
+impl Fate {
+    pub fn ending(self) -> Option<Ending> {
+        if let Fate::Ends(ending) = self { Some(ending) } else { None }
+    }
 }
 
 impl Process {

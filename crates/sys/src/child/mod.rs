@@ -5,6 +5,7 @@
 
 mod family;
 mod helper;
+mod line;
 mod placeholder;
 mod reserved;
 
@@ -14,10 +15,13 @@ use std::{io, mem, ptr};
 pub use family::{Mark, Reaper};
 pub use helper::{ask_at_a_distance, leave_helper, leave_relay};
 use helper::{await_input, close_all_but, fork_helper};
-pub use reserved::{Bell, Failure, News, Recipe, Reserved, Settings};
+pub use line::{Bell, Process};
+pub use reserved::{Failure, News, Recipe, Reserved, Settings, Started};
 use serde::{Deserialize, Serialize};
 
 use crate::checked;
+
+const NOT_ENDING: i32 = libc::WSTOPPED | libc::WCONTINUED;
 
 /// A signal, as its receiver sees it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -42,6 +46,7 @@ impl From<libc::siginfo_t> for Sent {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
 pub struct Exit {
     /// Whether `status` is a signal, and not an exit code.
     pub was_killed: bool,
@@ -50,6 +55,7 @@ pub struct Exit {
     pub system_cpu: Duration,
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Event {
     Exit(Exit),
     Stop(i32),
@@ -58,28 +64,38 @@ pub enum Event {
 
 /// Waits for a child to stop, go on or end. It is left a zombie, so that its pid stays taken until
 /// [`reap`].
-pub fn await_event(pid: i32) -> io::Result<Event> {
-    const NOT_ENDING: i32 = libc::WSTOPPED | libc::WCONTINUED;
+fn await_event(pid: i32) -> io::Result<Event> {
     loop {
-        let (info, usage) = wait(pid, NOT_ENDING | libc::WEXITED | libc::WNOWAIT)?;
+        let (info, usage) = wait(Some(pid), NOT_ENDING | libc::WEXITED | libc::WNOWAIT)?;
         if ![libc::CLD_STOPPED, libc::CLD_CONTINUED].contains(&info.si_code) {
             return Ok(Event::Exit(exit(info, usage)));
         }
         // This time it is used up. It may have been overtaken by the child's end.
-        match wait(pid, NOT_ENDING | libc::WNOHANG).map(|(info, _)| (info.si_code, status(&info))) {
-            Ok((libc::CLD_STOPPED, signal)) => return Ok(Event::Stop(signal)),
-            Ok((libc::CLD_CONTINUED, _)) => return Ok(Event::Continuation),
-            _ => {}
+        if let Some((_, event)) = take_stop_or_continuation(Some(pid)) {
+            return Ok(event);
         }
     }
 }
 
-fn wait(pid: i32, options: i32) -> io::Result<(libc::siginfo_t, libc::rusage)> {
+/// Of this child or of any, with its pid.
+fn take_stop_or_continuation(pid: Option<i32>) -> Option<(i32, Event)> {
+    let (info, _) = wait(pid, NOT_ENDING | libc::WNOHANG).ok()?;
+    let event = match info.si_code {
+        libc::CLD_STOPPED => Event::Stop(status(&info)),
+        libc::CLD_CONTINUED => Event::Continuation,
+        _ => return None,
+    };
+    // SAFETY: `waitid` filled in the `SIGCHLD` member of the union.
+    Some((unsafe { info.si_pid() }, event))
+}
+
+fn wait(pid: Option<i32>, options: i32) -> io::Result<(libc::siginfo_t, libc::rusage)> {
+    let (kind, pid) = pid.map_or((libc::P_ALL, 0), |pid| (libc::P_PID, pid));
     // SAFETY: both are plain C structs, for which zeroes are valid.
     let (mut info, mut usage): (libc::siginfo_t, libc::rusage) = unsafe { mem::zeroed() };
     // SAFETY: the kernel writes only to `info` and `usage`.
     while let Err(error) = checked(unsafe {
-        libc::syscall(libc::SYS_waitid, libc::P_PID, pid, &raw mut info, options, &raw mut usage)
+        libc::syscall(libc::SYS_waitid, kind, pid, &raw mut info, options, &raw mut usage)
     }) {
         if error.kind() != io::ErrorKind::Interrupted {
             return Err(error);
@@ -105,7 +121,7 @@ fn exit(info: libc::siginfo_t, usage: libc::rusage) -> Exit {
 }
 
 /// Frees the pid of a child that has ended, or is just about to.
-pub fn reap(pid: i32) {
+fn reap(pid: i32) {
     // SAFETY: a null status is allowed.
     let wait = || checked(unsafe { libc::waitpid(pid, ptr::null_mut(), 0) });
     while wait().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
@@ -118,7 +134,7 @@ pub fn kill(pid: i32, signal: i32) -> io::Result<()> {
 }
 
 /// Puts a child that has yet to run a program in a process group.
-pub fn set_group(pid: i32, group: i32) -> io::Result<()> {
+fn set_group(pid: i32, group: i32) -> io::Result<()> {
     // SAFETY: it takes no pointers.
     checked(unsafe { libc::setpgid(pid, group) }).map(drop)
 }

@@ -1,5 +1,5 @@
-//! The life of a reserved process. It passes on the signals that come to its pid, until it is given
-//! a program.
+//! The life of a reserved process. It passes on the signals that come to its pid, and is the parent
+//! of its children's processes, until it is given a program.
 
 use std::ffi::{CString, c_char};
 use std::fs::File;
@@ -11,58 +11,134 @@ use std::ptr;
 
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use serde::Serialize;
 
+use super::line::{Order, Question};
 use super::reserved::{Failure, News, ONE_DESCRIPTOR, Settings, receive, send};
-use super::{Sent, await_input, close_all_but, limits};
+use super::{
+    Sent, await_input, close_all_but, exit, kill, limits, reap, set_group,
+    take_stop_or_continuation, wait,
+};
 use crate::checked;
 use crate::signals::replace_mask;
 
 const SIGSET_BYTES: usize = 8;
 
-pub fn await_program(mut socket: UnixStream, parent: i32) -> io::Result<()> {
+pub fn await_program(socket: UnixStream, launcher: i32) -> io::Result<()> {
+    serve(socket, launcher, true).or_else(|_| kill(std::process::id() as i32, libc::SIGKILL))
+}
+
+fn serve(mut socket: UnixStream, launcher: i32, mut is_launchers: bool) -> io::Result<()> {
     loop {
-        set_death_signal(libc::SIGKILL)?;
-        if std::os::unix::process::parent_id() as i32 != parent {
-            return Ok(());
+        // Any other ends when it finds its socket closed.
+        if is_launchers {
+            set_death_signal(libc::SIGKILL)?;
+            if std::os::unix::process::parent_id() as i32 != launcher {
+                return Ok(());
+            }
         }
-        pass_signals_on(&socket)?;
-        send(&socket, &News::Ready)?;
-        let (settings, numbers): (Settings, Vec<i32>) = receive(&socket)?;
-        let prepared = take_files(&mut socket, &numbers).and_then(|()| prepare(&settings));
-        if let Err(error) = prepared {
-            return send(&socket, &Failure::Unfit(error.to_string()));
+        pass_news_on(&socket)?;
+        match receive(&socket)? {
+            Order::Start => start(&mut socket, launcher)?,
+            Order::Reap(pid) => {
+                if wait(Some(pid), libc::WEXITED | libc::WNOHANG | libc::WNOWAIT).is_ok() {
+                    let _ = kill(pid, libc::SIGKILL);
+                    reap(pid);
+                }
+            }
+            Order::End { was_killed, status } => end(was_killed, status),
+            Order::Ask(question) => {
+                if let Some(own) = answer(question, receive_file(&socket)?.into()) {
+                    (socket, is_launchers) = (own, false);
+                }
+            }
         }
-        let errno = become_program(&settings);
-        close_all_but(&[socket.as_fd()])?;
-        let [_, most] = limits(0)[libc::RLIMIT_NOFILE as usize];
-        set_limit(libc::RLIMIT_NOFILE as usize, [most; 2])?;
-        send(&socket, &Failure::Refused(errno))?;
     }
 }
 
-/// Returns when the bell has rung, and no signal is pending.
-fn pass_signals_on(mut socket: &UnixStream) -> io::Result<()> {
+/// Returns the socket, in a new process.
+fn answer(question: Question, socket: UnixStream) -> Option<UnixStream> {
+    fn reply(socket: &UnixStream, answer: io::Result<impl Serialize>) {
+        let _ = send(socket, &answer.map_err(|it| it.raw_os_error().expect("it is the kernel's")));
+    }
+    match question {
+        // SAFETY: this process has one thread.
+        Question::Fork => match checked(unsafe { libc::fork() }) {
+            Ok(0) => {
+                reply(&socket, Ok(std::process::id() as i32));
+                return Some(socket);
+            }
+            Ok(_) => {}
+            failed => reply(&socket, failed),
+        },
+        Question::JoinGroup(group) => reply(&socket, set_group(0, group)),
+        Question::ExitOf(pid) => {
+            let found = wait(Some(pid), libc::WEXITED | libc::WNOWAIT);
+            reply(&socket, found.map(|(info, usage)| exit(info, usage)));
+        }
+    }
+    None
+}
+
+fn start(socket: &mut UnixStream, launcher: i32) -> io::Result<()> {
+    send(socket, &News::Ready)?;
+    let (settings, numbers): (Settings, Vec<i32>) = receive(socket)?;
+    if let Err(error) = take_files(socket, &numbers).and_then(|()| prepare(&settings, launcher)) {
+        return send(socket, &Failure::Unfit(error.to_string())).and(Err(error));
+    }
+    let errno = become_program(&settings);
+    // Or its children's statuses could be lost.
+    set_ignored(libc::SIGCHLD, false);
+    close_all_but(&[socket.as_fd()])?;
+    let [_, most] = limits(0)[libc::RLIMIT_NOFILE as usize];
+    set_limit(libc::RLIMIT_NOFILE as usize, [most; 2])?;
+    send(socket, &Failure::Refused(errno))
+}
+
+fn end(was_killed: bool, status: i32) -> ! {
+    if was_killed {
+        // It must leave no core.
+        let _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
+        set_ignored(status, false);
+        let _ = kill(std::process::id() as i32, status);
+        replace_mask(!(1 << (status - 1)));
+    }
+    // SAFETY: `_exit` runs none of the launcher's clean-up.
+    unsafe { libc::_exit(status) }
+}
+
+/// Returns when an order has come, and no signal is pending.
+fn pass_news_on(socket: &UnixStream) -> io::Result<()> {
     // SAFETY: the pointer is to a signal set of the size that we name, and the descriptor is new.
     let mut signals = unsafe {
         let made =
             libc::syscall(libc::SYS_signalfd4, -1, &u64::MAX, SIGSET_BYTES, libc::SFD_NONBLOCK);
         File::from_raw_fd(checked(made)? as i32)
     };
+    let mut has_order = false;
     loop {
-        let [has_rung, _] = await_input([socket.as_fd(), signals.as_fd()])?;
-        let mut record = [0; size_of::<libc::signalfd_siginfo>()];
-        while signals.read_exact(&mut record).is_ok() {
-            // SAFETY: it is a plain C struct of that size, for which any bytes are valid.
-            let info: libc::signalfd_siginfo = unsafe { std::mem::transmute(record) };
-            let (signal, code, sender) =
-                (info.ssi_signo as i32, info.ssi_code, info.ssi_pid as i32);
-            let sent = Sent { signal, code, sender, uid: info.ssi_uid, value: info.ssi_ptr };
-            send(socket, &News::Signal(sent))?;
+        let signals_sent = std::iter::from_fn(|| take_signal(&mut signals));
+        // The origin makes its own for the children.
+        let signals_sent = signals_sent.filter(|it| it.signal != libc::SIGCHLD || it.code <= 0);
+        let stops = std::iter::from_fn(|| take_stop_or_continuation(None));
+        let stops = stops.map(|(pid, event)| News::Child(pid, event));
+        let sent = signals_sent.map(News::Signal).chain(stops).try_for_each(|it| send(socket, &it));
+        // If the launcher has hung up, it may have left a last order.
+        if has_order || sent.is_err() {
+            return Ok(());
         }
-        if has_rung {
-            return socket.read_exact(&mut [0]);
-        }
+        [has_order, _] = await_input([socket.as_fd(), signals.as_fd()])?;
     }
+}
+
+fn take_signal(signals: &mut File) -> Option<Sent> {
+    let mut record = [0; size_of::<libc::signalfd_siginfo>()];
+    signals.read_exact(&mut record).ok()?;
+    // SAFETY: it is a plain C struct of that size, for which any bytes are valid.
+    let info: libc::signalfd_siginfo = unsafe { std::mem::transmute(record) };
+    let (signal, code, sender) = (info.ssi_signo as i32, info.ssi_code, info.ssi_pid as i32);
+    Some(Sent { signal, code, sender, uid: info.ssi_uid, value: info.ssi_ptr })
 }
 
 /// Each goes straight to its place, so there need be no room for a second set.
@@ -98,22 +174,18 @@ fn receive_file(socket: &UnixStream) -> io::Result<OwnedFd> {
     file.ok_or(io::Error::from_raw_os_error(libc::EMFILE))
 }
 
-fn prepare(settings: &Settings) -> io::Result<()> {
+fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
     // SAFETY: every pointer is to a live value of the layout that its call expects.
     unsafe {
         // An earlier attempt may have done this.
         if settings.leads_session && libc::getsid(0) != libc::getpid() {
             // It has stood in a group of its own, whose leader may not start a session.
-            libc::setpgid(0, libc::getpgid(libc::getppid()));
+            libc::setpgid(0, libc::getpgid(launcher));
             // Its own children may be in that group, which must then do.
             checked(libc::setsid()).or_else(|_| checked(libc::setpgid(0, 0)))?;
         }
         libc::umask(settings.umask);
-        for bit in 0..64 {
-            // A handler of 0 is `SIG_DFL` and 1 is `SIG_IGN`. `SIGKILL` and `SIGSTOP` just fail.
-            let action = [settings.ignored_signals >> bit & 1, 0, 0, 0];
-            libc::syscall(libc::SYS_rt_sigaction, bit + 1, action.as_ptr(), 0_usize, SIGSET_BYTES);
-        }
+        (1..=64).for_each(|it| set_ignored(it, settings.ignored_signals >> (it - 1) & 1 != 0));
         for (which, [left, interval]) in settings.timers.into_iter().enumerate() {
             let times = [interval, left].map(|time| [time.as_secs(), time.subsec_micros().into()]);
             checked(libc::syscall(libc::SYS_setitimer, which, times.as_ptr(), 0_usize))?;
@@ -142,6 +214,16 @@ fn become_program(settings: &Settings) -> i32 {
         unsafe { libc::syscall(libc::SYS_setitimer, which, [0_u64; 4].as_ptr(), 0_usize) };
     }
     errno
+}
+
+/// `SIGKILL` and `SIGSTOP` just fail.
+fn set_ignored(signal: i32, is_ignored: bool) {
+    // A handler of 0 is `SIG_DFL` and 1 is `SIG_IGN`.
+    let action = [is_ignored.into(), 0, 0, 0_u64];
+    // SAFETY: `action` has the layout of the kernel's `struct sigaction`.
+    unsafe {
+        libc::syscall(libc::SYS_rt_sigaction, signal, action.as_ptr(), 0_usize, SIGSET_BYTES)
+    };
 }
 
 fn set_limit(resource: usize, limit: [u64; 2]) -> io::Result<()> {

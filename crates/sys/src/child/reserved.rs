@@ -4,17 +4,19 @@ use std::ffi::CString;
 use std::io::{self, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Sent, fork_helper, kill, placeholder, reap};
+use super::line::{Bell, Line, Process, Question};
+use super::{Event, Exit, Sent, await_event, await_input, fork_helper, placeholder};
 
 pub(super) const ONE_DESCRIPTOR: usize = rustix::cmsg_space!(ScmRights(1));
 
@@ -45,6 +47,8 @@ pub struct Settings {
 pub enum News {
     /// Someone has sent this to its pid.
     Signal(Sent),
+    /// Its child with this pid has stopped or gone on.
+    Child(i32, Event),
     /// The bell has been rung. From now on signals stay pending, for the program.
     Ready,
 }
@@ -57,71 +61,81 @@ pub enum Failure {
     Unfit(String),
 }
 
-/// Until it runs a program, the process is killed when this is dropped, or the *thread* that made
-/// it ends.
+/// Until it runs a program, the process is killed when its bell is dropped. One that has no parent
+/// but the launcher is killed when the *thread* that made it ends, too.
 pub struct Reserved {
-    pid: i32,
-    socket: Option<Arc<UnixStream>>,
+    line: Arc<Line>,
+    process: Arc<Process>,
 }
 
-/// Lets another thread end [`Reserved::listen`]: with [`News::Ready`], or for good if it is dropped.
-pub struct Bell(Arc<UnixStream>);
-
-impl Bell {
-    /// Not again before the [`Reserved::exec`] that it leads to has returned.
-    pub fn ring(&self) -> io::Result<()> {
-        (&*self.0).write_all(&[0])
-    }
-}
-
-impl Drop for Bell {
-    fn drop(&mut self) {
-        let _ = self.0.shutdown(Shutdown::Both);
-    }
+/// A reserved process that has got its program.
+pub struct Started {
+    process: Arc<Process>,
+    /// A pidfd, if the launcher cannot wait for it.
+    end: Option<OwnedFd>,
 }
 
 impl Reserved {
-    pub fn new() -> io::Result<(Reserved, Bell)> {
-        let parent = std::process::id() as i32;
-        let (pid, socket) = fork_helper(|socket| placeholder::await_program(socket, parent))?;
-        let socket = Arc::new(socket);
-        Ok((Reserved { pid, socket: Some(socket.clone()) }, Bell(socket)))
+    pub fn new(parent: Option<&Bell>) -> io::Result<(Reserved, Bell)> {
+        let launcher = std::process::id() as i32;
+        let (pid, socket) = match parent {
+            None => fork_helper(|socket| placeholder::await_program(socket, launcher))?,
+            Some(parent) => parent.line.ask(Question::Fork)?,
+        };
+        let process = Arc::new(Process { pid, parent: parent.map(|it| Arc::downgrade(&it.line)) });
+        let line = Line::new(pid, socket);
+        Ok((Reserved { line: line.clone(), process: process.clone() }, Bell { line, process }))
     }
 
     pub fn pid(&self) -> i32 {
-        self.pid
-    }
-
-    fn socket(&self) -> &UnixStream {
-        self.socket.as_ref().expect("it has no program yet")
+        self.process.pid
     }
 
     /// `None` if it has been killed, or its bell has gone.
     pub fn listen(&self) -> Option<News> {
-        receive(self.socket()).ok()
+        receive(&self.line.socket).ok()
     }
 
-    /// For after [`News::Ready`]. After a success, the caller must [`reap`] the process.
-    pub fn exec(&mut self, recipe: &Recipe<impl AsFd>) -> Result<(), Failure> {
-        let sent = send_recipe(self.socket(), recipe);
-        let _ = sent.as_ref().map_err(|_| self.socket().shutdown(Shutdown::Write));
-        match (receive(self.socket()), sent) {
+    /// For after [`News::Ready`].
+    pub fn exec(&self, recipe: &Recipe<impl AsFd>) -> Result<Started, Failure> {
+        let (socket, mut end) = (&self.line.socket, None);
+        let sent = self.open_end().map(|it| end = it).and_then(|()| send_recipe(socket, recipe));
+        let _ = sent.as_ref().map_err(|_| socket.shutdown(Shutdown::Write));
+        match (receive(socket), sent) {
             // Otherwise it has been killed or has given up.
             (_, Err(error)) if !is_hang_up(&error) => Err(Failure::Unfit(error.to_string())),
             (Ok(failure), _) => Err(failure),
-            (Err(_), _) => {
-                self.socket = None;
-                Ok(())
-            }
+            (Err(_), _) => Ok(Started { process: self.process.clone(), end }),
+        }
+    }
+
+    fn open_end(&self) -> io::Result<Option<OwnedFd>> {
+        let pid = Pid::from_raw(self.pid()).filter(|_| self.process.parent.is_some());
+        match pid.map(|pid| pidfd_open(pid, PidfdFlags::empty())).transpose() {
+            Err(Errno::SRCH) => Ok(None),
+            end => Ok(end?),
         }
     }
 }
 
-impl Drop for Reserved {
-    fn drop(&mut self) {
-        if self.socket.is_some() && kill(self.pid, libc::SIGKILL).is_ok() {
-            reap(self.pid);
+impl Started {
+    pub fn into_zombie(self) -> Arc<Process> {
+        self.process
+    }
+
+    /// It is left a zombie. If it has a reserved parent, its stops come as that one's [`News`].
+    pub fn await_event(&self) -> io::Result<Event> {
+        if self.process.parent.is_none() {
+            return await_event(self.process.pid);
         }
+        while let Some(Err(error)) = self.end.as_ref().map(|end| await_input([end.as_fd()])) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
+        // An orphan's status is for nobody.
+        let unknown = Exit { was_killed: true, status: libc::SIGKILL, ..Exit::default() };
+        Ok(Event::Exit(self.process.ask_for_exit().unwrap_or(unknown)))
     }
 }
 
@@ -149,7 +163,7 @@ fn send_recipe(socket: &UnixStream, recipe: &Recipe<impl AsFd>) -> io::Result<()
     [&recipe.cwd].into_iter().chain(files).try_for_each(|file| send_file(socket, file.as_fd()))
 }
 
-fn send_file(socket: &UnixStream, file: BorrowedFd) -> io::Result<()> {
+pub(super) fn send_file(socket: &UnixStream, file: BorrowedFd) -> io::Result<()> {
     let (files, mut space) = ([file], [MaybeUninit::uninit(); ONE_DESCRIPTOR]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&files));

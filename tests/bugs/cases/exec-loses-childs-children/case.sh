@@ -1,7 +1,6 @@
 # Class: broken promise
 # Promise: as on Linux, where a new program keeps the children of the process that it replaces
 # Shows: a child forks and then starts another program, whose `wait` fails with ECHILD. There is a warning.
-# Cause: to the kernel, every child is the launcher's. A forked one is not a process at all.
 # Limit: 60
 build job
 said=$(timeout 30 "$ts" run -n 2 -- "$dir/job") || unsure "it did not run"

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where a signal to a command's parent goes to that parent
 # Shows: a subshell's command ends its parent with SIGTERM. The script has a handler for that, and gets the signal in the subshell's place.
-# Cause: the launcher's pid is both the program's and every command's parent's, so crates/origin/src/process/outside.rs has to guess.
 # Control: the native run (part of this case).
 # Limit: 60
 script='trap "echo script" TERM; (sh -c "kill \$PPID; sleep 1"; echo subshell); echo $?'

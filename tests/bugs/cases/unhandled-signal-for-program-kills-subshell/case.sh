@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, a signal goes to the process whose pid it is sent to
 # Shows: a subshell's command reads the program's pid from a file, and kills it. Neither has a handler. The subshell dies, and the program goes on.
-# Cause: the launcher's pid is both the program's and every command's parent's, so crates/origin/src/process/outside.rs must guess which is meant.
 # Limit: 60
 script='echo $$ >pid; (sh -c "kill -USR1 \$(cat pid)"; sleep 1; :); sleep 2; echo went on'
 [ -z "$(bash -c "$script")" ] || unsure "the native run failed"

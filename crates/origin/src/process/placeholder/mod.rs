@@ -1,0 +1,193 @@
+//! A child's real process. It holds the child's pid, and later runs its program. Each has a thread.
+
+mod keeping;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::Mutex;
+use tessellate_linux::calls::{Caller, ChildEvent, CpuTimes, Ending, SigSet};
+use tessellate_sys::child::{Bell, Event, Exit, Failure, News, Recipe, Reserved, Sent, Started};
+use tessellate_types::Tid;
+
+use super::outside::Sender;
+use crate::Job;
+use crate::files::{Description, Embargo};
+
+/// The process goes when this does, unless it has been started.
+pub struct Placeholder {
+    pub pid: i32,
+    bell: Bell,
+    starter: mpsc::Sender<Start>,
+    owner: Owner,
+    /// It or a forebear has tried to start a program, and so it has its epoch's mark.
+    is_used: AtomicBool,
+}
+
+/// `None` between epochs.
+type Owner = Arc<Mutex<Option<Weak<Job>>>>;
+
+const PARKED_PAUSE: Duration = Duration::from_millis(20);
+
+struct Start {
+    caller: Caller,
+    recipe: Recipe<Arc<Description>>,
+    /// A child may use any file, so this lasts as long as it does.
+    embargo: Embargo,
+    outcome: mpsc::Sender<Result<(), Failure>>,
+}
+
+impl Placeholder {
+    /// For the child with this id, or else for a new one, whose id will be its pid.
+    pub fn new(job: &Arc<Job>, id: Option<Tid>, parent: Tid) -> io::Result<Arc<Placeholder>> {
+        let parent = (parent != job.pid).then(|| Placeholder::of(job, parent)).transpose()?;
+        let ((report, reserved), (starter, starts)) = (mpsc::channel(), mpsc::channel());
+        let owner = Arc::new(Mutex::new(Some(Arc::downgrade(job))));
+        let (shared, forker) = (owner.clone(), parent.clone());
+        thread::Builder::new().name("origin-child".into()).spawn(move || {
+            let made = Reserved::new(forker.as_ref().map(|it| &it.bell));
+            drop(forker);
+            match made {
+                Ok((process, bell)) => {
+                    let _ = report.send(Ok((process.pid(), bell)));
+                    keep(&shared, id.unwrap_or(Tid(process.pid())), process, starts);
+                }
+                Err(error) => drop(report.send(Err(error))),
+            }
+        })?;
+        let (pid, bell) = reserved.recv().expect("the child's thread reports")?;
+        let is_used = parent.is_some_and(|it| it.is_used.load(Relaxed)).into();
+        Ok(Arc::new(Placeholder { pid, bell, starter, owner, is_used }))
+    }
+
+    /// A child from a checkpoint may have lost its process. All of its threads must use the same
+    /// new one.
+    pub fn of(job: &Arc<Job>, id: Tid) -> io::Result<Arc<Placeholder>> {
+        if let Some(known) = job.reserved.lock().get(&id) {
+            return Ok(known.clone());
+        }
+        let make = || {
+            let parent = job.table.lock().living_parent(id);
+            Placeholder::new(job, Some(id), parent)
+        };
+        // Its parent may be ending just now.
+        let new = make().or_else(|_| make())?;
+        let placeholder = job.reserved.lock().entry(id).or_insert(new).clone();
+        job.mirror_group(id);
+        Ok(placeholder)
+    }
+
+    pub fn start(
+        &self,
+        caller: Caller,
+        recipe: Recipe<Arc<Description>>,
+        embargo: Embargo,
+    ) -> Result<(), Failure> {
+        self.is_used.store(true, Relaxed);
+        let (outcome, started) = mpsc::channel();
+        let _turn = self.bell.ring();
+        drop(self.starter.send(Start { caller, recipe, embargo, outcome }));
+        // With no answer, the caller is doomed: it was killed, or another of its threads was first.
+        started.recv().unwrap_or(Err(Failure::Refused(libc::EAGAIN)))
+    }
+}
+
+/// `None` if there will be none.
+fn await_owner(owner: &Owner) -> Option<Arc<Job>> {
+    while Arc::strong_count(owner) > 1 {
+        if let Some(job) = &*owner.lock() {
+            return job.upgrade();
+        }
+        thread::sleep(PARKED_PAUSE);
+    }
+    None
+}
+
+fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>) {
+    let pid = process.pid();
+    loop {
+        let news = process.listen();
+        let Some(job) = await_owner(owner) else { return };
+        let is_in_use = job.reserved.lock().get(&id).is_some_and(|it| it.pid == pid);
+        match news {
+            None if is_in_use => {
+                return job.pass_on(id, Sent { signal: libc::SIGKILL, ..Sent::default() });
+            }
+            None => return,
+            Some(News::Signal(sent)) if is_in_use => job.pass_on(id, sent),
+            Some(News::Signal(_)) => {}
+            Some(News::Child(pid, event)) => job.update(|table| {
+                job.running_sender(pid).inspect(|&child| table.report(child, child_event(&event)));
+            }),
+            Some(News::Ready) => {
+                let Start { caller, recipe, embargo, outcome } =
+                    starts.recv().expect("it follows the bell");
+                let started = match exec(&job, caller, &process, recipe) {
+                    Ok(started) => started,
+                    Err(failure) => {
+                        let _ = outcome.send(Err(failure));
+                        continue;
+                    }
+                };
+                drop((starts, process));
+                let _ = outcome.send(Ok(()));
+                watch(&job, id, pid, started);
+                return drop(embargo);
+            }
+        }
+    }
+}
+
+fn exec(
+    job: &Job,
+    caller: Caller,
+    process: &Reserved,
+    recipe: Recipe<Arc<Description>>,
+) -> Result<Started, Failure> {
+    let (id, pid) = (caller.process, process.pid());
+    // The new program finds these pending. If there is none, they come back as news.
+    let blocked = SigSet(recipe.settings.blocked_signals);
+    job.update(|table| table.hand_signals_over(caller, blocked, pid));
+    job.note_sender(Sender { pid, id, ended: None });
+    let started = process.exec(&recipe).inspect_err(|_| job.note_silent(pid))?;
+    drop(recipe);
+    job.warn_of_lost_children(id);
+    let is_played = job.table.lock().process(id).is_played();
+    if is_played {
+        job.release(id, None);
+    }
+    job.update(|table| table.make_real(caller, pid));
+    Ok(started)
+}
+
+fn child_event(event: &Event) -> ChildEvent {
+    match *event {
+        Event::Exit(ref exit) => ChildEvent::Ended(ending(exit)),
+        Event::Stop(signal) => ChildEvent::Stopped(signal),
+        Event::Continuation => ChildEvent::Continued,
+    }
+}
+
+fn ending(exit: &Exit) -> Ending {
+    if exit.was_killed { Ending::Killed(exit.status) } else { Ending::Exited(exit.status as u8) }
+}
+
+fn watch(job: &Arc<Job>, id: Tid, pid: i32, started: Started) {
+    let exit = loop {
+        match started.await_event().expect("nothing else in the launcher reaps children") {
+            Event::Exit(exit) => break exit,
+            event => job.update(|table| table.report(id, child_event(&event))),
+        }
+    };
+    let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
+    job.files.child_has_ended(pid);
+    job.zombies.lock().insert(id, started.into_zombie());
+    job.note_silent(pid);
+    job.family.note_end();
+    job.update(|table| table.end_child(id, ending(&exit), cpu));
+    if job.files.tracker().is_some() {
+        job.watch_descendants();
+    }
+}
