@@ -43,7 +43,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | c132023 | 2704, trials 5, 8, 9, 10 and 11 | 3: G (5, 11) and I (9) |
 | c132023 | 2709, 16 trials | 4: G (0, 3, 11) and H (14) |
 | aa9b577 | 2704, trials 5 and 11 | None |
-| 8628d0c | 325752, 16 trials | 1: `restored-store-is-lost-with-power` (9), which is open |
+| 8628d0c | 325752, 16 trials | 1: `restored-store-is-lost-with-power` (9), since fixed |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).

@@ -178,8 +178,10 @@ impl Claim {
         let Claim { keeper, pool, predecessor, former, recipe, made_at } = self;
         outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
             let opened = commit::reopen(&keeper, pool);
-            let is_over = opened.is_err() && commit::is_closed(pool, &keeper.record());
-            ensure!(!is_over, "the job has already finished, but could not record its status");
+            if opened.is_err() && commit::is_closed(pool, &keeper.record()) {
+                let why = anyhow!("the job has already finished, but could not record its status");
+                return Err(Unrestorable(why).into());
+            }
             let opened = opened.context("cannot resume").map_err(Unrestorable)?;
             let left =
                 predecessor.time_left(made_at, opened.are_all_within_reach, opened.deserted_epoch);
