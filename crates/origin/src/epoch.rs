@@ -16,7 +16,7 @@ use tessellate_protocol::loan::Scope;
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobTime, Tid};
 
-use crate::files::{BorrowedRoom, Files, SavedDescriptors};
+use crate::files::{BorrowedRoom, FeedCut, Files, SavedDescriptors};
 use crate::image::{OriginImage, ProcessImage, Sink, Source};
 use crate::streams::{HeldOutput, SavedInput, Streams};
 use crate::undo::{self, FilesCut, Tracker};
@@ -51,6 +51,7 @@ pub struct Cut {
     /// Each with its length at that instant.
     outputs: BTreeMap<i32, (Arc<HeldOutput>, u64)>,
     inputs: BTreeMap<i32, SavedInput>,
+    feeds: BTreeMap<u32, FeedCut>,
 }
 
 impl Cut {
@@ -62,8 +63,10 @@ impl Cut {
         for (number, (output, end)) in self.outputs {
             outputs.insert(number, output.save(end, sink).context("saving held output")?);
         }
+        let feeds = self.feeds.into_iter().map(|(number, feed)| Ok((number, feed.save(sink)?)));
+        let feeds = feeds.collect::<Result<_>>().context("saving a child's output")?;
         let Cut { process, inputs, .. } = self;
-        Ok(OriginImage { process, files, outputs, inputs })
+        Ok(OriginImage { process, files, outputs, inputs, feeds })
     }
 }
 
@@ -142,6 +145,12 @@ impl Origin {
         // A checkpoint that cannot be gone back to is refused before any file changes.
         let attach = |source| host.attach_streams(&fence, &events, image, source);
         let pipes = image.map(|_| attach(source.as_deref_mut())).transpose()?;
+        let mut feeds = BTreeMap::new();
+        if let Some((image, source)) = image.zip(source.as_deref_mut()) {
+            for (&number, saved) in &image.feeds {
+                feeds.insert(number, saved.load(&fence, source)?);
+            }
+        }
         let mut restored = plan.carry_out(source, events.clone())?;
         let tracker = restored.tracker.clone();
         let origin = match image.zip(pipes) {
@@ -155,8 +164,12 @@ impl Origin {
                 Origin::start(cluster, program, events, table, files, mark)
             }
             Some((OriginImage { process: saved, .. }, pipes)) => {
-                let files =
-                    saved.descriptors.rebuild(saved.table.job, host, &pipes, &mut restored)?;
+                let files = saved.descriptors.rebuild(
+                    saved.table.job,
+                    host,
+                    (&pipes, feeds),
+                    &mut restored,
+                )?;
                 restored.finish()?;
                 *files.disks.names.lock() = saved.written_by_children.clone();
                 let table = saved.table.clone();
@@ -185,19 +198,23 @@ impl Origin {
         if !job.files.loans.is_clear(&Scope::Everything) {
             return Err(NotNow("a file is on loan".into()));
         }
+        if job.has_descendant() {
+            job.files.let_writers_finish(job.family.mark, job.cluster.memory_bytes)?;
+        }
         let table = job.table.lock().saved().map_err(|why| NotNow(why.into()))?;
         if job.has_descendant() {
             return Err(NotNow("a process that a child has started is running".into()));
         }
         job.files.children_have_ended();
         let (outputs, inputs) = host.cut_streams()?;
+        let feeds = job.files.feeds.cut()?;
         let (descriptors, open) = job.files.capture()?;
         let program = job.program().into();
         let (usage, written_by_children) = (job.usage(), job.files.disks.names.lock().clone());
         let process = ProcessImage { table, program, usage, descriptors, written_by_children };
         let files = tracker.cut(open)?;
         host.streams.let_flow(false);
-        Ok(Cut { process, files, outputs, inputs })
+        Ok(Cut { process, files, outputs, inputs, feeds })
     }
 
     /// For as long as a cut is being saved, and until what the stores do not need has been swept.
@@ -219,6 +236,7 @@ impl Origin {
     /// The next cut will rely on no block of an earlier image. No save may be under way.
     pub fn save_everything_again(&self) {
         self.0.files.rollback.iter().for_each(|it| it.tracker.save_everything_again());
+        self.0.files.feeds.committed(&BTreeMap::new());
     }
 
     pub fn has_had_child_since(&self, moment: Instant) -> bool {
@@ -242,6 +260,7 @@ impl Origin {
             self.0.events.warn(&format!("cannot discard old undo records: {error:#}"));
         }
         host.commit_streams(image);
+        self.0.files.feeds.committed(&image.feeds);
         self.0.files.room.note_commit();
     }
 

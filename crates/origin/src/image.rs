@@ -6,7 +6,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tessellate_types::{Block, Segment, Usage};
 
-use crate::files::SavedDescriptors;
+use crate::files::{SavedDescriptors, SavedFeed};
 use crate::output::Names;
 use crate::process::Table;
 use crate::streams::{SavedInput, SavedOutput};
@@ -29,6 +29,7 @@ pub struct OriginImage {
     /// By the launcher's number for each stream.
     pub(crate) outputs: BTreeMap<i32, SavedOutput>,
     pub(crate) inputs: BTreeMap<i32, SavedInput>,
+    pub(crate) feeds: BTreeMap<u32, SavedFeed>,
 }
 
 /// The part that is complete as soon as the cut is.
@@ -48,7 +49,8 @@ impl OriginImage {
     }
 
     pub(crate) fn blocks(&self) -> impl Iterator<Item = &Block> {
-        self.files.blocks().chain(self.outputs.values().flat_map(|output| &output.blocks))
+        let outputs = self.outputs.values().flat_map(|output| &output.blocks);
+        self.files.blocks().chain(outputs).chain(self.feeds.values().flat_map(|feed| &feed.blocks))
     }
 }
 

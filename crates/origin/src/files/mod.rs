@@ -10,6 +10,7 @@ mod control;
 mod crowding;
 mod description;
 mod epoll;
+mod feeds;
 mod guard;
 mod inputs;
 mod listing;
@@ -43,6 +44,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
+pub(crate) use feeds::{FeedCut, LoadedFeed, SavedFeed};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 pub(crate) use resolve::MOST_LINKS;
@@ -57,6 +59,7 @@ use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
 pub(crate) use unreadable::{examine, examine_at, forget_times, reopen_as_owner, unnoticed};
 
+use self::feeds::Feeds;
 use self::loans::Loans;
 use self::mapped::MappedFiles;
 use self::named_pipes::NamedPipes;
@@ -75,6 +78,7 @@ pub(crate) struct Files {
     tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
     mapped: MappedFiles,
     pub named_pipes: NamedPipes,
+    pub feeds: Feeds,
     pub network: Network,
     pub loans: Arc<Loans>,
     pub room: Room,
@@ -126,6 +130,7 @@ impl Files {
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
             named_pipes: NamedPipes::default(),
+            feeds: Feeds::default(),
             network: Network::default(),
             loans: Arc::default(),
             room: Room::default(),
@@ -301,6 +306,7 @@ impl Files {
 
     pub fn close_all(&self) {
         self.keep_sockets();
+        self.feeds.close();
         self.close_descriptors();
         self.reads.lock().clear();
         self.writes.lock().clear();

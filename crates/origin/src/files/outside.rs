@@ -35,6 +35,7 @@ impl Files {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         self.check_is_real(file)?;
         self.will_move_offset(file)?;
+        self.feeds.top_up(file);
         if file.kind == Kind::Stream {
             host.streams
                 .is_wanted(file.inode)
@@ -61,6 +62,7 @@ impl Files {
     pub fn has_read(&self, file: &Description) -> Result<(), Errno> {
         let Some(Rollback { host, tracker }) = &self.rollback else { return Ok(()) };
         if file.file_type.is_fifo() {
+            self.feeds.top_up(file);
             host.streams
                 .was_read(file.inode)
                 .map_err(|error| tracker.halt(format!("{error:#}")))?;

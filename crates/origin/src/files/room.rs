@@ -125,7 +125,10 @@ impl Files {
         let has_undo =
             Disk::of(&file).is_ok_and(|it| home.is_ok_and(|home| home.may_share_room(&it)));
         has_committed && (has_undo || self.holds_store(&file))
-            || has_undo && (host.streams.takes_room() || !tracker.ledger.lock().kept.is_empty())
+            || has_undo
+                && (host.streams.takes_room()
+                    || self.feeds.take_room()
+                    || !tracker.ledger.lock().kept.is_empty())
     }
 
     pub(super) fn holds_store(&self, file: impl AsFd) -> bool {

@@ -74,6 +74,11 @@ impl Table {
         self.slots.insert(fd, Slot { file, close_on_exec })
     }
 
+    pub fn replace_all(&mut self, old: &Arc<Description>, new: &Arc<Description>) {
+        let slots = self.slots.values_mut().filter(|slot| Arc::ptr_eq(&slot.file, old));
+        slots.for_each(|slot| slot.file = new.clone());
+    }
+
     pub fn remove(&mut self, fd: Fd) -> Result<Slot, Errno> {
         self.slots.remove(&visible(fd)?).ok_or(Errno::EBADF)
     }

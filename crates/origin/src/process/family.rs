@@ -167,6 +167,9 @@ impl Job {
         let Some(rollback) = &self.files.rollback else { return false };
         let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         let mut files = links.filter_map(|link| rustix::fs::stat(link.path()).ok());
-        files.any(|it| rollback.host.streams.needs_launcher(Inode::of(&it)))
+        files.any(|it| {
+            rollback.host.streams.needs_launcher(Inode::of(&it))
+                || self.files.feeds.fills(Inode::of(&it))
+        })
     }
 }

@@ -25,6 +25,7 @@ pub use release::Undelivered;
 pub use replayed::{ReplayedInput, SavedInput};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::fstat;
+pub use spool::Spool;
 
 use self::progress::Progress;
 use self::spool::Full;

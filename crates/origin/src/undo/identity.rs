@@ -38,7 +38,7 @@ impl FileIdentity {
     }
 }
 
-/// It changes only during a restore.
+/// It changes only during a restore, and when a pipe is put in place of another.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Translation {
     devices: Permutation<u64>,

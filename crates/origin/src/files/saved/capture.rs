@@ -202,6 +202,15 @@ impl Capture<'_> {
     }
 }
 
+impl Description {
+    /// The numbers of the inodes in it, if it is an epoll set.
+    pub fn watched_inodes(&self) -> Result<Vec<u64>> {
+        let Some(Made::Epoll(_)) = self.made else { return Ok(Vec::new()) };
+        let disarmed = self.disarmed_watches().into_iter().map(|(file, _)| file.inode.number);
+        Ok(Info::of(self)?.watched()?.into_iter().map(|it| it.1).chain(disarmed).collect())
+    }
+}
+
 /// Fails unless a restore could open it again.
 fn named(file: &Description, name: Location) -> Result<Object> {
     let process = name.strip_prefix("/proc").ok().and_then(|rest| rest.iter().next()?.to_str());

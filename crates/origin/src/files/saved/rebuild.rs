@@ -19,7 +19,7 @@ use crate::epoch::Rollback;
 use crate::files::description::Made;
 use crate::files::made_up::MadeUpFile;
 use crate::files::mapped::Mapped;
-use crate::files::{Description, Files, Table, reopen, reopen_as_owner};
+use crate::files::{Description, Files, LoadedFeed, Table, reopen, reopen_as_owner};
 use crate::given::Role;
 use crate::streams::Pipes;
 use crate::undo::{Key, Location, Restored, Tracker};
@@ -69,7 +69,7 @@ impl SavedDescriptors {
         &self,
         job: Tid,
         host: &Host,
-        streams: &Pipes,
+        (streams, feeds): (&Pipes, BTreeMap<u32, LoadedFeed>),
         restored: &mut Restored,
     ) -> Result<Files> {
         let tracker = &restored.tracker.clone();
@@ -94,6 +94,12 @@ impl SavedDescriptors {
         let mut files = Files::resumed(job, self.tables[&job].rebuild(&all), host, tracker);
         for (&child, saved) in self.tables.iter().filter(|(process, _)| **process != job) {
             files.tables.get_mut().insert(child, Arc::new(saved.rebuild(&all).into()));
+        }
+        for feed in feeds {
+            let is_end = |it: &SavedDescription| matches!(it.object, Object::Pipe(id) if id == feed.1.saved_pipe());
+            if let Some(index) = self.descriptions.iter().position(is_end) {
+                files.feeds.restore(feed, &all[index], tracker)?;
+            }
         }
         let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared, was_copied))| {
             let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));

@@ -1,0 +1,291 @@
+//! One spool between two pipes.
+//!
+//! The writer's pipe is always emptied in one read, and those bytes go into the guest's in one write.
+//! So the guest finds no write cut in two that Linux keeps whole. The spool holds each such piece
+//! after its length.
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::buffer::spare_capacity;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, ioctl_fionread, read, write};
+use rustix::pipe::fcntl_getpipe_size;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_types::{Block, PAGE_SIZE};
+
+use crate::files::Inode;
+use crate::image::{Sink, Source};
+use crate::start_thread;
+use crate::streams::Spool;
+use crate::undo::{Fence, Tracker};
+
+const BLOCK: u64 = 1 << 20;
+const LEN_BYTES: u64 = size_of::<u32>() as u64;
+/// No event says that a pipe has room for a whole piece.
+const LEAST_PAUSE: Duration = Duration::from_micros(100);
+const MOST_PAUSE: Duration = Duration::from_millis(50);
+
+/// Positions are the spool's.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedFeed {
+    /// The number of the inode of the guest's pipe.
+    pub pipe: u64,
+    piece: ByteBuf,
+    taken: u64,
+    /// Where the blocks begin. They go on to the end.
+    start: u64,
+    pub blocks: Vec<Block>,
+}
+
+pub struct Feed {
+    pub pipe: Inode,
+    tracker: Arc<Tracker>,
+    /// `None` once it is over, which closes both pipes.
+    state: Mutex<Option<State>>,
+    is_over: AtomicBool,
+    /// A save may outlast the state.
+    stock: Mutex<Stock>,
+}
+
+struct State {
+    /// `None` once its writers have gone.
+    source: Option<Arc<OwnedFd>>,
+    writer: OwnedFd,
+    /// Taken from the spool, but not yet in the guest's pipe.
+    piece: Vec<u8>,
+    most_bytes: u64,
+}
+
+struct Stock {
+    spool: Spool,
+    taken: u64,
+    is_being_saved: bool,
+    /// As the last checkpoint has it.
+    base: Option<SavedFeed>,
+}
+
+/// One that has no pipe to fill yet.
+pub struct LoadedFeed {
+    source: Option<OwnedFd>,
+    most_bytes: u64,
+    spool: Spool,
+    saved: SavedFeed,
+}
+
+pub struct FeedCut {
+    feed: Arc<Feed>,
+    /// With only those blocks that it builds on.
+    saved: SavedFeed,
+}
+
+impl SavedFeed {
+    pub fn load(&self, fence: &Fence, source: &mut dyn Source) -> Result<LoadedFeed> {
+        let mut spool = Spool::new(fence.scratch_file()?, self.start);
+        for block in &self.blocks {
+            spool.make_room().map_err(|full| full.error).context("cannot hold a child's output")?;
+            spool.add(&source.read(block)?);
+        }
+        Ok(LoadedFeed { source: None, most_bytes: 0, spool, saved: self.clone() })
+    }
+}
+
+impl LoadedFeed {
+    pub fn fresh(spool: File, source: OwnedFd, most_bytes: u64) -> LoadedFeed {
+        let (spool, saved) = (Spool::new(spool, 0), SavedFeed::default());
+        LoadedFeed { source: Some(source), most_bytes, spool, saved }
+    }
+
+    pub fn saved_pipe(&self) -> u64 {
+        self.saved.pipe
+    }
+
+    pub(super) fn start(self, pipe: Inode, writer: OwnedFd, tracker: &Arc<Tracker>) -> Arc<Feed> {
+        let LoadedFeed { source, most_bytes, spool, saved: SavedFeed { piece, taken, .. } } = self;
+        let state =
+            State { source: source.map(Arc::new), writer, piece: piece.into_vec(), most_bytes };
+        let stock = Stock { spool, taken, is_being_saved: false, base: None };
+        let (tracker, is_over) = (tracker.clone(), false.into());
+        let feed = Arc::new(Feed {
+            pipe,
+            tracker,
+            state: Some(state).into(),
+            is_over,
+            stock: stock.into(),
+        });
+        let own = feed.clone();
+        start_thread("origin-feed", move || own.run());
+        feed
+    }
+}
+
+impl Feed {
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.is_over.store(true, Relaxed);
+        *self.state.lock() = None;
+    }
+
+    fn run(&self) {
+        let mut pause = LEAST_PAUSE;
+        while !self.is_over() {
+            let has_moved = self.pump();
+            pause = if has_moved { LEAST_PAUSE } else { MOST_PAUSE.min(2 * pause) };
+            let source = self.state.lock().as_ref().and_then(|state| {
+                state.source.clone().filter(|_| self.stock.lock().has_room(state.most_bytes))
+            });
+            let mut watched =
+                Vec::from_iter(source.iter().map(|it| PollFd::new(it, PollFlags::IN)));
+            let _ = poll(&mut watched, pause.try_into().ok().as_ref());
+        }
+    }
+
+    /// Returns whether the guest's pipe has got more.
+    pub fn pump(&self) -> bool {
+        let mut guard = self.state.lock();
+        let Some(state) = guard.as_mut().filter(|_| !self.is_over()) else { return false };
+        let stock = &mut self.stock.lock();
+        let has_room = stock.has_room(state.most_bytes);
+        let drawn = if has_room { state.draw(stock) } else { Ok(()) };
+        let has_moved = drawn.and_then(|()| state.fill(stock)).unwrap_or_else(|error| {
+            self.tracker.halt(format!("cannot pass on a child's output: {error:#}"));
+            self.is_over.store(true, Relaxed);
+            false
+        });
+        let is_done = state.source.is_none() && state.piece.is_empty() && stock.left() == 0;
+        if is_done || state.has_no_reader() {
+            self.is_over.store(true, Relaxed);
+            *guard = None;
+        }
+        has_moved
+    }
+
+    /// `None` if it is over. Its writers should have gone.
+    pub fn cut(self: Arc<Feed>) -> Result<Option<FeedCut>> {
+        if let Some(state) = &mut *self.state.lock() {
+            // The last piece, and then the end.
+            (0..2).try_for_each(|_| state.draw(&mut self.stock.lock()))?;
+            ensure!(state.source.is_none(), "another process is writing to one of the job's pipes");
+        }
+        self.pump();
+        let Some(piece) = self.state.lock().as_ref().map(|it| it.piece.clone()) else {
+            return Ok(None);
+        };
+        let mut stock = self.stock.lock();
+        ensure!(!stock.is_being_saved, "the last checkpoint is still being saved");
+        stock.is_being_saved = true;
+        let (start, blocks) = stock.base.as_ref().map_or((stock.taken, Vec::new()), |base| {
+            let used_up = (stock.taken - base.start) / BLOCK;
+            (base.start + used_up * BLOCK, base.blocks[used_up as usize..].to_vec())
+        });
+        let saved = SavedFeed {
+            pipe: self.pipe.number,
+            piece: piece.into(),
+            taken: stock.taken,
+            start,
+            blocks,
+        };
+        drop(stock);
+        Ok(Some(FeedCut { feed: self, saved }))
+    }
+
+    pub fn build_on(&self, saved: Option<&SavedFeed>) {
+        self.stock.lock().base = saved.cloned();
+    }
+}
+
+impl State {
+    fn draw(&mut self, stock: &mut Stock) -> Result<()> {
+        let Some(source) = &self.source else { return Ok(()) };
+        let mut piece = Vec::with_capacity(fcntl_getpipe_size(source)?);
+        match read(source, spare_capacity(&mut piece)) {
+            Err(Errno::AGAIN | Errno::INTR) => {}
+            Ok(0) => self.source = None,
+            count => {
+                stock.spool.add(&(count? as u32).to_le_bytes());
+                stock.spool.add(&piece);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it wrote anything.
+    fn fill(&mut self, stock: &mut Stock) -> Result<bool> {
+        let (capacity, mut has_written) = (fcntl_getpipe_size(&self.writer)? as u64, false);
+        loop {
+            if self.piece.is_empty() {
+                self.piece = stock.take()?;
+            }
+            // The pipe's pages may be only half full.
+            let held = ioctl_fionread(&self.writer)?;
+            let fits = held == 0 || 2 * held + 3 * PAGE_SIZE + self.piece.len() as u64 <= capacity;
+            if self.piece.is_empty() || !fits {
+                return Ok(has_written);
+            }
+            match write(&self.writer, &self.piece) {
+                Err(Errno::AGAIN | Errno::PIPE) => return Ok(has_written),
+                count => drop(self.piece.drain(..count?)),
+            }
+            has_written = true;
+        }
+    }
+
+    fn has_no_reader(&self) -> bool {
+        let mut watched = [PollFd::new(&self.writer, PollFlags::empty())];
+        poll(&mut watched, Some(&Default::default())) == Ok(1)
+    }
+}
+
+impl Stock {
+    fn left(&self) -> u64 {
+        self.spool.end() - self.taken
+    }
+
+    /// An empty one always has.
+    fn has_room(&mut self, most_bytes: u64) -> bool {
+        self.left() == 0 || self.left() < most_bytes && self.spool.make_room().is_ok()
+    }
+
+    /// Empty if there is no piece.
+    fn take(&mut self) -> Result<Vec<u8>> {
+        if self.left() == 0 {
+            return Ok(Vec::new());
+        }
+        let len =
+            u32::from_le_bytes(self.spool.read(self.taken, LEN_BYTES)?[..].try_into()?).into();
+        ensure!(LEN_BYTES + len <= self.left(), "its spool is damaged");
+        let piece = self.spool.read(self.taken + LEN_BYTES, len)?;
+        self.taken += LEN_BYTES + len;
+        if !self.is_being_saved && (self.left() == 0 || self.taken - self.spool.start() >= BLOCK) {
+            self.spool.forget_before(self.taken);
+        }
+        Ok(piece)
+    }
+}
+
+impl FeedCut {
+    pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFeed> {
+        let mut saved = std::mem::take(&mut self.saved);
+        let end = self.feed.stock.lock().spool.end();
+        for at in (saved.start + saved.blocks.len() as u64 * BLOCK..end).step_by(BLOCK as usize) {
+            let bytes = self.feed.stock.lock().spool.read(at, BLOCK.min(end - at))?;
+            saved.blocks.push(sink.append(&bytes)?);
+        }
+        Ok(saved)
+    }
+}
+
+impl Drop for FeedCut {
+    fn drop(&mut self) {
+        self.feed.stock.lock().is_being_saved = false;
+    }
+}

@@ -1,0 +1,48 @@
+//! How the job's real processes have a pipe open.
+
+use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::{fs, io};
+
+use tessellate_sys::child::Mark;
+
+use crate::files::Description;
+
+/// Keeps the pipes that one of them writes, not in packets, and that none can read.
+pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::Result<()> {
+    if pipes.is_empty() {
+        return Ok(());
+    }
+    let living = BTreeSet::from_iter(mark.living()?);
+    let ends = living.iter().map(|&pid| ends_of(pid)).collect::<io::Result<Vec<_>>>();
+    // One that has forked or ended meanwhile may have passed an end on. There will be another try.
+    let is_whole = BTreeSet::from_iter(mark.living()?).is_subset(&living);
+    let ends = ends.ok().filter(|_| is_whole).unwrap_or_default().concat();
+    pipes.retain(|pipe| {
+        let mut own = ends.iter().filter(|(number, _)| *number == pipe.inode.number).peekable();
+        own.peek().is_some() && own.all(|&(_, only_writes)| only_writes)
+    });
+    Ok(())
+}
+
+/// The number of each pipe's inode, and whether this end only writes plain bytes.
+fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
+    let mut ends = Vec::new();
+    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let entry = entry?;
+        let target = fs::read_link(entry.path())?;
+        let Some(number) = pipe_number(target.as_os_str().as_bytes()) else { continue };
+        let info =
+            fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", entry.file_name().display()))?;
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
+        let flags = flags.and_then(|it| i32::from_str_radix(it, 8).ok());
+        let mode = flags.map(|it| it & (libc::O_ACCMODE | libc::O_DIRECT));
+        ends.push((number, mode == Some(libc::O_WRONLY)));
+    }
+    Ok(ends)
+}
+
+fn pipe_number(target: &[u8]) -> Option<u64> {
+    str::from_utf8(target.strip_prefix(b"pipe:[")?.strip_suffix(b"]")?).ok()?.parse().ok()
+}

@@ -1,0 +1,148 @@
+//! Pipes that a started program writes and the guest reads, as with `gzip -dc` behind `popen`.
+//!
+//! No checkpoint can hold a running program. But one that only waits for room in such a pipe can be
+//! let finish: when it first holds up a checkpoint, the guest gets a new pipe, and a spool is put
+//! between the two. Then checkpoints hold what the guest has yet to read. To both ends it is as if
+//! the pipe were very large.
+
+mod feed;
+mod holders;
+
+use std::collections::BTreeMap;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstatvfs};
+use rustix::pipe::{PipeFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with};
+use tessellate_sys::child::Mark;
+
+use self::feed::Feed;
+pub use self::feed::{FeedCut, LoadedFeed, SavedFeed};
+use super::description::Former;
+use super::{Description, Files, Inode, examine, reopen};
+use crate::epoch::Rollback;
+use crate::undo::{Attributes, Tracker};
+
+/// A spool may take this part of its disk's free space. The stores may need two copies of it.
+const DISK_SHARE: u64 = 8;
+
+#[derive(Default)]
+pub struct Feeds {
+    /// By a number that lasts through a restore.
+    all: Mutex<BTreeMap<u32, Arc<Feed>>>,
+    next: AtomicU32,
+}
+
+impl Feeds {
+    fn running(&self) -> Vec<(u32, Arc<Feed>)> {
+        let mut all = self.all.lock();
+        all.retain(|_, feed| !feed.is_over());
+        all.iter().map(|(&number, feed)| (number, feed.clone())).collect()
+    }
+
+    fn find(&self, pipe: Inode) -> Option<Arc<Feed>> {
+        self.all.lock().values().find(|feed| feed.pipe == pipe && !feed.is_over()).cloned()
+    }
+
+    /// So that the guest never finds its pipe empty while the spool is not.
+    pub fn top_up(&self, file: &Description) {
+        if let Some(feed) = file.file_type.is_fifo().then(|| self.find(file.inode)).flatten() {
+            feed.pump();
+        }
+    }
+
+    pub fn fills(&self, pipe: Inode) -> bool {
+        self.find(pipe).is_some()
+    }
+
+    pub fn take_room(&self) -> bool {
+        !self.running().is_empty()
+    }
+
+    /// Nothing moves after this until the guest reads, so its pipes can be saved.
+    pub fn cut(&self) -> Result<BTreeMap<u32, FeedCut>> {
+        let cut = |(number, feed): (u32, Arc<Feed>)| Ok(feed.cut()?.map(|it| (number, it)));
+        self.running().into_iter().map(cut).filter_map(Result::transpose).collect()
+    }
+
+    /// Later checkpoints build on these.
+    pub fn committed(&self, saved: &BTreeMap<u32, SavedFeed>) {
+        self.running().iter().for_each(|(number, feed)| feed.build_on(saved.get(number)));
+    }
+
+    /// `reader` is of the pipe that has been made again.
+    pub fn restore(
+        &self,
+        (number, loaded): (u32, LoadedFeed),
+        reader: &Description,
+        tracker: &Arc<Tracker>,
+    ) -> Result<()> {
+        let writer = reopen(reader, OFlags::WRONLY | OFlags::NONBLOCK)?;
+        self.next.fetch_max(number + 1, Relaxed);
+        self.all.lock().insert(number, loaded.start(reader.inode, writer, tracker));
+        Ok(())
+    }
+
+    pub fn close(&self) {
+        std::mem::take(&mut *self.all.lock()).values().for_each(|feed| feed.close());
+    }
+}
+
+impl Files {
+    /// The guest must be stopped. A program that never ends is held to `most_bytes`.
+    pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64) -> Result<()> {
+        let mut pipes = self.pipes_only_read()?;
+        holders::keep_only_written(&mut pipes, mark)?;
+        pipes.iter().try_for_each(|old| self.feed(old, most_bytes))
+    }
+
+    /// Those of the job's own that it has open once, for reading, and in no epoll set.
+    fn pipes_only_read(&self) -> Result<Vec<Arc<Description>>> {
+        let Rollback { host, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let mut open = Vec::new();
+        for table in self.tables.read().values() {
+            open.extend(table.lock().iter().map(|(_, slot)| slot.file.clone()));
+        }
+        open.sort_by_key(|it| (it.inode, Arc::as_ptr(it)));
+        open.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        let watched =
+            open.iter().map(|it| it.watched_inodes()).collect::<Result<Vec<_>>>()?.concat();
+        let is_meant = |file: &Description| {
+            file.file_type.is_fifo()
+                && file.path().is_ok_and(|it| it.starts_with(b"pipe:"))
+                && fcntl_getfl(file).is_ok_and(|it| !it.intersects(OFlags::ACCMODE | OFlags::PATH))
+                && host.given.slots().into_iter().all(|(_, it)| it.inode != file.inode)
+                && host.streams.number_of(file.inode).is_none()
+                && !watched.contains(&file.inode.number)
+        };
+        let alone = open.chunk_by(|a, b| a.inode == b.inode).filter(|it| it.len() == 1).flatten();
+        Ok(alone.filter(|it| is_meant(it)).cloned().collect())
+    }
+
+    fn feed(&self, old: &Arc<Description>, most_bytes: u64) -> Result<()> {
+        let Rollback { tracker, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let spool = tracker.fence.scratch_file()?;
+        let disk = fstatvfs(&spool)?;
+        let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
+        let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
+        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+        fcntl_setpipe_size(&reader, fcntl_getpipe_size(old)?)?;
+        fcntl_setfl(&reader, fcntl_getfl(old)?)?;
+
+        let new = Description::new(reader)?;
+        *new.unread.lock() = old.unread.lock().clone();
+        let _ = new
+            .former
+            .set(Former { flags: old.shown_flags()?, path: Some(old.shown_path()?.into()) });
+        let known = Attributes::of(&examine(old)?, &self.translation()).identity;
+        Arc::make_mut(&mut tracker.ledger.lock().translation).assign(new.as_fd(), known)?;
+
+        self.tables.read().values().for_each(|table| table.lock().replace_all(old, &new));
+        let feed = LoadedFeed::fresh(spool, source, most_bytes).start(new.inode, writer, tracker);
+        self.feeds.all.lock().insert(self.feeds.next.fetch_add(1, Relaxed), feed);
+        Ok(())
+    }
+}
