@@ -4,9 +4,9 @@
 
 **Cause.** The kernel ends such a call when its thread is stopped. Only the job went on with it.
 
-**Fix.** As soon as such a thread has stopped, it is pointed at 19 bytes in its vDSO's padding, which make the call for the rest and return the sum
+**Fix.** As soon as such a thread has stopped, it is pointed at a few bytes in its vDSO, which make the call for the rest and return the sum
 (`sys/src/frozen/rest.rs`). That needs nothing more of `adopt`. A later adoption takes the thread out of there again. `pwritev2` is now known too.
 
 **Test.** `tests/bugs/cases/failed-adoption-cuts-write-short`.
 
-**Cost.** That code has no unwind table, so a thread that is cancelled in it runs no C++ destructors.
+**Cost.** That code had no unwind table [at first](bug-cancel-after-failed-adoption-skips-destructors.md).

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/failed-adoption-hides-a-reset`.
 
-**Cost.** The program gets the error, and never the bytes that the call had already moved: `failed-adoption-loses-bytes-before-a-reset` is open. The fix stays, since the old bug was silent.
+**Cost.** The program got the error, and never the bytes that the call had already moved, until [a later fix](bug-failed-adoption-loses-bytes-before-a-reset.md).

@@ -116,16 +116,16 @@ pub fn is_endless(file: OwnedFd) -> bool {
 }
 
 /// Whether a call on it waits until it has moved all of its bytes.
-pub fn is_blocking_stream(file: OwnedFd) -> bool {
-    let is_stream = fstat(&file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
-        || sockopt::socket_type(&file) == Ok(SocketType::STREAM)
+pub fn is_blocking_stream(file: &OwnedFd) -> bool {
+    let is_stream = fstat(file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
+        || sockopt::socket_type(file) == Ok(SocketType::STREAM)
         || file.is_terminal();
-    is_stream && fcntl_getfl(&file).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
+    is_stream && fcntl_getfl(file).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
 }
 
 /// The same for `sendfile`, which gives a pipe only what fits.
-pub fn takes_whole_file(file: OwnedFd) -> bool {
-    let kind = fstat(&file).map(|it| FileType::from_raw_mode(it.st_mode));
+pub fn takes_whole_file(file: &OwnedFd) -> bool {
+    let kind = fstat(file).map(|it| FileType::from_raw_mode(it.st_mode));
     kind.is_ok_and(|kind| kind.is_file() || !kind.is_fifo() && is_blocking_stream(file))
 }
 

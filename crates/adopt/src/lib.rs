@@ -6,6 +6,7 @@
 //! - `process` checks and reads what belongs to the process as a whole, and `threads` the rest.
 //! - `layout` has its mappings, `pages` their content, and `vdso` what must change in that.
 //! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
+//! - `planting` finds room in the original for the little code that we have it run.
 //! - `leftover` ends an original that never became the proxy.
 //! - `semaphores` looks for System V's, which cannot come along.
 
@@ -14,6 +15,7 @@ mod layout;
 mod leftover;
 mod original;
 mod pages;
+mod planting;
 mod process;
 mod proxy;
 mod semaphores;

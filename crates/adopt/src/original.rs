@@ -10,10 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use procfs::process::{MMapPath, Process};
 use rustix::process::{Pid, Signal, kill_process};
-use tessellate_sys::frozen::{ERRAND, Freezing, Frozen, REST, WayBack};
+use tessellate_sys::frozen::{Freezing, Frozen, WayBack};
 use tessellate_types::{Addr, RED_ZONE, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::planting::Planting;
 use crate::transfers::{self, Transfer};
 
 /// A thread that does nothing but read the clock is found outside the vDSO one time in ten.
@@ -28,6 +29,7 @@ pub struct Original {
     pub(crate) transfers: BTreeMap<i32, Transfer>,
     pub(crate) memory: File,
     pub(crate) vdso: Span,
+    planting: Planting,
     is_held_back: bool,
 }
 
@@ -37,12 +39,15 @@ impl Original {
         let memory = File::options().read(true).write(true).open(path).map_err(explain)?;
         let vdso = process.maps()?.into_iter().find(|map| map.pathname == MMapPath::Vdso);
         let (start, end) = vdso.context("it has no vDSO")?.address;
+        let mut image = vec![0; (end - start) as usize];
+        memory.read_exact_at(&mut image, start).context("its vDSO cannot be read")?;
         let mut original = Original {
             pid: Pid::from_raw(process.pid).expect("it exists"),
             threads: Vec::new(),
             transfers: BTreeMap::new(),
             memory,
             vdso: Span { start: Addr(start), end: Addr(end) },
+            planting: Planting::plan(&image),
             is_held_back: false,
         };
 
@@ -103,24 +108,22 @@ impl Original {
         Span::at(Addr((top - len as u64) & !15), len as u64)
     }
 
-    /// Where it has the code to make our calls with: in the padding that ends its vDSO.
+    /// Where it has the code to make our calls with.
     pub(crate) fn errand(&self) -> Addr {
-        self.vdso.end - ERRAND.len() as u64
+        self.vdso.start + self.planting.errand as u64
     }
 
     /// Where it has the code that finishes a transfer.
     pub(crate) fn rest(&self) -> Addr {
-        self.errand() - REST.len() as u64
+        self.vdso.start + self.planting.rest as u64
     }
 
     /// An earlier attempt may have left it there.
     pub(crate) fn plant_code(&self) -> io::Result<()> {
-        let code = [REST, ERRAND].concat();
-        let found = self.read(Span { start: self.rest(), end: self.vdso.end })?;
-        if found != code && found.iter().any(|&it| it != 0) {
-            return Err(io::Error::other("its vDSO has no room left"));
-        }
-        let written = self.write(self.rest(), &code);
+        self.planting.check(&self.read(self.vdso)?)?;
+        let mut writes = self.planting.writes.iter();
+        let written =
+            writes.try_for_each(|(at, bytes)| self.write(self.vdso.start + *at as u64, bytes));
         written.map_err(|error| io::Error::other(format!("its vDSO cannot be written: {error}")))
     }
 

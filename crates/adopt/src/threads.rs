@@ -70,8 +70,10 @@ fn describe(original: &mut Original, index: usize) -> Result<NativeThread> {
     Ok(NativeThread {
         id: Caller { process: Tid(original.pid.as_raw_pid()), thread: Tid(thread.id) },
         registers: transfer.map_or(thread.registers(), |it| it.registers),
-        waits_in: interrupted_call(original, thread)?
-            .or(transfer.map(|it| (it.number, Restart::IfAsked))),
+        waits_in: match transfer {
+            Some(transfer) => Some((transfer.number, Restart::IfAsked)),
+            None => interrupted_call(original, thread)?,
+        },
         bytes_moved: transfer.map_or(0, |it| it.done),
         signal_mask: SigSet(thread.signal_mask()?),
         signal_stack,

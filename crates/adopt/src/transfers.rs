@@ -3,9 +3,11 @@
 
 use std::io;
 use std::mem::offset_of;
+use std::os::fd::OwnedFd;
 
-use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, msghdr};
-use tessellate_sys::frozen::{AfterRest, Frozen};
+use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr};
+use rustix::net::sockopt::{Timeout, socket_timeout};
+use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -41,9 +43,11 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     let r = thread.registers();
     let file = || descriptors::take_one(original.pid, r.rdi as i32);
     // Zeroes and random bytes can simply be asked for again.
-    if number == libc::SYS_getrandom && done < r.rsi
-        || number == libc::SYS_read && done < r.rdx && file().is_some_and(descriptors::is_endless)
-    {
+    let is_short = |form| pieces(original, &form, &r).map(|it| !skip(it, done).is_empty());
+    if match reading_form(number) {
+        Some(form) => file().is_some_and(descriptors::is_endless) && is_short(form)?,
+        None => number == libc::SYS_getrandom && done < r.rsi,
+    } {
         return thread.repeat_call().map(|()| None);
     }
     let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
@@ -52,9 +56,9 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         Form::File => descriptors::takes_whole_file,
         _ => descriptors::is_blocking_stream,
     };
-    if rest.is_empty() || !file().is_some_and(takes_all) {
+    let Some(file) = (!rest.is_empty()).then(file).flatten().filter(takes_all) else {
         return Ok(None);
-    }
+    };
 
     let len = size_of::<AfterRest>() + size_of::<Message>() + rest.as_bytes().len();
     let stack = Addr((r.rsp - RED_ZONE - len as u64) & !15);
@@ -70,18 +74,38 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
     original.plant_code()?;
-    let after = thread.after_rest();
+    let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments);
+    let after = thread.after_rest(&call);
     original.write(stack, &[after.as_bytes(), message.as_bytes(), rest.as_bytes()].concat())?;
-    thread.send_for_rest(original.rest(), stack, arguments)?;
+    thread.send_for_rest(original.rest(), stack, &call)?;
     Ok(Some(Transfer { number: number as u64, done, registers: r }))
 }
 
 /// Undoes what an earlier attempt's [`mend`] did, if the thread is still waiting in that call.
 pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
     if thread.is_at_rest(original.rest()) {
-        thread.leave_rest(read(original, thread.registers().rsp)?)?;
+        thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?)?;
     }
     Ok(())
+}
+
+fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> Rest {
+    let (event, way, failure) = match receives {
+        true => (POLLIN, Timeout::Recv, POLLERR | POLLHUP),
+        false => (POLLOUT, Timeout::Send, POLLHUP),
+    };
+    // Only a socket spares such a call its error. A pipe raises SIGPIPE.
+    let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
+    let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
+    Rest { arguments, event, failure, timeout }
+}
+
+fn reading_form(number: i64) -> Option<Form> {
+    match number {
+        libc::SYS_read | libc::SYS_pread64 => Some(Form::Plain),
+        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => Some(Form::Vector),
+        _ => None,
+    }
 }
 
 /// `None` unless the call waits until it has moved all of its bytes.

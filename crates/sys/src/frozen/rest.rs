@@ -1,4 +1,8 @@
 //! Has a thread finish a transfer that our stop cut short, once it runs on.
+//!
+//! A call that has moved some bytes returns their count when a signal or an error comes. A new call
+//! would be restarted, or use the error up. So the thread waits in `poll`, and makes the call for
+//! the rest only once that can move something.
 
 use std::io;
 
@@ -7,48 +11,101 @@ use tessellate_types::Addr;
 
 use super::{Frozen, Restart};
 
-/// Makes the call for the rest, and returns from the first call with the sum of both counts.
+/// Returns from the first call with the sum of both counts. It moves `rsp` only as it leaves.
+#[rustfmt::skip]
 pub const REST: &[u8] = &[
-    0x0f, 0x05, // syscall
-    0x5e, // pop rsi, the first count
-    0x48, 0x83, 0xf8, 0x9c, // cmp rax, -ENETDOWN
-    0x7e, 10, // jle past the sum: a connection's error is told only once
-    0x48, 0x85, 0xc0, // test rax, rax
-    0x79, 2, // jns over the next: any other error after some bytes is not reported
-    0x31, 0xc0, // xor eax, eax
-    0x48, 0x01, 0xf0, // add rax, rsi
-    0x5e, 0x5a, 0x41, 0x5a, // pop rsi, rdx, r10
-    0x48, 0xcf, // iretq
+    0x0f, 0x05,                 // syscall, to poll
+    0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [the first argument]
+    0x85, 0xc0,                 // test eax, eax
+    0x7e, 0x27,                 // jle none, after a signal or a time-out
+    0x8a, 0x44, 0x24, 110,      // mov al, [revents]
+    0xf6, 0xd0,                 // not al
+    0x84, 0x44, 0x24, 112,      // test [failure], al
+    0x74, 0x1b,                 // jz none
+    0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
+    0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
+    0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
+    0x0f, 0x05,                 // syscall
+    0x48, 0x83, 0xf8, 0x9c,     // cmp rax, -ENETDOWN
+    0x7e, 0x0c,                 // jle leave: a connection failed since the poll, and says so only once
+    0x48, 0x85, 0xc0,           // test rax, rax
+    0x79, 0x02,                 // jns sum
+    0x31, 0xc0,                 // none: xor eax, eax
+    0x48, 0x03, 0x44, 0x24, 40, // sum: add rax, [the first count]
+    0x48, 0x8b, 0x74, 0x24, 56, // leave: mov rsi, [the second argument]
+    0x48, 0x8b, 0x54, 0x24, 64, // mov rdx, [the third]
+    0x4c, 0x8b, 0x54, 0x24, 72, // mov r10, [the fourth]
+    0x48, 0xcf,                 // iretq
+];
+const AFTER_POLL: u64 = 2;
+const AFTER_CALL: u64 = 0x27;
+
+/// How to find the caller from anywhere in [`REST`], in DWARF's call frame instructions.
+#[rustfmt::skip]
+pub const REST_FRAME: &[u8] = &[
+    0x0f, 3, 0x77, 24, 0x06,            // its stack is at [rsp + 24]
+    0x10, 16, 2, 0x77, 0,               // its rip is saved at rsp
+    0xc3, 0xc6, 0xcc, 0xcd, 0xce, 0xcf, // rbx, rbp and r12 to r15 are its own
 ];
 
-/// What [`REST`] takes from the stack.
-pub type AfterRest = [u64; 9];
+/// What [`REST`] has on the stack.
+pub type AfterRest = [u64; 15];
+
+/// The call for the rest.
+pub struct Rest {
+    /// The second to the fourth.
+    pub arguments: [u64; 3],
+    /// What `poll` is to wait for.
+    pub event: i16,
+    /// The call is not made if `poll` gives all of these.
+    pub failure: i16,
+    /// In milliseconds, or -1.
+    pub timeout: i32,
+}
 
 impl Frozen {
     /// For one that has just come out of a call.
-    pub fn after_rest(&self) -> AfterRest {
+    #[rustfmt::skip]
+    pub fn after_rest(&self, rest: &Rest) -> AfterRest {
         let r = &self.registers;
-        [r.rax, r.rsi, r.rdx, r.r10, r.rip, r.cs, r.eflags, r.rsp, r.ss]
+        let watched = u64::from(r.rdi as u32) | (rest.event as u64) << 32;
+        [
+            r.rip, r.cs, r.eflags, r.rsp, r.ss,
+            r.rax, r.rdi, r.rsi, r.rdx, r.r10,
+            r.orig_rax, rest.arguments[0], rest.arguments[1], watched, rest.failure as u64,
+        ]
     }
 
-    /// It will make that call again with these second to fourth arguments. It has [`REST`] at
-    /// `code`, and [`Frozen::after_rest`] at `stack`.
-    pub fn send_for_rest(&mut self, code: Addr, stack: Addr, with: [u64; 3]) -> io::Result<()> {
-        let (rip, rsp, rax, [rsi, rdx, r10]) = (code.0, stack.0, self.registers.orig_rax, with);
-        let orig_rax = u64::MAX;
-        self.go_to(user_regs_struct { rip, rsp, rax, rsi, rdx, r10, orig_rax, ..self.registers })
+    /// It has [`REST`] at `code`, and [`Frozen::after_rest`] at `stack`. It is as if stopped in the
+    /// `poll`, so a signal that comes before it runs on ends that too.
+    pub fn send_for_rest(&mut self, code: Addr, stack: Addr, rest: &Rest) -> io::Result<()> {
+        self.go_to(user_regs_struct {
+            rip: code.0 + AFTER_POLL,
+            rsp: stack.0,
+            orig_rax: libc::SYS_poll as u64,
+            rax: Restart::UnlessHandled as i64 as u64,
+            rdi: stack.0 + 13 * 8,
+            rsi: 1,
+            rdx: rest.timeout as u64,
+            r10: rest.arguments[2],
+            ..self.registers
+        })
     }
 
-    /// Whether it was stopped in the call of the [`REST`] at `code`.
+    /// Whether it was stopped in a call of the [`REST`] at `code`.
     pub fn is_at_rest(&self, code: Addr) -> bool {
-        self.registers.rip == code.0 + 2 && self.registers.orig_rax as i64 >= 0
+        let is_after = |offset| self.registers.rip == code.0 + offset;
+        self.registers.orig_rax as i64 >= 0 && (is_after(AFTER_POLL) || is_after(AFTER_CALL))
     }
 
     /// Ends that call. It is then as if the first had been cut short only now.
-    pub fn leave_rest(&mut self, after: AfterRest) -> io::Result<()> {
-        let [done, rsi, rdx, r10, rip, _, eflags, rsp, _] = after;
-        let rax = done + (self.registers.rax as i64).max(0) as u64;
-        self.go_to(user_regs_struct { rax, rsi, rdx, r10, rip, eflags, rsp, ..self.registers })
+    pub fn leave_rest(&mut self, code: Addr, after: AfterRest) -> io::Result<()> {
+        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, orig_rax, ..] = after;
+        if self.registers.rip == code.0 + AFTER_CALL {
+            rax += (self.registers.rax as i64).max(0) as u64;
+        }
+        let r = self.registers;
+        self.go_to(user_regs_struct { rax, orig_rax, rdi, rsi, rdx, r10, rip, eflags, rsp, ..r })
     }
 
     /// It will make the call that it has just come out of again, from the start.

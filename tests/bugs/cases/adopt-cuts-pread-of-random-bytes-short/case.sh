@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/adopting.md: "What the program can tell"
 # Shows: a program is adopted in a large `pread` or `readv` of /dev/urandom. The call returns early, and the buffer is left half filled.
-# Cause: `adopt/src/transfers.rs` repeats only `read` and `getrandom`.
 # Seen: with the fix of `adopt-cuts-random-bytes-short`, and at 13fc655.
 # Limit: 120
 build job

@@ -2,7 +2,6 @@
 # Promise: docs/adopting.md: "If it does not work, the program goes on"
 # Shows: an adoption is refused while a thread is half way through a `write`. Later the thread is cancelled, and its destructors do not run.
 #   Control: with no adoption (part of this case) they do.
-# Cause: the code of `sys/src/frozen/rest.rs` has no unwind table.
 # Seen: with the fix of `failed-adoption-cuts-write-short`, and not before.
 # Limit: 90
 build job

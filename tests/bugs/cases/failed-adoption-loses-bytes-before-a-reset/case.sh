@@ -2,7 +2,6 @@
 # Promise: docs/adopting.md: "If it does not work, the program goes on"
 # Shows: an adoption is refused while a `recv` with MSG_WAITALL has taken 100 bytes. Later its peer resets the connection.
 #   The program is never told of those bytes. Control: with no adoption (part of this case) it gets them, and then the reset.
-# Cause: `REST` in `sys/src/frozen/rest.rs` returns a connection's error in place of the first count.
 # Seen: with the fix of `failed-adoption-hides-a-reset`, and not before.
 # Limit: 90
 build job

@@ -2,7 +2,6 @@
 # Promise: docs/adopting.md: "If it does not work, the program goes on"
 # Shows: an adoption is refused while the program is half way through a `write`. Later a signal comes, whose handler has SA_RESTART.
 #   The call should return its count. It goes on waiting. Control: with no adoption (part of this case) it returns.
-# Cause: the call that `sys/src/frozen/rest.rs` makes for the rest has moved nothing, so the kernel restarts it.
 # Seen: with the fix of `failed-adoption-cuts-write-short`. Before it, the call ended at the refusal.
 # Limit: 90
 build job
