@@ -74,7 +74,7 @@ fn describe(original: &mut Original, index: usize) -> Result<NativeThread> {
             Some(transfer) => Some((transfer.number, Restart::IfAsked)),
             None => interrupted_call(original, thread)?,
         },
-        bytes_moved: transfer.map_or(0, |it| it.done),
+        moved: transfer.map_or((0, 0), |it| it.done),
         signal_mask: SigSet(thread.signal_mask()?),
         signal_stack,
         clear_on_exit: optional(clear_on_exit),

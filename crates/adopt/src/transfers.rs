@@ -5,7 +5,9 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
-use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, msghdr};
+use libc::{
+    MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, mmsghdr, msghdr,
+};
 use rustix::net::sockopt::{Timeout, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
@@ -24,7 +26,8 @@ const COUNT: usize = offset_of!(msghdr, msg_iovlen) / 8;
 #[derive(Clone, Copy)]
 pub struct Transfer {
     pub number: u64,
-    pub done: u64,
+    /// In bytes, or else in messages and bytes of the next.
+    pub done: (u64, u64),
     pub registers: Registers,
 }
 
@@ -38,6 +41,7 @@ enum Form {
 }
 
 /// If the thread's call was cut short, it will finish that when it runs on, even if we die.
+/// Only the job finishes a `sendmmsg`.
 pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Transfer>> {
     let Some((number, done)) = thread.ended_call() else { return Ok(None) };
     let r = thread.registers();
@@ -49,6 +53,11 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         None => number == libc::SYS_getrandom && done < r.rsi,
     } {
         return thread.repeat_call().map(|()| None);
+    }
+    if number == libc::SYS_sendmmsg && done > 0 && r.r10 as i32 & MSG_DONTWAIT == 0 {
+        let done = messages_sent(original, &r, done)?;
+        let done = done.filter(|_| file().as_ref().is_some_and(descriptors::is_blocking_stream));
+        return Ok(done.map(|done| Transfer { number: number as u64, done, registers: r }));
     }
     let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
     let rest = skip(pieces(original, &form, &r)?, done);
@@ -78,7 +87,7 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     let after = thread.after_rest(&call);
     original.write(stack, &[after.as_bytes(), message.as_bytes(), rest.as_bytes()].concat())?;
     thread.send_for_rest(original.rest(), stack, &call)?;
-    Ok(Some(Transfer { number: number as u64, done, registers: r }))
+    Ok(Some(Transfer { number: number as u64, done: (done, 0), registers: r }))
 }
 
 /// Undoes what an earlier attempt's [`mend`] did, if the thread is still waiting in that call.
@@ -87,6 +96,17 @@ pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
         thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?)?;
     }
     Ok(())
+}
+
+/// Whole messages, and bytes of the next. `None` if that is all. Linux counts a part as a message.
+fn messages_sent(original: &Original, r: &Registers, count: u64) -> io::Result<Option<(u64, u64)>> {
+    let last = r.rsi + (count - 1) * size_of::<mmsghdr>() as u64;
+    let sent: u32 = read(original, last + offset_of!(mmsghdr, msg_len) as u64)?;
+    let pieces = pieces(original, &Form::Message, &Registers { rsi: last, ..*r })?;
+    Ok(match skip(pieces, sent.into()).is_empty() {
+        true => (count < u64::from(r.rdx as u32)).then_some((count, 0)),
+        false => Some((count - 1, sent.into())),
+    })
 }
 
 fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> Rest {

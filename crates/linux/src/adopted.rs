@@ -19,8 +19,8 @@ pub struct NativeThread {
     pub registers: Registers,
     /// The system call that it was waiting in. `rip` is past the instruction.
     pub waits_in: Option<(u64, Restart)>,
-    /// By that call, so far.
-    pub bytes_moved: u64,
+    /// By that call, so far: bytes, or else messages and bytes of the next.
+    pub moved: (u64, u64),
     pub signal_mask: SigSet,
     pub signal_stack: StackRecord,
     pub clear_on_exit: Option<Addr>,
@@ -35,7 +35,8 @@ impl Thread {
         thread.has_seen_rseq = true;
         if let Some((number, restart)) = native.waits_in {
             thread.registers.rax = number;
-            thread.wind_back(restart, Progress { done: native.bytes_moved, ..Progress::default() });
+            let (done, part) = native.moved;
+            thread.wind_back(restart, Progress { done, part, ..Progress::default() });
         }
         Ok(thread)
     }

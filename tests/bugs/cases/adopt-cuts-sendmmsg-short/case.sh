@@ -1,8 +1,7 @@
 # Class: lost data
 # Promise: docs/adopting.md: "What the program can tell"
-# Shows: a program is adopted half way through one blocking `sendmmsg`, which returns a short count. By reading, so do `splice`,
-#   `copy_file_range` and `recvmmsg`. Control: with no adoption (part of this case) all of it is sent.
-# Cause: `adopt/src/transfers.rs` does not know these calls, whose progress is more than one count of bytes.
+# Shows: a program is adopted half way through one blocking `sendmmsg`, which returns a short count.
+#   Control: with no adoption (part of this case) all of it is sent.
 # Limit: 120
 build job
 touch go; "$dir/job" || unsure "the control failed"; rm go started
