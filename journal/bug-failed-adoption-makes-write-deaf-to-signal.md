@@ -9,4 +9,4 @@ A signal that comes during the pause ends the wait too.
 
 **Test.** `tests/bugs/cases/failed-adoption-makes-write-deaf-to-signal`.
 
-**Cost.** The descriptor's number is looked up again after the wait, so another thread must not close it meanwhile.
+**Cost.** The descriptor's number is looked up again after the wait, so if another thread has closed it meanwhile, the call returns its first count.

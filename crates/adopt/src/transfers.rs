@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use libc::{
     MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, mmsghdr, msghdr,
 };
+use rustix::fs::fstat;
 use rustix::net::sockopt::{Timeout, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
@@ -83,7 +84,7 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
     original.plant_code()?;
-    let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments);
+    let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments)?;
     let after = thread.after_rest(&call);
     original.write(stack, &[after.as_bytes(), message.as_bytes(), rest.as_bytes()].concat())?;
     thread.send_for_rest(original.rest(), stack, &call)?;
@@ -109,7 +110,7 @@ fn messages_sent(original: &Original, r: &Registers, count: u64) -> io::Result<O
     })
 }
 
-fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> Rest {
+fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Rest> {
     let (event, way, failure) = match receives {
         true => (POLLIN, Timeout::Recv, POLLERR | POLLHUP),
         false => (POLLOUT, Timeout::Send, POLLHUP),
@@ -117,7 +118,7 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> Rest {
     // Only a socket spares such a call its error. A pipe raises SIGPIPE.
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
-    Rest { arguments, event, failure, timeout }
+    Ok(Rest { arguments, event, failure, timeout, inode: fstat(file)?.st_ino })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

@@ -17,11 +17,17 @@ pub const REST: &[u8] = &[
     0x0f, 0x05,                 // syscall, to poll
     0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [the first argument]
     0x85, 0xc0,                 // test eax, eax
-    0x7e, 0x27,                 // jle none, after a signal or a time-out
+    0x7e, 0x3c,                 // jle none, after a signal or a time-out
     0x8a, 0x44, 0x24, 110,      // mov al, [revents]
     0xf6, 0xd0,                 // not al
     0x84, 0x44, 0x24, 112,      // test [failure], al
-    0x74, 0x1b,                 // jz none
+    0x74, 0x30,                 // jz none
+    0xb8, 5, 0, 0, 0,           // mov eax, SYS_fstat
+    0x48, 0x8d, 0x74, 0x24, 120, // lea rsi, [the status]
+    0x0f, 0x05,                 // syscall
+    0x8b, 0x46, 8,              // mov eax, [st_ino]
+    0x3b, 0x44, 0x24, 116,      // cmp eax, [inode]
+    0x75, 0x1b,                 // jne none: the number now leads to another file
     0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
     0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
@@ -38,7 +44,7 @@ pub const REST: &[u8] = &[
     0x48, 0xcf,                 // iretq
 ];
 const AFTER_POLL: u64 = 2;
-const AFTER_CALL: u64 = 0x27;
+const AFTER_CALL: u64 = 0x3c;
 
 /// How to find the caller from anywhere in [`REST`], in DWARF's call frame instructions.
 #[rustfmt::skip]
@@ -48,8 +54,8 @@ pub const REST_FRAME: &[u8] = &[
     0xc3, 0xc6, 0xcc, 0xcd, 0xce, 0xcf, // rbx, rbp and r12 to r15 are its own
 ];
 
-/// What [`REST`] has on the stack.
-pub type AfterRest = [u64; 15];
+/// What [`REST`] has on the stack. It ends with room for a `stat`.
+pub type AfterRest = [u64; 15 + size_of::<libc::stat>() / 8];
 
 /// The call for the rest.
 pub struct Rest {
@@ -61,6 +67,7 @@ pub struct Rest {
     pub failure: i16,
     /// In milliseconds, or -1.
     pub timeout: i32,
+    pub inode: u64,
 }
 
 impl Frozen {
@@ -69,11 +76,13 @@ impl Frozen {
     pub fn after_rest(&self, rest: &Rest) -> AfterRest {
         let r = &self.registers;
         let watched = u64::from(r.rdi as u32) | (rest.event as u64) << 32;
-        [
+        let checks = rest.failure as u64 | rest.inode << 32;
+        let words = [
             r.rip, r.cs, r.eflags, r.rsp, r.ss,
             r.rax, r.rdi, r.rsi, r.rdx, r.r10,
-            r.orig_rax, rest.arguments[0], rest.arguments[1], watched, rest.failure as u64,
-        ]
+            r.orig_rax, rest.arguments[0], rest.arguments[1], watched, checks,
+        ];
+        std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
     }
 
     /// It has [`REST`] at `code`, and [`Frozen::after_rest`] at `stack`. It is as if stopped in the

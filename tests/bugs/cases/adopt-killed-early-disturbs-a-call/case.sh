@@ -4,7 +4,7 @@
 #   while a thread that was in `pause` makes a call for it, and a signal has just come. The handler runs, and `pause` goes on waiting.
 # Cause: the kernel ends the write as the thread stops, and only a live tracer can mend that. The way back from a borrowed call
 #   unblocks signals before it makes the interrupted call again.
-# Tried: nothing, since the write cannot be saved. Only a stopped thread's registers can be set, and the stop itself ends the write. A tracer
+# Tried: no fix is possible for the write, and none has been tried for `pause`. Only a stopped thread's registers can be set, and the stop itself ends the write. A tracer
 #   that is killed between those two steps is detached at once, and no second tracer can be attached meanwhile to take its place.
 # Limit: 120
 needs strace; build job; harm=
