@@ -17,12 +17,14 @@ const TABLE_FORM: [u8; 4] = [1, 0x1b, 0x03, 0x3b];
 const COMMON_FORM: &[u8] = b"\x01zR\0\x01\x78\x10\x01\x1b";
 const SET_LOCATION: u8 = 0x01;
 
+type Write = (usize, Vec<u8>);
+
 /// Places are offsets in the vDSO.
 pub struct Planting {
     pub errand: usize,
     pub rest: usize,
     /// In the order in which it is safe to write them.
-    pub writes: Vec<(usize, Vec<u8>)>,
+    pub writes: Vec<Write>,
     /// These must be unused.
     padding: usize,
 }
@@ -39,15 +41,15 @@ impl Planting {
         };
         writes.push((rest, REST.to_vec()));
         let mut padding = errand;
-        if let Some((at, entry, link)) = longer_entry(image, rest, errand) {
-            writes.extend([(at, entry), link]);
-            padding = at;
+        if let Some([entry, link]) = longer_entry(image, rest, errand) {
+            padding = entry.0;
+            writes.extend([entry, link]);
         }
         Planting { errand, rest, writes, padding }
     }
 
     pub fn check(&self, image: &[u8]) -> io::Result<()> {
-        let is_free = |(at, bytes): &(usize, Vec<u8>)| {
+        let is_free = |(at, bytes): &Write| {
             let found = &image[*at..][..bytes.len()];
             *at < self.padding || found == bytes || found.iter().all(|&it| it == 0)
         };
@@ -70,13 +72,9 @@ fn spare_end(image: &[u8]) -> Option<usize> {
     (list.start + REST.len() <= end).then_some(list.start)
 }
 
-/// An FDE for the last function and the code at `rest`, its place before `limit`, and the write
+/// An FDE for the last function and the code at `rest`, placed before `limit`, and the write
 /// that puts it in the table. `None` if the table has it already, or we cannot.
-fn longer_entry(
-    image: &[u8],
-    rest: usize,
-    limit: usize,
-) -> Option<(usize, Vec<u8>, (usize, Vec<u8>))> {
+fn longer_entry(image: &[u8], rest: usize, limit: usize) -> Option<[Write; 2]> {
     let word = |at: usize| Some(i32::from_le_bytes(*image.get(at..)?.first_chunk()?) as isize);
     let distance = |to: usize, from: usize| (to.wrapping_sub(from) as u32).to_le_bytes();
     let table = section(image, ".eh_frame_hdr")?.start;
@@ -102,5 +100,5 @@ fn longer_entry(
         [head.as_flattened(), old_rules, &[SET_LOCATION], &location, REST_FRAME].concat();
     entry.resize(len, 0);
     let is_free = image[at..limit].iter().all(|&it| it == 0) || image[at..].starts_with(&entry);
-    is_free.then(|| (at, entry, (slot, distance(at, table).to_vec())))
+    is_free.then(|| [(at, entry), (slot, distance(at, table).to_vec())])
 }
