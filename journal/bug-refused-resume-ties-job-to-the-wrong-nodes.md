@@ -4,7 +4,7 @@
 
 **Cause.** An epoch's members become the job's only roll when it is opened, which is before it is known that they can run it.
 
-**Fix.** A launcher that gives up before any thread has run opens one more epoch, with the former members, and puts the former options back. If one of
-those is out of reach, it warns that the new nodes are now needed. One that is killed at that stage still leaves the job with the new nodes.
+**Fix.** A launcher that gives up before any thread has run opens one more epoch, with the former members, and puts the former options back.
+[The roll itself now changes only when threads are about to run](bug-killed-resume-ties-job-to-the-wrong-nodes.md).
 
 **Test.** `tests/bugs/cases/refused-resume-ties-job-to-the-wrong-nodes`.

@@ -108,7 +108,9 @@ impl Driver {
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
                 Err(error) => self.bear_failure(error, &members),
             };
-            let next = goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool));
+            let has_run = self.has_run();
+            let next =
+                goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool, has_run));
             if self.board.is_stopping() && !next.as_ref().is_err_and(Error::is::<Deposed>) {
                 return Err(self.step_down());
             }

@@ -81,7 +81,9 @@ impl Outlets {
                 if let Some(former) = former.filter(|_| !driver.has_run() && !error.is::<Deposed>())
                     && let Err(error) = commit::give_back(keeper, &mut driver.pool, former)
                 {
-                    warn_user(&format!("the job now needs half of these nodes too: {error:#}"));
+                    warn_user(&format!(
+                        "until the job goes on, --from-copies needs these nodes: {error:#}"
+                    ));
                 }
             })
         });

@@ -177,7 +177,7 @@ impl Claim {
         let site = &Site { is_successor: true, ..site.clone() };
         let Claim { keeper, pool, predecessor, former, recipe, made_at } = self;
         outlets.lead(site, &keeper, *pool, Some(&former), |pool| {
-            let opened = commit::reopen(&keeper, pool);
+            let opened = commit::reopen(&keeper, pool, false);
             if opened.is_err() && commit::is_closed(pool, &keeper.record()) {
                 let why = anyhow!("the job has already finished, but could not record its status");
                 return Err(Unrestorable(why).into());

@@ -71,7 +71,7 @@ fn commit_tail(
     tail: &Tail,
     outputs: &Outputs,
 ) -> Result<()> {
-    let mut scribe = try_reopen(keeper, pool, 0)?.scribe;
+    let mut scribe = try_reopen(keeper, pool)?.scribe;
     let checkpoint = Checkpoint(scribe.committed().0 + 1);
     let tail = scribe.store_bulk(checkpoint, |sink| tail.save(sink))?;
     scribe.commit(checkpoint, &Stage::Ended(Ending { status, tail, outputs: outputs.clone() }))

@@ -56,11 +56,12 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
     }
 }
 
-/// Any later epoch. It fails only if the job cannot go on.
-pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
+/// Any later epoch. It fails only if the job cannot go on. `has_run` is whether this launcher has
+/// had threads running.
+pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Opened> {
     let (started, mut failures) = (Instant::now(), 0);
     for attempt in 0.. {
-        let error = match try_reopen(keeper, pool, attempt) {
+        let error = match open(keeper, pool, attempt, None, has_run) {
             Ok(opened) => return Ok(opened),
             Err(error) => error,
         };
@@ -84,20 +85,21 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
 }
 
 /// For a launcher that gives up before any thread has run. The nodes that it came with may be given
-/// back, so the job must not depend on them, but on those of `former` again.
+/// back, so the marks must not point to a copy of the record that only they have.
 pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> Result<()> {
-    let stores = former.standing.stores();
-    if former.standing.saved.is_some() {
-        if !keeper.record().standing.stores().is_subset(&stores) {
-            open(keeper, pool, 0, Some(&stores))?.scribe.mend()?;
-        }
-        keeper.update(|record| record.recipe = former.recipe.clone())?;
+    if former.standing.saved.is_none() {
+        return Ok(());
     }
-    Ok(())
+    let stores = former.standing.stores();
+    let reopened = match pool.has_tried_newcomers {
+        true => open(keeper, pool, 0, Some(&stores), false).and_then(|mut it| it.scribe.mend()),
+        false => Ok(()),
+    };
+    keeper.update(|record| record.recipe = former.recipe.clone()).and(reopened)
 }
 
-pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool, attempt: usize) -> Result<Opened> {
-    open(keeper, pool, attempt, None)
+pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
+    open(keeper, pool, 0, None, true)
 }
 
 /// Its members are those of `stores` that answer, or else the pool's choice.
@@ -106,6 +108,7 @@ fn open(
     pool: &mut Pool,
     attempt: usize,
     stores: Option<&BTreeSet<String>>,
+    has_run: bool,
 ) -> Result<Opened> {
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
     let (client, names) = (client(pool, &record), &record.stores | &pool.names());
@@ -167,7 +170,10 @@ fn open(
     (scribe.turn, scribe.disks) = (attempt, disks);
     let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
     mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, answer));
-    scribe.open()?;
+    let known = record.standing.stores();
+    let has_newcomers = scribe.members.iter().any(|it| !known.contains(&it.store));
+    pool.has_tried_newcomers |= has_newcomers;
+    scribe.open(has_newcomers && !has_run && manifest.is_some())?;
     keeper.trust();
     Ok(Opened {
         scribe,

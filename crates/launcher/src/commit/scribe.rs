@@ -11,7 +11,7 @@ use tessellate_store::{
     self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
 };
 use tessellate_sys::Disk;
-use tessellate_types::{Author, Block, Checkpoint, Segment};
+use tessellate_types::{Author, Block, Checkpoint, Epoch, Segment};
 
 use super::mirrors::Mirrors;
 use super::roll_call::mend_ledger;
@@ -40,6 +40,9 @@ pub struct Scribe {
     /// The last thing that went wrong in the current task.
     complaint: Option<Error>,
     has_warned_of: BTreeSet<Identity>,
+    /// While this is set, an opening stops short of its last step, which is kept here.
+    is_on_trial: bool,
+    last_step: Option<Step<Identity, Block>>,
 }
 
 /// Something that a checkpoint is made of has no sound copy within reach.
@@ -70,6 +73,8 @@ impl Scribe {
             turn,
             complaint,
             has_warned_of,
+            is_on_trial: false,
+            last_step: None,
         }
     }
 
@@ -87,7 +92,10 @@ impl Scribe {
 
     /// How much memory each member may hold, for the mirrors to have room for its checkpoints.
     pub fn room_in_mirrors(&mut self) -> Option<u64> {
-        self.check_mirrors();
+        // Any other has had a roll call, and its opening may not be over.
+        if self.client.epoch == Epoch(0) {
+            self.check_mirrors();
+        }
         self.mirrors.as_ref().map(|mirrors| mirrors.room_bytes)
     }
 
@@ -178,9 +186,18 @@ impl Scribe {
         Ok(catalog)
     }
 
-    pub fn open(&mut self) -> Result<()> {
+    /// On trial, the record still names the former members, until [`settle`](Self::settle). So a job
+    /// does not come to need nodes on which it never ran.
+    pub fn open(&mut self, is_on_trial: bool) -> Result<()> {
+        self.is_on_trial = is_on_trial;
         let step = self.leader.open();
         self.follow(step, 0)
+    }
+
+    /// Call it before any thread runs, and before any other task.
+    pub fn settle(&mut self) -> Result<()> {
+        self.is_on_trial = false;
+        self.last_step.take().map_or(Ok(()), |step| self.follow(step, 0))
     }
 
     pub fn mend(&mut self) -> Result<()> {
@@ -238,6 +255,11 @@ impl Scribe {
                     let stores = self.reachable().filter(|it| names.contains(&it.store)).cloned();
                     let marked = self.ask::<()>(stores.collect(), Routine::Mark(mark));
                     Ok(Outcome::Marked(marked.into_keys().collect()))
+                }
+                Step::Swap(_) if self.is_on_trial => {
+                    self.last_step = Some(step);
+                    // It must know all the same that it has not been replaced.
+                    return self.keeper.update(|_| ()).map(drop);
                 }
                 Step::Swap(next) => {
                     self.keeper.swap(next, checkpoints_added).map(|_| Outcome::Swapped)

@@ -49,6 +49,8 @@ pub struct Pool {
     pub silent: BTreeSet<Name>,
     /// These did not answer the last roll call.
     pub absent: BTreeSet<Name>,
+    /// Some epoch has had a member that the one before had not.
+    pub has_tried_newcomers: bool,
     strikes: BTreeMap<Name, u32>,
     /// These ran threads in the epoch that they last ended.
     able: BTreeSet<Name>,
@@ -98,6 +100,7 @@ impl Pool {
             strikes,
             able,
             needs_all: false,
+            has_tried_newcomers: false,
             quarrels,
         })
     }

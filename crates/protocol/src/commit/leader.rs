@@ -131,7 +131,8 @@ impl<Store: Ord + Clone, Block: Copy> Leader<Store, Block> {
     }
 
     /// Fences older epochs, and marks the record's checkpoint again so that it outranks any that
-    /// they had begun to mark. Until it is done, no epoch but the first may restore or sweep.
+    /// they had begun to mark. Until it is done, no epoch but the first may run threads or sweep.
+    /// It may restore once only the swap is left.
     pub fn open(&mut self) -> Step<Store, Block> {
         self.begin(Kind::Open, self.record.saved, self.kept.clone());
         Step::Publish(self.proposal())

@@ -9,6 +9,7 @@ chmod +x "$dir/ssh"; mkdir "$dir/steps"
 me=${dir##*.}
 trap 'rm -rf {/var,}/tmp/tessellate-$UID-$me@*' EXIT
 for set in a b; do printf "$me@$set%s address=127.0.0.1\n" 1 2 3 >"$dir/$set"; done
+echo "$me@b4 address=127.0.0.1" >>"$dir/b"
 on() { "$ts" "${@:2:1}" --ssh "$dir/ssh" --hostfile "$dir/$1" "${@:3}" >/dev/null & job=$!; }
 runs() { [ "$(status "s['state'], s['launcher_pid']")" = "running $job" ]; }
 goes_on() { within 40 eval 'runs || gone $job'; runs || bug "it did not go on after $1"; }

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/failures.md: "If the checkpoints are on the nodes' own disks, then half of those nodes must be up, with one copy of everything among them."
 # Shows: A job is stopped on nodes a and b. A resume on three others is killed before any thread has run there, and those are given back. A resume on a and b, which have both copies, should go on. It halts.
-# Cause: An epoch's members become the job's only roll when it is opened. `give_back` in crates/launcher/src/commit/opening.rs undoes that, but a launcher that is killed never gets there.
 # Seen: 3 of 3. Control: `refused-resume-ties-job-to-the-wrong-nodes`.
 # Limit: 150
 here=$here/../refused-resume-ties-job-to-the-wrong-nodes build heap

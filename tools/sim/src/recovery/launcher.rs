@@ -190,6 +190,14 @@ impl Epoch {
                 Some(self.sweep(around))
             }
             (Ok(Step::Done) | Err(_), _) => Some(self.sweep(around)),
+            (Ok(step @ Step::Swap(_)), Task::Open)
+                if around.stores.directories[self.directory].epoch
+                    == self.leader.record().epoch =>
+            {
+                // A launcher on new nodes restores first, once the record has shown that it still leads.
+                around.history.restore(self.memory, floor);
+                Some(self.begin(Task::Open, step, around))
+            }
             (Ok(step), task) => Some(self.begin(task, step, around)),
         }
     }

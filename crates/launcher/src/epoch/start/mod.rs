@@ -52,6 +52,7 @@ pub fn start(
             (plan, Some(hands), Damaged::new())
         }
     };
+    opened.scribe.settle()?;
     let (scribe, cluster, pid) = (opened.scribe, plan.cluster.clone(), job.origin().pid());
     job.origin().note_store_disks(&scribe.disks);
     driver.board.begin_epoch(job.mesh.now(), &plan.capacities);
