@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tessellate_store::{self as store, Catalog, Client, Reader};
+use tessellate_store::{self as store, Catalog, Cause, Client, Reader};
 use tessellate_types::{Epoch, Segment};
 
 use super::roll_call::roll_call;
@@ -60,14 +60,20 @@ pub fn begin(keeper: &Arc<Keeper>, pool: &Pool, members: Vec<Member>) -> Opened 
 /// had threads running.
 pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Opened> {
     let (started, mut failures) = (Instant::now(), 0);
+    let mut has_fallen_silent = false;
     for attempt in 0.. {
+        // One that has just been waited for is not waited for long again, at first.
+        pool.is_in_haste = attempt == 0 || has_fallen_silent;
         let error = match open(keeper, pool, attempt, None, has_run) {
             Ok(opened) => return Ok(opened),
             Err(error) => error,
         };
-        if let Some(store::Error::At { store, .. }) = error.downcast_ref() {
+        has_fallen_silent = false;
+        if let Some(store::Error::At { store, cause }) = error.downcast_ref() {
             let culprit = pool.names().into_iter().find(|name| pool.locate(name).address == *store);
-            culprit.inspect(|name| pool.blame(name));
+            culprit.iter().for_each(|name| pool.blame(name));
+            has_fallen_silent = matches!(cause, Cause::Silent)
+                && culprit.is_some_and(|name| pool.silent.insert(name));
         }
         if !error.is::<Deposed>() && attempt < ATTEMPTS as usize && pool.stand_in_for_absent() {
             continue;
@@ -99,6 +105,7 @@ pub fn give_back(keeper: &Arc<Keeper>, pool: &mut Pool, former: &JobRecord) -> R
 }
 
 pub fn try_reopen(keeper: &Arc<Keeper>, pool: &mut Pool) -> Result<Opened> {
+    pool.is_in_haste = true;
     open(keeper, pool, 0, None, true)
 }
 
@@ -112,7 +119,7 @@ fn open(
 ) -> Result<Opened> {
     let record = keeper.update(|record| record.standing = record.standing.successor())?;
     let (client, names) = (client(pool, &record), &record.stores | &pool.names());
-    let present = roll_call(&client, pool, &names, attempt == 0);
+    let present = roll_call(&client, pool, &names);
     if !keeper.is_trusted() {
         let witnessed = present.values().map(|(_, inventory)| inventory.ledger.witnessed);
         witness::check(keeper, witnessed.max().unwrap_or(0))?;

@@ -61,7 +61,6 @@ pub fn roll_call(
     client: &Client,
     pool: &mut Pool,
     names: &BTreeSet<Name>,
-    is_first_attempt: bool,
 ) -> BTreeMap<Name, (Member, Inventory)> {
     let mut names = Vec::from_iter(names);
     names.sort_by_key(|name| !pool.is_candidate(name));
@@ -70,7 +69,7 @@ pub fn roll_call(
         let (mut client, name) = (client.clone(), name.into());
         let is_doubtful = pool.silent.contains(&name) || !pool.is_candidate(&name);
         let usual = client.limits.stretch(PATIENCE);
-        client.patience = if is_doubtful && is_first_attempt { HASTE } else { usual };
+        client.patience = if is_doubtful && pool.is_in_haste { HASTE } else { usual };
         let ask = |address: String| {
             mend_ledger(&client, &address, client.list(&address)?).map(|it| (address, it))
         };

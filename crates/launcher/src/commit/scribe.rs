@@ -1,8 +1,8 @@
 //! Takes a [`Leader`]'s steps. Every call blocks, for as long as a store may be silent.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
 use anyhow::{Error, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
@@ -190,8 +190,12 @@ impl Scribe {
     /// does not come to need nodes on which it never ran.
     pub fn open(&mut self, is_on_trial: bool) -> Result<()> {
         self.is_on_trial = is_on_trial;
+        // No thread runs meanwhile, and the record is no larger a write than the marks after it.
+        let usual = mem::replace(&mut self.client.transfer_patience, self.client.patience);
         let step = self.leader.open();
-        self.follow(step, 0)
+        let opened = self.follow(step, 0);
+        self.client.transfer_patience = usual;
+        opened
     }
 
     /// Call it before any thread runs, and before any other task.
@@ -237,7 +241,7 @@ impl Scribe {
     pub fn sweep(&mut self, through: Checkpoint) {
         let ours = self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::offered));
         let mut orders = vec![(ours.cloned().collect(), self.leader.sweep(through))];
-        orders.extend(self.leader.dismissal().map(|all| (std::mem::take(&mut self.formers), all)));
+        orders.extend(self.leader.dismissal().map(|all| (mem::take(&mut self.formers), all)));
         for (stores, sweep) in orders {
             self.ask::<()>(stores, Routine::Collect(sweep));
         }

@@ -47,6 +47,8 @@ pub struct Pool {
     wanted: usize,
     /// These were silent when last asked, and are not waited for long.
     pub silent: BTreeSet<Name>,
+    /// That holds only while this is set.
+    pub is_in_haste: bool,
     /// These did not answer the last roll call.
     pub absent: BTreeSet<Name>,
     /// Some epoch has had a member that the one before had not.
@@ -100,6 +102,7 @@ impl Pool {
             strikes,
             able,
             needs_all: false,
+            is_in_haste: true,
             has_tried_newcomers: false,
             quarrels,
         })

@@ -34,13 +34,22 @@ pub struct Client {
     pub epoch: Epoch,
     /// How long a store may be silent. One that is moving a segment gets longer.
     pub patience: Duration,
+    /// That longer time.
+    pub transfer_patience: Duration,
     /// For calls that go [`everywhere`](Client::everywhere).
     pub limits: Limits,
 }
 
 impl Client {
     pub fn new(credentials: Credentials, job: JobId, epoch: Epoch) -> Client {
-        Client { credentials, job, epoch, patience: PATIENCE, limits: Limits::default() }
+        Client {
+            credentials,
+            job,
+            epoch,
+            patience: PATIENCE,
+            transfer_patience: TRANSFER_PATIENCE,
+            limits: Limits::default(),
+        }
     }
 
     pub fn within(self, limits: Limits) -> Client {

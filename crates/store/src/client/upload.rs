@@ -8,7 +8,7 @@ use tessellate_types::{Block, Segment};
 use super::{Client, answer, ask, wait_up_to};
 use crate::Error;
 use crate::disk::format;
-use crate::request::{Answer, PIECE_BYTES, Piece, Request, TRANSFER_PATIENCE};
+use crate::request::{Answer, PIECE_BYTES, Piece, Request};
 
 /// A segment on its way to one store. If this is dropped early, the store keeps nothing.
 pub struct Upload {
@@ -20,7 +20,7 @@ impl Upload {
     pub fn begin(client: &Client, store: &str, segment: Segment, is_copy: bool) -> Answer<Upload> {
         let mut session = client.dial(store)?;
         ask::<()>(&mut session, &Request::Put { segment, by: client.epoch, is_copy })?;
-        wait_up_to(&session, TRANSFER_PATIENCE)?;
+        wait_up_to(&session, client.transfer_patience)?;
         Ok(Upload { session, piece: Vec::new() })
     }
 

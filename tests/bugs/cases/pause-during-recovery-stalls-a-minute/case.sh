@@ -2,8 +2,6 @@
 # Promise: docs/promises.md, `RunsAgainSoon`: threads run again within 20 s of a silent cut-off.
 # Shows: a worker is killed. A node that has answered the roll call falls silent while it is given the new epoch's record. Threads run again after over a minute.
 #   `scripts/campaign-faults` found it with `kill-worker + long-pause`.
-# Cause: `Scribe::open` publishes the record through `Upload::begin` in `store/src/client/upload.rs`, which waits `TRANSFER_PATIENCE` for any segment, however small.
-#   No thread runs meanwhile, and nothing else watches the node.
 # Control: it holds with CONTROL=1, where no node falls silent.
 # Limit: 90
 needs python3
