@@ -43,6 +43,7 @@ pub use control::{
 pub use earlier::refuse_other_format;
 pub use options::{Nodes, Recipe, Site, may_be_parameter};
 pub use pace::Pace;
+pub use pool::hidden_on_loopback;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};
 pub use run::run;

@@ -1,5 +1,6 @@
 //! `tessellate doctor`: starts daemons as a job would, and has them examined.
 
+use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -7,7 +8,7 @@ use clap::Args;
 use tempfile::TempDir;
 use tessellate_doctor::{Chart, Needs, Patient, diagnose, examine};
 use tessellate_hosts::{Crew, Failure, Shelf, Venue};
-use tessellate_launcher::{Nodes, room_in_mirrors};
+use tessellate_launcher::{Nodes, hidden_on_loopback, room_in_mirrors};
 use tessellate_net::Key;
 use tessellate_node::LocalDaemon;
 use tessellate_store::Client;
@@ -46,8 +47,13 @@ pub fn run(arguments: DoctorArguments) -> Result<u8> {
             examine_hired(&venue, &job_dir, &mut needs)?
         }
         (_, Some(key)) => {
-            let patient = |name: String| Patient { address: Ok(name.clone()), name };
-            examine(hosts.into_iter().map(patient).collect(), &credentials(key_file::read(&key)?))
+            let credentials = credentials(key_file::read(&key)?);
+            let hidden = BTreeMap::from_iter(hidden_on_loopback(&hosts, &credentials));
+            let patient = |name: String| Patient {
+                address: hidden.get(&name).cloned().map_or_else(|| Ok(name.clone()), Err),
+                name,
+            };
+            examine(hosts.into_iter().map(patient).collect(), &credentials)
         }
         _ => examine_this_host(&job_dir)?,
     };

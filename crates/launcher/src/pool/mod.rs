@@ -3,6 +3,7 @@
 mod cores;
 mod hired;
 mod local;
+mod loopback;
 mod scratch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rustix::process::{Resource, getrlimit};
 use tessellate_net::{Credentials, SlowLink};
 
@@ -19,6 +20,7 @@ use hired::Hired;
 pub use hired::{OTHER_PLACES, is_mirror};
 use local::Locals;
 pub use local::{is_local, stores_in};
+pub use loopback::hidden_on_loopback;
 
 /// A node that fails this often, with no checkpoint in between, is used only as a last resort.
 const STRIKES: u32 = 3;
@@ -84,7 +86,14 @@ impl Pool {
                 (locals.start_first(count.get(), *cores_each)?, count.get().into())
             }
             Nodes::Hosts { addresses, spares } => {
-                ([&addresses[..], spares].concat(), addresses.len())
+                let all = [&addresses[..], spares].concat();
+                if needs_stores
+                    && !site.may_lack_hosts
+                    && let Some((_, why)) = hidden_on_loopback(&all, &credentials).pop()
+                {
+                    bail!(why);
+                }
+                (all, addresses.len())
             }
         };
         let (silent, absent, strikes, able, quarrels) = Default::default();

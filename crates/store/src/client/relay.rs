@@ -13,8 +13,8 @@ use tessellate_protocol::commit::{Mark, Sweep};
 use tessellate_types::{Epoch, JobId, NodeId, Tree};
 
 use super::{Client, ask, at_each, wait_up_to};
-use crate::Error;
 use crate::request::Request;
+use crate::{Error, Inventory};
 
 /// A silent store is waited for again afterwards, so the tree takes this small a part of the patience.
 const HASTE: u32 = 8;
@@ -71,6 +71,22 @@ impl Client {
         let mut rest = at_each(&Vec::from_iter(missing.map(|it| it.0)), directly).into_iter();
         let fill = |answer: Option<T>| answer.map(Ok).or_else(|| rest.next());
         answers.into_iter().filter_map(fill).collect()
+    }
+
+    /// Whether each of `stores` is the same one to the store at `via` as to us. `None` if we
+    /// cannot tell.
+    pub fn are_same_from(&self, via: &str, stores: &[&str]) -> Vec<Option<bool>> {
+        let below = iter::once((0, via.into())).chain(stores.iter().map(|&it| (1, it.into())));
+        let Client { job, epoch, patience, .. } = *self;
+        let relay = Relay { job, epoch, routine: Routine::List, patience, below: below.collect() };
+        let seen = self.pass_on(&relay);
+        let compare = |(store, theirs): (&&str, &Option<ByteBuf>)| {
+            let ours = seen[0].as_ref().and_then(|_| self.list(store).ok())?;
+            let theirs =
+                theirs.as_ref().and_then(|it| tessellate_net::decode::<Inventory>(it).ok());
+            Some(theirs.is_some_and(|it| it.identity == ours.identity))
+        };
+        stores.iter().zip(&seen[1..]).map(compare).collect()
     }
 
     /// One entry for each store below.
