@@ -171,9 +171,12 @@ impl Scribe {
         checkpoint: Checkpoint,
         author: Author,
     ) -> Result<RemoteWriter> {
+        Ok(self.client.writer(checkpoint, author, addresses(self.pair(first)))?)
+    }
+
+    fn pair(&self, first: usize) -> Vec<&Member> {
         let second = self.replica_for(first).map(|(_, store)| store);
-        let stores = [Some(&self.members[first]), second].into_iter().flatten();
-        Ok(self.client.writer(checkpoint, author, stores.map(|member| &*member.address))?)
+        [Some(&self.members[first]), second].into_iter().flatten().collect()
     }
 
     /// Says where the members have each segment, committed or not.
@@ -297,7 +300,20 @@ impl Scribe {
         let checkpoint = standing.checkpoint();
         let mut copy = JobRecord { standing, ..self.keeper.record() };
         copy.checkpoints_committed += checkpoints_added;
-        let block = self.write(checkpoint, Author::Record, &record::encode(&copy))?;
+        let bytes = record::encode(&copy);
+        let write_at = |store: &&Member| {
+            let mut writer = self.client.writer(checkpoint, Author::Record, [&*store.address])?;
+            writer.append(&bytes).and_then(|block| writer.finish().map(|()| block))
+        };
+        // One copy is enough to begin an epoch, and a commit makes the other or fails.
+        let (mut block, mut full) = (None, None);
+        for written in self.pair(self.turn % self.members.len()).iter().map(write_at) {
+            match written {
+                Err(error @ store::Error::At { cause: Cause::Full, .. }) => full = Some(error),
+                written => block = Some(written?),
+            }
+        }
+        let block = block.ok_or_else(|| full.expect("there is a member"))?;
         Ok(Outcome::Published(block, block.segment))
     }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
@@ -18,6 +19,7 @@ use crate::{Cause, seal};
 const DAEMON: &str = "daemon";
 const LEDGER: &str = "ledger";
 const LOCK: &str = "lock";
+const SPARE: &str = "spare";
 
 pub struct JobShelf<'a> {
     store: &'a Directory,
@@ -58,6 +60,10 @@ impl JobShelf<'_> {
             // If this fails, the last seal still tells a copy from the original.
             let _ = seal::renew(&self.path);
             let _ = self.sign(mark.epoch);
+            if !self.path.join(SPARE).exists() {
+                // It is tried again with the next mark.
+                let _ = self.put(b"room for a ledger", SPARE);
+            }
         }
         Ok(())
     }
@@ -102,7 +108,7 @@ impl JobShelf<'_> {
         let ledger = self.load()?.unwrap_or_default();
         self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)?;
         let _ = seal::remove(&self.path);
-        let _ = fs::remove_file(self.path.join(DAEMON));
+        let _ = [DAEMON, SPARE].map(|name| fs::remove_file(self.path.join(name)));
         Ok(())
     }
 
@@ -167,12 +173,35 @@ impl JobShelf<'_> {
             // An earlier attempt may have died between renaming and syncing.
             self.sync()?;
         } else {
-            let mut draft = self.store.draft()?;
-            draft.write_all(&format::encode_ledger(&after))?;
-            draft.as_file().sync_all()?;
-            self.install(draft, self.path.join(LEDGER))?;
+            let bytes = format::encode_ledger(&after);
+            match self.put(&bytes, LEDGER).map_err(Cause::from) {
+                Err(Cause::Full) => self.write_in_spare(&bytes).map_err(|_| Cause::Full)?,
+                written => written?,
+            }
         }
         Ok(answer)
+    }
+
+    fn put(&self, bytes: &[u8], name: &str) -> io::Result<()> {
+        let mut draft = self.store.draft()?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        self.install(draft, self.path.join(name))
+    }
+
+    /// A full disk must not keep a store from being fenced. The spare has its block already, and the
+    /// old ledger becomes the next spare.
+    fn write_in_spare(&self, bytes: &[u8]) -> io::Result<()> {
+        let (spare, ledger) = (self.path.join(SPARE), self.path.join(LEDGER));
+        // The last exchange may not be on disk yet, and the spare would then still be the ledger.
+        self.sync()?;
+        let file = File::options().write(true).open(&spare)?;
+        file.write_all_at(bytes, 0)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_all()?;
+        renameat_with(CWD, &spare, CWD, &ledger, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&spare, &ledger))?;
+        self.sync()
     }
 
     fn install(&self, draft: NamedTempFile, path: PathBuf) -> io::Result<()> {

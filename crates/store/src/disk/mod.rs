@@ -5,6 +5,7 @@
 //! drafts/XXXXXX                 a segment or ledger being written, locked by its maker
 //! JOB/lock                      held for each step of the ledger, and what follows from it
 //! JOB/ledger                    the fence and the commit mark
+//! JOB/spare                     room for the next ledger, if the disk is full
 //! JOB/seal                      made anew with each mark, to tell a copy from the original
 //! JOB/daemon                    who took the last mark
 //! JOB/EPOCH-CHECKPOINT-AUTHOR   a segment

@@ -107,7 +107,7 @@ fn only_the_owner_can_read_anything() {
     site.home(0, 0).writer(Checkpoint(1)).unwrap().finish(&site.stores[1]).unwrap();
     let _unfinished = site.home(0, 0).writer(Checkpoint(2)).unwrap();
     let paths = everything_under(&site.path(0));
-    assert_eq!(paths.len(), 11, "{paths:?}");
+    assert_eq!(paths.len(), 12, "{paths:?}");
     for path in paths {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
