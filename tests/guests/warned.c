@@ -16,6 +16,13 @@ static int page_long_file(void) {
     return fd;
 }
 
+// A small one is shared as on Linux.
+static void map_large_file(void) {
+    int fd = create_file("shared");
+    OK(ftruncate(fd, MIB));
+    MUST(mmap(NULL, MIB, READ_WRITE, MAP_SHARED, fd, 0));
+}
+
 static pid_t start_sleeper(void) {
     pid_t child;
     OK(posix_spawn(&child, "/bin/sh", NULL, NULL, SHELL("exec sleep 600"), environ));
@@ -23,13 +30,13 @@ static pid_t start_sleeper(void) {
 }
 
 static void map_then_child(void) {
-    map_shared(page_long_file(), READ_WRITE);
+    map_large_file();
     OK(system("printf x 1<>shared"));
 }
 
 static void child_then_map(void) {
     pid_t child = start_sleeper();
-    map_shared(page_long_file(), READ_WRITE);
+    map_large_file();
     OK(kill(child, SIGKILL));
     CHECK_EQ(status_of(child), 128 + SIGKILL);
 }

@@ -27,6 +27,7 @@ pub mod descriptor;
 mod disk;
 mod fault;
 mod file_version;
+mod file_view;
 pub mod first_signals;
 pub mod frozen;
 pub mod idle;
@@ -56,11 +57,12 @@ pub use alarm::Alarm;
 pub use disk::Disk;
 pub use fault::{Cause, PageFault, PartialCopy};
 pub use file_version::file_version;
+pub use file_view::FileView;
 pub use revalidate::{revalidate, revalidate_paths};
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
-pub use tessellate_translate::Addition;
+pub use tessellate_translate::{Addition, Detached, Remedy, StringMove, remedy};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{
     HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, guest_span_at, leave_room_for_window,

@@ -18,6 +18,7 @@
 //! - `instruction` translates one instruction with those.
 //! - [`Cache`] holds translations and links them together.
 //! - An [`Addition`] is not translated, but finished here once another node has made it.
+//! - Nor is a [`Detached`] instruction, which is run alone on a copy of its operand.
 //!
 //! This crate only computes bytes. `tessellate-sys` provides the memory, and runs them.
 
@@ -26,6 +27,7 @@ mod assembler;
 mod branch;
 mod cache;
 mod check;
+mod detached;
 mod form;
 mod instruction;
 mod layout;
@@ -33,5 +35,6 @@ mod layout;
 pub use addition::Addition;
 pub use assembler::Point;
 pub use cache::{Cache, CodeMemory, Entrance, GuestCode, Untranslated};
+pub use detached::Detached;
 pub use form::{Remedy, StringMove, Touch, remedy};
 pub use layout::{CODE_LEN, GRANULE_BITS, LONGEST_ACCESS, Layout, Slots, TABLE_LEN};

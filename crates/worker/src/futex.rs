@@ -1,6 +1,7 @@
 //! The calling thread's part in a futex operation: see [`tessellate_protocol::futex`].
 
 use tessellate_figures::Doing;
+use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::{Errno, Interrupted, WaitEnd};
 use tessellate_policy::contention::CONTENDED;
 use tessellate_protocol::Ticket;
@@ -8,7 +9,7 @@ use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, JobTime, Tid};
 
-use crate::faults::Faults;
+use crate::faults::{Declined, Faults, copy_in};
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::memory::Memory;
@@ -32,6 +33,14 @@ impl Futexes<'_> {
         deadline: Option<JobTime>,
     ) -> Result<WaitEnd, Errno> {
         self.faults.check_readable(word)?;
+        let timeout = deadline.map(|it| it.since(self.link.now()));
+        match self.faults.access_directly(word, DirectAccess::Wait { expected, bitset, timeout }) {
+            Ok(_) => return Ok(WaitEnd::Woken),
+            Err(Declined::Failed(Errno::ETIMEDOUT)) => return Ok(WaitEnd::TimedOut),
+            Err(Declined::Failed(errno)) => return Err(errno),
+            Err(Declined::Interrupted) => return Ok(WaitEnd::Interrupted),
+            Err(Declined::NotDirect) => {}
+        }
         let mut pins = None;
         loop {
             let ticket = self.mailbox.ticket();
@@ -91,6 +100,10 @@ impl Futexes<'_> {
     }
 
     pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
+        match self.faults.access_word(word, DirectAccess::Wake { count, bitset }) {
+            Err(Declined::NotDirect) => {}
+            woken => return woken.unwrap_or(0) as u32,
+        }
         let _span = trace::span(|| Event::FutexWake { thread: self.tid, word });
         let _stalled = self.mailbox.status.stall();
         let _shown = self.mailbox.status.show(Doing::Page, word);
@@ -125,6 +138,10 @@ impl Futexes<'_> {
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.
     pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
+        let mut is_direct = |word| self.faults.access_directly(word, DirectAccess::Load(4)).is_ok();
+        if is_direct(requeue.from) || is_direct(to) {
+            return self.wake_in_place_of(requeue);
+        }
         let _pins = self.faults.own(&[requeue.from, to])?;
         let (source, target) = (requeue.from.page().extent(), to.page().extent());
         self.memory.with_actions(|actions| {
@@ -136,6 +153,16 @@ impl Futexes<'_> {
             second.step(actions, |shard, host| shard.finish_requeue(host, to, waiters));
             Ok(woken + moved)
         })
+    }
+
+    /// A waiter may always be woken early.
+    fn wake_in_place_of(&mut self, requeue: Requeue) -> Result<u32, Errno> {
+        let (mut found, count) = ([0; 4], requeue.wake.saturating_add(requeue.limit));
+        copy_in(self.faults, requeue.from, &mut found)?;
+        if requeue.expected.is_some_and(|it| it != u32::from_le_bytes(found)) {
+            return Err(Errno::EAGAIN);
+        }
+        Ok(if count == 0 { 0 } else { self.wake(requeue.from, count, u32::MAX) })
     }
 
     fn send_futex(&self, ticket: Ticket, word: Addr, op: Op) {

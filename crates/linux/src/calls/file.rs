@@ -35,15 +35,54 @@ pub struct Located {
 }
 
 /// When a mapping is saved. It is *patched* when one of the program's calls changes its file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occasion {
     Plain,
     BeforePatch,
-    /// These bytes have been made the same in both, so any difference there is a later store.
+    /// Both have been given these bytes, so any difference from them is a later store.
     AfterPatch {
         start: u64,
-        end: u64,
+        bytes: ByteBuf,
     },
+}
+
+impl Occasion {
+    /// As far as it concerns this part of the file.
+    pub fn within(&self, part: Range<u64>) -> Occasion {
+        let Occasion::AfterPatch { start, bytes } = self else { return self.clone() };
+        let [from, to] = [part.start, part.end]
+            .map(|it| it.saturating_sub(*start).min(bytes.len() as u64) as usize);
+        Occasion::AfterPatch {
+            start: part.start.max(*start).min(part.end),
+            bytes: bytes[from..to].to_vec().into(),
+        }
+    }
+}
+
+/// One access to a *direct* mapping, which the origin makes on the file itself, within one page.
+#[derive(Debug, Serialize, Deserialize)]
+#[rustfmt::skip]
+pub enum DirectAccess {
+    Load(u16),
+    Store(ByteBuf),
+    /// These two are atomic, lie in one aligned word, and get the number that they found.
+    Exchange { len: u8, expected: u64, new: u64 },
+    Add { len: u8, amount: u64 },
+    Wait { expected: u32, bitset: u32, timeout: Option<Duration> },
+    /// Gets the number that it woke.
+    Wake { count: u32, bitset: u32 },
+}
+
+/// Some of the files that have been mapped shared, and are not direct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copies {
+    All,
+    /// Those that could be direct.
+    Small,
+    /// Those that a child may have changed since they were last read afresh.
+    Doubted,
+    /// The same, for a caller that will now drop their pages.
+    DoubtedNoMore,
 }
 
 /// The file that a call is about.
@@ -162,7 +201,7 @@ pub enum FileCall {
 
     // Mappings.
     /// Gets `Mappable`, or the error that `mmap` would give for this descriptor.
-    Map { fd: Fd, shared: bool, write: bool },
+    Map { fd: Fd, shared: bool, write: bool, len: u64 },
     /// Follows every change to the mappings of files. The caller has made those that it asked to, and
     /// has unmapped some of these files. Gets the `Number` 1 if a sweep is due.
     Remapped(Vec<FileId>),
@@ -170,7 +209,17 @@ pub enum FileCall {
     WillCopy(FileId),
     /// Gets `Bytes`, which are short at the end of the file. Pages that `will_be_saved` are
     /// remembered, so that the program's changes to them can be told from those of others.
-    ReadMapped { file: FileId, offset: u64, len: u64, will_be_saved: bool },
+    /// A mapping that `is_shared` may get `IsDirect` instead.
+    ReadMapped { file: FileId, offset: u64, len: u64, is_shared: bool, will_be_saved: bool },
+    /// Gets `Accessed`, or `IsDirect` if the file is not.
+    AccessMapped { file: FileId, offset: u64, access: DirectAccess },
+    /// Lets a direct file's mappings be copies, unless others may want it. If they `must` be, only
+    /// a process that has it mapped is in the way. The caller has its turn. Gets `IsDirect`.
+    ReviewDirect { file: FileId, must_copy: bool },
+    /// Gets `Files`.
+    ListCopies(Copies),
+    /// No node has a page of its shared mappings, and no thread runs.
+    MakeDirect(FileId),
     /// Writes what the program has changed in these pages, and never extends the file.
     WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, occasion: Occasion },
     /// The pages with these bytes will not be saved again unless they are read again.
@@ -284,6 +333,10 @@ pub enum FileReply {
     FileSystem([u64; 11]),
     Entries(Vec<Entry>),
     Mappable { file: Option<FileId>, writable: bool },
+    /// A number is eight `bytes`. If a review `is_due`, the file has been much used.
+    Accessed { bytes: ByteBuf, is_due: bool },
+    IsDirect(bool),
+    Files(Vec<FileId>),
     /// Nothing was done, because a shared mapping may hold newer bytes. The call comes back.
     Overlaps(Overlap, Box<FileCall>),
     /// Nothing was read, because the file's text is made from a [`Survey`]. The call comes back.
@@ -299,6 +352,8 @@ pub struct Overlap {
     pub changes: bool,
     /// A private mapping of the file has been writable, so any of them may hold stores.
     pub was_copied: bool,
+    /// Its shared mappings hold nothing.
+    pub is_direct: bool,
 }
 
 /// How the guest's program was started.

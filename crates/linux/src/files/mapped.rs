@@ -1,6 +1,7 @@
 //! The files behind mappings.
 //!
-//! A shared mapping is a copy of the file in guest memory. Three rules keep the difference hidden:
+//! A shared mapping of a small file is *direct*: it has no pages, and the origin makes each access.
+//! Any other is a copy of the file in guest memory. Three rules keep the difference hidden:
 //!
 //! - Whoever is about to unmap or discard one, take away its right to write, `msync` it, start a
 //!   child or exit calls [`write_back`] first. So only writable mappings hold unsaved stores.
@@ -19,7 +20,8 @@ use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, 
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    CHUNK, Call, Caller, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap, ProcessCall, Reply,
+    CHUNK, Call, Caller, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap,
+    ProcessCall, Reply,
 };
 use crate::context::query;
 use crate::{Errno, Machine};
@@ -39,8 +41,9 @@ pub fn map(
     fd: Fd,
     shared: bool,
     write: bool,
+    len: u64,
 ) -> Result<MappedFile, Errno> {
-    let reply = ask(machine, caller, FileCall::Map { fd, shared, write })?;
+    let reply = ask(machine, caller, FileCall::Map { fd, shared, write, len })?;
     Ok(answer!(reply, FileReply::Mappable { file, writable } => MappedFile { file, writable }))
 }
 
@@ -67,6 +70,31 @@ pub fn will_copy(machine: &mut dyn Machine, caller: Caller, file: FileId) {
     tell(machine, caller, FileCall::WillCopy(file));
 }
 
+/// Asks that a direct file be copied from now on. Returns whether it stays direct.
+pub fn review_direct(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    file: FileId,
+    must_copy: bool,
+) -> bool {
+    let call = FileCall::ReviewDirect { file, must_copy };
+    let reply = turn(machine, caller, |machine| ask(machine, caller, call));
+    matches!(reply, Ok(FileReply::IsDirect(true)))
+}
+
+pub fn copies(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    which: Copies,
+) -> Result<Vec<FileId>, Errno> {
+    Ok(answer!(ask(machine, caller, FileCall::ListCopies(which))?, FileReply::Files(all) => all))
+}
+
+/// The caller is alone and has its turn, and has dropped every page of the file's shared mappings.
+pub fn make_direct(machine: &mut dyn Machine, caller: Caller, file: FileId) {
+    tell(machine, caller, FileCall::MakeDirect(file));
+}
+
 /// For a call that fails only once the job has ended.
 fn tell(machine: &mut dyn Machine, caller: Caller, call: FileCall) {
     let _ = ask(machine, caller, call);
@@ -75,8 +103,8 @@ fn tell(machine: &mut dyn Machine, caller: Caller, call: FileCall) {
 /// The call that fetches a region's content. Any caller will do, and it cannot block for long.
 pub fn read_mapped(Region { span, mapping }: Region) -> Call {
     let Backing::File { file, offset } = mapping.backing else { panic!("{span:?} has no file") };
-    let will_be_saved = mapping.stores_to_file();
-    Call::File(FileCall::ReadMapped { file, offset, len: span.len(), will_be_saved })
+    let (is_shared, will_be_saved) = (mapping.sharing.is_shared(), mapping.stores_to_file());
+    Call::File(FileCall::ReadMapped { file, offset, len: span.len(), is_shared, will_be_saved })
 }
 
 /// The answer to [`read_mapped`], which is short at the end of the file.
@@ -149,11 +177,12 @@ pub(super) fn settle(
         mapping.sharing.is_shared() || is_uncopied
     };
     let own = of_file.iter().copied().filter(|it| it.mapping.sharing != Sharing::Forked);
+    let own = own.filter(|it| !(overlap.is_direct && it.mapping.sharing.is_shared()));
     let (views, copies): (Vec<_>, Vec<_>) = own.partition(follows);
     let views: Vec<View> = views.into_iter().filter_map(View::any).collect();
     let touched: Vec<View> = views.iter().filter_map(|view| view.clip(&overlap.bytes)).collect();
     let occasion = if overlap.changes { Occasion::BeforePatch } else { Occasion::Plain };
-    touched.iter().try_for_each(|view| view.save(machine, caller, occasion))?;
+    touched.iter().try_for_each(|view| view.save(machine, caller, occasion.clone()))?;
     let data = if let FileCall::Write { bytes, .. } = &*call { bytes.to_vec() } else { Vec::new() };
     if !data.is_empty() {
         touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));
@@ -162,19 +191,15 @@ pub(super) fn settle(
     let reply = sequel(callers, reply);
     let machine = callers.job();
     for view in touched {
-        let (start, mut end) = (view.offset, view.offset + view.span.len());
         match reply {
             Reply::File(FileReply::Overlaps(..) | FileReply::Failed(_)) => continue,
             _ if !overlap.changes => continue,
             _ if !view.writable => view.discard_read_only(machine, &views),
             Reply::File(FileReply::Written { count, .. }) if count <= data.len() as u64 => {
-                view.patch(machine, overlap.bytes.start, &data[..count as usize])?;
-                end = end.min(overlap.bytes.start + count).max(start);
+                view.patch(machine, caller, overlap.bytes.start, &data[..count as usize])?
             }
             _ => view.refresh(machine, caller)?,
         }
-        // Or the origin would miss a store that puts the old bytes back.
-        view.save(machine, caller, Occasion::AfterPatch { start, end })?;
     }
     let copies = copies.into_iter().filter(|_| overlap.changes);
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
@@ -228,7 +253,9 @@ impl View {
     }
 
     fn chunks(self) -> impl Iterator<Item = View> {
-        let starts = (self.offset..self.offset + self.span.len()).step_by(CHUNK as usize);
+        // No page lies in two.
+        let starts =
+            (self.offset / CHUNK * CHUNK..self.offset + self.span.len()).step_by(CHUNK as usize);
         starts.filter_map(move |start| self.clip(&(start..start + CHUNK)))
     }
 
@@ -244,7 +271,9 @@ impl View {
         }
         for piece in machine.maybe_touched(self.span.page_aligned()) {
             for (start, bytes) in machine.read_touched(piece)? {
-                let (file, offset, bytes) = (self.file, self.offset_of(start), bytes.into());
+                let (file, offset) = (self.file, self.offset_of(start));
+                let (occasion, bytes) =
+                    (occasion.within(offset..offset + bytes.len() as u64), bytes.into());
                 ask(machine, caller, FileCall::WriteMapped { file, offset, bytes, occasion })?;
             }
         }
@@ -265,10 +294,22 @@ impl View {
     }
 
     /// Stores its share of `bytes`, which are at `offset` in the file.
-    fn patch(self, machine: &mut dyn Machine, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
+    fn patch(
+        self,
+        machine: &mut dyn Machine,
+        caller: Caller,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Errno> {
         let Some(part) = self.clip(&(offset..offset + bytes.len() as u64)) else { return Ok(()) };
-        let bytes = &bytes[(part.offset - offset) as usize..];
-        machine.write(part.span.start, &bytes[..part.span.len() as usize])
+        let bytes = &bytes[(part.offset - offset) as usize..][..part.span.len() as usize];
+        machine.write(part.span.start, bytes)?;
+        // Or the origin would miss a store that puts the old bytes back.
+        part.save(
+            machine,
+            caller,
+            Occasion::AfterPatch { start: part.offset, bytes: bytes.to_vec().into() },
+        )
     }
 
     /// A fault that read the file before the change may be about to fill these pages along with its
@@ -286,14 +327,20 @@ impl View {
         let mut end_of_file = self.span.start;
         for chunk in self.backed(machine, caller)?.into_iter().flat_map(View::chunks) {
             let (View { file, offset, .. }, len) = (chunk, chunk.span.len());
-            let call = FileCall::ReadMapped { file, offset, len, will_be_saved: false };
+            let call =
+                FileCall::ReadMapped { file, offset, len, is_shared: false, will_be_saved: false };
             let bytes = mapped_bytes(machine.call(caller, Call::File(call)))?;
-            machine.write(chunk.span.start, &bytes)?;
+            chunk.patch(machine, caller, offset, &bytes)?;
             end_of_file = chunk.span.end;
         }
         let rest_of_page = self.span.end.min(end_of_file.page_ceil()) - end_of_file;
         // This fails if the file now ends before the page, and then there is nothing to clear.
-        let _ = machine.write(end_of_file, &vec![0; rest_of_page as usize]);
+        let _ = self.patch(
+            machine,
+            caller,
+            self.offset_of(end_of_file),
+            &vec![0; rest_of_page as usize],
+        );
         let beyond = Span { start: end_of_file.page_ceil(), end: self.span.end.page_ceil() };
         if !beyond.is_empty() {
             View { span: beyond, offset: self.offset_of(beyond.start), ..self }

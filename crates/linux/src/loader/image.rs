@@ -45,7 +45,7 @@ impl<'a> Opened<'a> {
         let header = Header::parse(&self.head, self.len)?;
         let elf = Elf::parse(&header, &self.read(&header.table)?, self.len)?;
         let interpreter = elf.interpreter.as_ref().map(|at| self.read_string(at)).transpose()?;
-        let mapped = files::map(self.machine, self.caller, self.fd, false, true)?;
+        let mapped = files::map(self.machine, self.caller, self.fd, false, true, 0)?;
         Ok(Image { elf, interpreter, file: mapped.file.ok_or(Errno::EACCES)? })
     }
 

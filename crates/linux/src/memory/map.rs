@@ -23,15 +23,15 @@ pub fn mmap(
     if len == 0 || !offset.is_multiple_of(PAGE_SIZE) {
         return Err(Errno::EINVAL.into());
     }
-    let (exact_len, len) = (len, pages(Addr::NULL, len, Errno::ENOMEM)?.len());
-    let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset)?;
+    let len = pages(Addr::NULL, len, Errno::ENOMEM)?.len();
+    let mapping = describe(cx, Prot(prot as u8 & 7), flags, Fd(fd), offset, len)?;
     let mut replaced = Vec::new();
     let start = make(cx, addr, len, flags, mapping, &mut replaced);
     match mapping.backing {
         Backing::File { .. } => files::remapped(cx.machine, cx.thread.caller(), &replaced),
         Backing::Zeroes => note_unmapped(cx, &replaced),
     }
-    start.inspect(|&start| shared_files::fill_semaphore(cx, Addr(start), exact_len, mapping))
+    start
 }
 
 fn make(
@@ -99,7 +99,14 @@ fn place(cx: &mut Context, addr: Addr, len: u64, flags: i32, mapping: Mapping) -
     Ok(start?.0)
 }
 
-fn describe(cx: &mut Context, prot: Prot, flags: i32, fd: Fd, offset: u64) -> SysResult<Mapping> {
+fn describe(
+    cx: &mut Context,
+    prot: Prot,
+    flags: i32,
+    fd: Fd,
+    offset: u64,
+    len: u64,
+) -> SysResult<Mapping> {
     let anonymous = flags & libc::MAP_ANONYMOUS != 0;
     let shared = match flags & libc::MAP_TYPE {
         MAP_PRIVATE => false,
@@ -117,7 +124,7 @@ fn describe(cx: &mut Context, prot: Prot, flags: i32, fd: Fd, offset: u64) -> Sy
     let (mut backing, mut writable) = (Backing::Zeroes, true);
     if !anonymous {
         let caller = cx.caller();
-        let mapped = files::map(cx.machine, caller, fd, shared, prot.covers(Prot::WRITE))?;
+        let mapped = files::map(cx.machine, caller, fd, shared, prot.covers(Prot::WRITE), len)?;
         backing = mapped.file.map_or(Backing::Zeroes, |file| Backing::File { file, offset });
         writable = mapped.writable;
     }

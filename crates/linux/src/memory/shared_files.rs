@@ -1,9 +1,9 @@
 //! Keeps the rules that let a shared mapping of a file be a copy of it. See [`files::write_back`].
 
-use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
+use tessellate_types::{Addr, FileId, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::{Contents, alone_if};
-use crate::calls::{Description, ProcessCall};
+use crate::calls::{Copies, Description, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
@@ -64,18 +64,72 @@ pub fn drop_pages(cx: &mut Context, contents: &Contents) -> SysResult<()> {
     alone_if(cx, is_alone, |cx| {
         in_turn_if(cx, true, |cx| {
             let now = Contents::of(cx.machine, contents.span).regions;
-            for region in now.into_iter().filter(|it| it.mapping.shared_file().is_some()) {
-                if region.mapping.stores_to_file() {
-                    if !is_alone || cx.query(ProcessCall::IsShared(region.span))? {
-                        continue;
-                    }
-                    save(cx, region, true);
+            let shared = now.into_iter().filter(|it| it.mapping.shared_file().is_some());
+            drop_saved(cx, shared, is_alone).map(drop)
+        })
+    })
+}
+
+/// A child is about to become a real process, which may share any small file that the job has mapped.
+pub fn share_small_files(cx: &mut Context) -> SysResult<()> {
+    drop_copies(cx, [Copies::Small; 2], |cx, file| {
+        files::make_direct(cx.machine, cx.thread.caller(), file)
+    })
+}
+
+/// The program is about to hear that a child has finished, and may look for what it has stored.
+pub fn read_files_afresh(cx: &mut Context) -> SysResult<()> {
+    drop_copies(cx, [Copies::Doubted, Copies::DoubtedNoMore], |_, _| ())
+}
+
+/// The files are listed to see whether there are any, and again once the other threads have stopped.
+fn drop_copies(
+    cx: &mut Context,
+    lists: [Copies; 2],
+    then: fn(&mut Context, FileId),
+) -> SysResult<()> {
+    let caller = cx.caller();
+    // A separate child cannot stop the job's threads.
+    if cx.thread.separate_child.is_some() || files::copies(cx.machine, caller, lists[0])?.is_empty()
+    {
+        return Ok(());
+    }
+    alone_if(cx, true, |cx| {
+        in_turn_if(cx, true, |cx| {
+            let all = cx.machine.regions(USER_SPACE);
+            for file in files::copies(cx.machine, caller, lists[1])? {
+                let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
+                if drop_saved(cx, of_file.copied(), true)? {
+                    then(cx, file);
                 }
-                cx.machine.discard(region.span);
             }
             Ok(())
         })
     })
+}
+
+fn shares(mapping: Mapping, files: &[FileId]) -> bool {
+    mapping.shared_file().is_some_and(|(file, _)| files.contains(&file))
+}
+
+/// Returns whether all have lost their pages. None does that could be stored to meanwhile.
+fn drop_saved(
+    cx: &mut Context,
+    regions: impl Iterator<Item = Region>,
+    is_alone: bool,
+) -> SysResult<bool> {
+    let mut are_all_gone = true;
+    for region in regions {
+        if region.mapping.stores_to_file() {
+            if !is_alone || cx.query(ProcessCall::IsShared(region.span))? {
+                are_all_gone = false;
+                continue;
+            }
+            save(cx, region, true);
+        }
+        cx.machine.discard(region.span);
+    }
+    Ok(are_all_gone)
 }
 
 /// For when the program ends, or starts a child that may read its files. Asks every node.
@@ -87,14 +141,15 @@ pub fn save_shared_files(cx: &mut Context) {
 
 /// A child is about to become a real process, which could open a file that the program has mapped.
 pub fn warn_of_shared_files(cx: &mut Context) {
-    if cx.machine.regions(USER_SPACE).iter().any(|region| is_shared_for_writing(region.mapping)) {
+    let regions = cx.machine.regions(USER_SPACE);
+    if has_writable_copy(cx, regions.iter().map(|region| region.mapping)) {
         cx.machine.warn(NOT_COHERENT);
     }
 }
 
 /// The same, when the child came first.
 pub fn warn_of_children(cx: &mut Context, new: Mapping) -> SysResult<()> {
-    if is_shared_for_writing(new)
+    if has_writable_copy(cx, [new].into_iter())
         && cx.query::<Box<Description>>(ProcessCall::Describe)?.has_running_child
     {
         cx.machine.warn(NOT_COHERENT);
@@ -102,21 +157,16 @@ pub fn warn_of_children(cx: &mut Context, new: Mapping) -> SysResult<()> {
     Ok(())
 }
 
-/// A named semaphore is read as soon as it is opened. Later a child might hold it, and the program,
-/// whose copy shows nobody else's stores, would never see it freed.
-pub fn fill_semaphore(cx: &mut Context, start: Addr, len: u64, mapping: Mapping) {
-    if len == size_of::<libc::sem_t>() as u64 && mapping.stores_to_file() {
-        // It fails if the file is still empty.
-        let _ = cx.machine.read(start, &mut [0]);
-    }
-}
-
-const NOT_COHERENT: &str = "mmap: sharing a mapped file with a child process is not supported: if \
-    a child uses the file, neither sees the other's stores, and the child's can be lost";
+const NOT_COHERENT: &str = "mmap: sharing a mapped file with a child process is not supported if \
+    the file is large: while the child runs, neither sees the other's stores, and some can be lost";
 
 /// Files that are open only for reading are left out, since the C library maps its caches so.
-fn is_shared_for_writing(mapping: Mapping) -> bool {
-    mapping.sharing == Sharing::Shared && mapping.shared_file().is_some()
+fn has_writable_copy(cx: &mut Context, mappings: impl Iterator<Item = Mapping>) -> bool {
+    let writable =
+        Vec::from_iter(mappings.filter(|it| it.sharing == Sharing::Shared && it.file().is_some()));
+    !writable.is_empty()
+        && files::copies(cx.machine, cx.thread.caller(), Copies::All)
+            .is_ok_and(|copies| writable.iter().any(|&it| shares(it, &copies)))
 }
 
 /// The guest has no way to hear of this failure, and its file would be silently wrong.

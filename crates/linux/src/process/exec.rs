@@ -22,6 +22,7 @@ pub fn execve(cx: &mut Context, path: Addr, args: Addr, env: Addr) -> SysResult 
     if !cx.thread.is_in_child() {
         return replace_program(cx, command);
     }
+    memory::share_small_files(cx)?;
     memory::save_shared_files(cx);
     cx.query::<()>(ProcessCall::Spawn { command, blocked: cx.thread.signals.mask })?;
     memory::warn_of_shared_files(cx);

@@ -3,9 +3,10 @@
 use tessellate_types::{Addr, Tid};
 
 use super::resources::usage_record;
-use crate::Errno;
-use crate::calls::{Children, ProcessCall, Reaped, SigInfo};
-use crate::context::{Context, SysResult};
+use crate::calls::{Children, Copies, ProcessCall, Reaped, SigInfo};
+use crate::context::{Context, Stop, SysResult};
+use crate::restart::Restart;
+use crate::{Errno, files, memory};
 
 /// Options of both calls. All children signal `SIGCHLD`.
 const COMMON_OPTIONS: i32 =
@@ -63,10 +64,23 @@ fn wait(
     options: i32,
     usage_at: Option<Addr>,
 ) -> SysResult<Option<Reaped>> {
-    let (block, call) = (options & libc::WNOHANG == 0, ProcessCall::Wait { children, options });
-    let reaped: Option<Reaped> = if block { cx.query_blocking(call)? } else { cx.query(call)? };
+    let reaped = if files::copies(cx.machine, cx.thread.caller(), Copies::All)?.is_empty() {
+        ask(cx, children, options)?
+    } else {
+        // That step can be interrupted, so the child must still be there afterwards.
+        let Some(seen) = ask(cx, children, options | libc::WNOWAIT)? else { return Ok(None) };
+        memory::read_files_afresh(cx)?;
+        let taken = ask(cx, Children::One(seen.child), options | libc::WNOHANG);
+        // Another thread may have taken it.
+        Some(taken.ok().flatten().ok_or(Stop::Interrupted(Restart::Always))?)
+    };
     if let Some(reaped) = reaped {
         cx.machine.write_optional(usage_at, &usage_record(reaped.cpu, 0))?;
     }
     Ok(reaped)
+}
+
+fn ask(cx: &mut Context, children: Children, options: i32) -> SysResult<Option<Reaped>> {
+    let call = ProcessCall::Wait { children, options };
+    if options & libc::WNOHANG == 0 { cx.query_blocking(call) } else { Ok(cx.query(call)?) }
 }

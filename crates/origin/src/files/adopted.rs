@@ -45,11 +45,13 @@ impl Files {
                 writer: writer.transpose()?,
                 was_shared: is_shared,
                 was_copied: true,
+                has_lock_bytes: files.has_locks,
+                since: std::time::UNIX_EPOCH,
             };
             mapped.insert(FileId(id), file);
         }
         let next = mapped.len() as u32;
-        self.mapped.restore(mapped, next);
+        self.mapped.restore(mapped, next, &[]);
         self.has_locks.store(files.has_locks, Relaxed);
         *self.image.lock() = files.image;
         Ok(())

@@ -91,6 +91,9 @@ impl Request<'_> {
         if let Some(tracker) = self.files.tracker().filter(|_| is_posix) {
             tracker.or_halt(|| file.will_lock(tracker))?;
         }
+        if lock.len != 0 {
+            self.files.mapped.note_lock_bytes(&file);
+        }
         let mut real = libc::flock {
             l_type: lock.kind,
             l_whence: lock.whence,
@@ -138,6 +141,9 @@ impl Request<'_> {
         }
         let before = file.restored_listing.lock().as_ref().map(|_| fs::tell(&file));
         let offset = fs::seek(&file, to)?;
+        if !matches!(to, SeekFrom::Start(_) | SeekFrom::Current(_)) {
+            self.settle_size(file.kind)?;
+        }
         if before.is_some_and(|before| before != Ok(offset)) {
             *file.restored_listing.lock() = None;
         }

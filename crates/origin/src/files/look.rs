@@ -8,11 +8,11 @@ use serde_bytes::ByteBuf;
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{FileReply, Status, Subject, Timestamp};
 
-use super::Description;
 use super::made_up::Node;
 use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
 use super::unreadable::examine_at;
+use super::{Description, Kind};
 use crate::undo::FileIdentity;
 
 impl Request<'_> {
@@ -27,6 +27,7 @@ impl Request<'_> {
         let stamp = |(seconds, nanoseconds)| Timestamp { seconds, nanoseconds };
         let time = |time: StatxTimestamp| stamp((time.tv_sec, time.tv_nsec.into()));
         let identity = FileIdentity::of(&real);
+        self.settle_size(Kind::Regular(identity.inode))?;
         let FileIdentity { inode, born, changed } = self.files.translation().identity(identity);
         Ok(FileReply::Status(Box::new(Status {
             known: real.stx_mask & wanted.bits(),

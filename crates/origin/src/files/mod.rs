@@ -28,6 +28,7 @@ mod request;
 mod resolve;
 mod room;
 mod saved;
+mod sharers;
 mod sockets;
 mod stamp;
 mod table;
@@ -77,6 +78,7 @@ use crate::{Asker, Job, Served, disk};
 pub(crate) struct Files {
     tables: RwLock<HashMap<Tid, Arc<Mutex<Table>>>>,
     mapped: MappedFiles,
+    sharers: sharers::Sharers,
     pub named_pipes: NamedPipes,
     pub feeds: Feeds,
     pub network: Network,
@@ -129,6 +131,7 @@ impl Files {
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),
             mapped: MappedFiles::default(),
+            sharers: Default::default(),
             named_pipes: NamedPipes::default(),
             feeds: Feeds::default(),
             network: Network::default(),

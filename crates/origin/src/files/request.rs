@@ -158,7 +158,7 @@ impl Request<'_> {
                 Ok(DONE)
             }
 
-            Map { fd, shared, write } => self.map(fd, shared, write),
+            Map { fd, shared, write, len } => self.map(fd, shared, write, len),
             Remapped(ref gone) => {
                 Ok(FileReply::Number(mapped.on_remapped(self.caller.thread, gone).into()))
             }
@@ -166,10 +166,20 @@ impl Request<'_> {
                 mapped.will_copy(file);
                 Ok(DONE)
             }
-            ReadMapped { file, offset, len, will_be_saved } => {
+            ReadMapped { file, is_shared: true, .. } if mapped.is_direct(file) => {
+                Ok(FileReply::IsDirect(true))
+            }
+            AccessMapped { file, offset, ref access } => self.access_directly(file, offset, access),
+            ReviewDirect { file, must_copy } => self.review_direct(file, must_copy),
+            ListCopies(which) => self.list_copies(which),
+            MakeDirect(file) => {
+                mapped.make_direct(file);
+                Ok(DONE)
+            }
+            ReadMapped { file, offset, len, will_be_saved, .. } => {
                 mapped.read(file, offset, len, will_be_saved)
             }
-            WriteMapped { file, offset, ref bytes, occasion } => {
+            WriteMapped { file, offset, ref bytes, ref occasion } => {
                 self.write_mapped(file, offset, bytes, occasion)
             }
             ForgetMapped(file, ref bytes) => {

@@ -1,6 +1,6 @@
 //! When a file's size and times can stand for its content.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::Stat;
 
@@ -11,7 +11,11 @@ const COARSE_TICK: Duration = Duration::from_millis(2020);
 
 /// Whether any change from now on will alter its times.
 pub fn is_settled(status: &Stat) -> bool {
+    is_settled_at(status, SystemTime::now())
+}
+
+pub fn is_settled_at(status: &Stat, time: SystemTime) -> bool {
     let tick = if status.st_ctime_nsec == 0 { COARSE_TICK } else { FINE_TICK };
     let changed = Duration::new(status.st_ctime.max(0) as u64, status.st_ctime_nsec as u32);
-    UNIX_EPOCH.elapsed().is_ok_and(|now| now > changed + tick)
+    time.duration_since(UNIX_EPOCH).is_ok_and(|now| now > changed + tick)
 }

@@ -12,7 +12,7 @@ impl Guest {
     }
 
     fn map(&self, fd: Fd, shared: bool) -> Result<FileId, Errno> {
-        match self.call(FileCall::Map { fd, shared, write: true }) {
+        match self.call(FileCall::Map { fd, shared, write: true, len: u64::MAX }) {
             FileReply::Mappable { file, .. } => Ok(file.unwrap()),
             FileReply::Failed(errno) => Err(errno),
             other => panic!("{other:?}"),
@@ -37,7 +37,13 @@ fn a_mapped_file_outlives_its_descriptor_and_never_grows() {
         .unwrap();
     assert_eq!(guest.content("data"), b"beAFTE");
     assert_eq!(
-        guest.bytes(FileCall::ReadMapped { file, offset: 4, len: 4096, will_be_saved: false }),
+        guest.bytes(FileCall::ReadMapped {
+            file,
+            offset: 4,
+            len: 4096,
+            is_shared: true,
+            will_be_saved: false
+        }),
         b"TE"
     );
 }
@@ -48,7 +54,10 @@ fn a_write_under_a_shared_mapping_waits_until_its_own_bytes_are_settled() {
     let fd = guest.create("data", b"......");
     let file = guest.map(fd, true).unwrap();
     let FileReply::Overlaps(stale, call) = guest.call(write(fd, b"ab")) else { panic!() };
-    assert_eq!(stale, Overlap { file, bytes: 0..2, changes: true, was_copied: false });
+    assert_eq!(
+        stale,
+        Overlap { file, bytes: 0..2, changes: true, was_copied: false, is_direct: false }
+    );
 
     guest.number(FileCall::Seek { fd, offset: 3, whence: libc::SEEK_SET }).unwrap();
     let FileReply::Overlaps(fresh, call) = guest.call_again(stale, call) else {
@@ -67,7 +76,9 @@ fn a_first_shared_mapping_waits_for_a_write_that_is_under_way() {
     let begun = guest.call(FileCall::Write { fd, at, bytes, total: 4 });
     assert!(matches!(begun, FileReply::Written { count: 2, more: true }));
 
-    let map = |fd| guest.start_as(Tid(7), FileCall::Map { fd, shared: true, write: false });
+    let map = |fd| {
+        guest.start_as(Tid(7), FileCall::Map { fd, shared: true, write: false, len: u64::MAX })
+    };
     map(other).wait().unwrap();
     let abandoned = map(fd);
     guest.origin.cancel(abandoned.0);

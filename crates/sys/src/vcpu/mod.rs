@@ -2,6 +2,7 @@
 
 mod deadline;
 mod decode;
+mod detached;
 mod emulate;
 mod frame;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
 
 use crate::cpu::host;
+use crate::mapped::Mapped;
 use crate::window::is_guests;
 use crate::{PageFault, Window, fault, signals, vdso};
 pub use deadline::{CpuTicker, Deadline, uptime};
@@ -63,6 +65,8 @@ pub struct Vcpu {
     pace: Pace,
     /// The last signal came while the guest read the clock, which has since been done for it.
     was_in_gate: bool,
+    /// Where a detached instruction runs.
+    workbench: Option<Mapped>,
 }
 
 impl Vcpu {
@@ -81,6 +85,7 @@ impl Vcpu {
             model: model.can_mask.then(|| model.clone()),
             pace: Pace::default(),
             was_in_gate: false,
+            workbench: None,
         };
         vcpu.set_vector_state(&VectorState::initial()).expect("every CPU has the initial state");
         if host::set_cpuid_trapped(model.can_mask) || !model.can_mask {

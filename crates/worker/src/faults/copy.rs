@@ -2,26 +2,82 @@
 //!
 //! They go through the same page tables as the guest's, so they are coherent for the same reason.
 
+use std::ops::Range;
+
 use tessellate_linux::Errno;
+use tessellate_linux::calls::DirectAccess;
 use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, PartialCopy};
 use tessellate_types::{Addr, PageSet, Span};
 
-use super::Faults;
+use super::{Declined, Faults, Miss};
 use crate::memory::MOST_NEEDED_PAGES;
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
     let (span, mut done) = (Span::at(from, into.len() as u64), 0);
-    faults.access(span, |window| {
+    while let Err(obstacle) = faults.access(span, |window| {
         advance(window.try_read(from + done as u64, &mut into[done..]), &mut done)
-    })
+    }) {
+        let piece = direct_piece(span, done, obstacle)?;
+        copy_in(faults, from + done as u64, &mut into[done..piece.start])?;
+        let load = DirectAccess::Load(piece.len() as u16);
+        done = piece.start;
+        if let Some(bytes) = if_direct(faults.access_directly(from + done as u64, load))? {
+            done = piece.end;
+            into[piece].copy_from_slice(&bytes);
+        }
+    }
+    Ok(())
 }
 
 pub fn copy_to(faults: &mut Faults, to: Addr, bytes: &[u8]) -> Result<(), Errno> {
     let (span, mut done) = (Span::at(to, bytes.len() as u64), 0);
-    faults.access(span, |window| {
+    while let Err(obstacle) = faults.access(span, |window| {
         advance(window.try_write(to + done as u64, &bytes[done..]), &mut done)
-    })
+    }) {
+        let piece = direct_piece(span, done, obstacle)?;
+        copy_to(faults, to + done as u64, &bytes[done..piece.start])?;
+        let store = DirectAccess::Store(bytes[piece.clone()].to_vec().into());
+        let stored = if_direct(faults.access_directly(to + piece.start as u64, store))?;
+        done = if stored.is_some() { piece.end } else { piece.start };
+    }
+    Ok(())
+}
+
+/// For an aligned word of four bytes or eight. Returns what it held.
+pub fn compare_exchange(
+    faults: &mut Faults,
+    word: Span,
+    expected: u64,
+    new: u64,
+) -> Result<u64, Errno> {
+    loop {
+        let found = faults.access(word, |window| match word.len() {
+            4 => window
+                .try_compare_exchange_u32(word.start, expected as u32, new as u32)
+                .map(u64::from),
+            _ => window.try_compare_exchange_u64(word.start, expected, new),
+        });
+        let Err((Miss::Direct, _)) = found else { return found.or(Err(Errno::EFAULT)) };
+        let exchange = DirectAccess::Exchange { len: word.len() as u8, expected, new };
+        if let Some(found) = if_direct(faults.access_word(word.start, exchange))? {
+            return Ok(found);
+        }
+    }
+}
+
+/// Which of the bytes that are left of `span` lie in the direct page that stopped a copy.
+fn direct_piece(span: Span, done: usize, obstacle: (Miss, Addr)) -> Result<Range<usize>, Errno> {
+    let (Miss::Direct, addr) = obstacle else { return Err(Errno::EFAULT) };
+    let piece = addr.page().span().intersect(span);
+    Ok(done.max((piece.start - span.start) as usize)..(piece.end - span.start) as usize)
+}
+
+fn if_direct<T>(outcome: Result<T, Declined>) -> Result<Option<T>, Errno> {
+    match outcome {
+        Err(Declined::NotDirect) => Ok(None),
+        outcome => outcome.map(Some).or(Err(Errno::EFAULT)),
+    }
 }
 
 /// What becomes of the pages that have been copied.

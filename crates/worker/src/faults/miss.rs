@@ -7,6 +7,8 @@ use tessellate_types::{Access, Exception};
 #[derive(Clone, Copy, Debug)]
 pub enum Miss {
     Refused(Refusal),
+    /// No node may have the page: see [`direct`](super::direct).
+    Direct,
     Interrupted,
 }
 

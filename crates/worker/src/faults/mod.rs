@@ -2,8 +2,10 @@
 //!
 //! Pages are fetched, filled and kept by [`pins`]. An instruction that needs several may [`stall`].
 //! A [`split`] page is fetched in parts. The runtime's own accesses [`copy`] by the same path.
+//! The pages of a [`direct`] mapping never come.
 
 mod copy;
+mod direct;
 mod miss;
 mod pins;
 mod remote;
@@ -14,7 +16,10 @@ mod undo;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use copy::{Originals, copy_in, copy_to, copy_touched_pages, read_touched_pages};
+pub use copy::{
+    Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
+};
+pub use direct::Declined;
 pub use miss::{Miss, Refusal};
 use pins::Pinner;
 pub use pins::Pins;
@@ -27,7 +32,7 @@ use tessellate_policy::spin::has_pause;
 use tessellate_policy::splitting::{Strides, jumps_through_slot};
 use tessellate_protocol::coherence::{Goal, PinSet};
 use tessellate_sys::{Cause, PageFault, Trap, Vcpu, Window};
-use tessellate_types::{Access, Addr, Prot, Region, Registers, Sharing, Span};
+use tessellate_types::{Access, Addr, FileId, Prot, Region, Registers, Sharing, Span};
 use undo::UndoLog;
 
 use crate::directory::Directory;
@@ -72,6 +77,8 @@ pub struct Faults {
     strides: Strides,
     pace: Pace,
     undo: UndoLog,
+    /// A direct file that has been much used.
+    pub due_for_review: Option<FileId>,
 }
 
 impl Faults {
@@ -94,6 +101,7 @@ impl Faults {
             strides: Strides::default(),
             pace: Pace::default(),
             undo: UndoLog::default(),
+            due_for_review: None,
         }
     }
 
@@ -120,6 +128,7 @@ impl Faults {
 
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
+        self.check_not_direct(region)?;
         if let Some(span) = self.missing_parts(fault) {
             if split::serve(self, registers, fault, span, region)? {
                 return Ok(());
@@ -171,27 +180,25 @@ impl Faults {
     }
 
     /// Repeats `attempt` until it stops faulting. Each try has the last fault's page pinned.
-    pub fn access<T>(
+    fn access<T>(
         &mut self,
         span: Span,
         mut attempt: impl FnMut(&Window) -> Result<T, PageFault>,
-    ) -> Result<T, Errno> {
+    ) -> Result<T, (Miss, Addr)> {
         let mut outcome = attempt(self.parts.memory.window);
-        while let Err(fault) = outcome {
-            let region = self.pinner.region_allowing(fault.addr, fault.access, false);
-            let region = region.or(Err(Errno::EFAULT))?;
-            let _pins = self.pin_for_access(fault, region, span).or(Err(Errno::EFAULT))?;
+        loop {
+            let fault = match outcome {
+                Ok(result) => return Ok(result),
+                Err(fault) => fault,
+            };
+            let _pins = self.pin_for_access(fault, span).map_err(|miss| (miss, fault.addr))?;
             outcome = attempt(self.parts.memory.window);
         }
-        outcome.or(Err(Errno::EFAULT))
     }
 
-    fn pin_for_access(
-        &mut self,
-        fault: PageFault,
-        region: Region,
-        span: Span,
-    ) -> Result<Option<Pins>, Miss> {
+    fn pin_for_access(&mut self, fault: PageFault, span: Span) -> Result<Option<Pins>, Miss> {
+        let region = self.pinner.region_allowing(fault.addr, fault.access, false)?;
+        self.check_not_direct(region)?;
         if let Some(missing) = self.missing_parts(fault) {
             if let Some(pins) =
                 pin_parts(self, missing, [fault.access; 2], None, Patience::UntilDone)?

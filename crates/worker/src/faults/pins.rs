@@ -1,17 +1,18 @@
 //! Getting pages to this node and keeping them here.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_figures::Doing;
 use tessellate_linux::Interrupted;
-use tessellate_linux::calls::Caller;
+use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_policy::contention::Streak;
 use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
-use tessellate_types::{Access, Addr, Backing, Extent, Page, PageSet, Prot, Region};
+use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
 
 use super::Parts;
 use super::miss::{Miss, Refusal};
@@ -92,6 +93,8 @@ pub struct Pinner {
     pub(super) is_spinning: bool,
     /// Whether it is for parts, and the thread would simply miss them again if they had gone.
     pub(super) shares_pins: bool,
+    /// Those that were direct when the thread last used them.
+    pub(super) direct_files: BTreeSet<FileId>,
 }
 
 impl Pinner {
@@ -111,6 +114,14 @@ impl Pinner {
             last_fault: Addr::NULL,
             is_spinning: false,
             shares_pins: false,
+            direct_files: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn call(&mut self, call: Call, patience: Patience) -> Result<Reply, Interrupted> {
+        match patience {
+            Patience::UntilDone => Ok(self.origin.call(self.caller, call)),
+            _ => self.origin.call_with(self.caller, call, patience),
         }
     }
 
@@ -319,7 +330,7 @@ impl Pinner {
                 (region, want & extent.pages_in(region.span), Content::default())
             }
             // The origin is far away, so take the whole unpopulated run, if there is room for it.
-            Backing::File { .. } => {
+            Backing::File { file, .. } => {
                 let unpopulated = if memory.is_squeezed(extent, region) {
                     unpopulated & (want | page.as_set())
                 } else {
@@ -331,6 +342,10 @@ impl Pinner {
                     .expect("it is unpopulated");
                 let region = region.clip(extent.span_of(run));
                 let reply = self.origin.call(self.caller, read_mapped(region));
+                if let Reply::File(FileReply::IsDirect(_)) = reply {
+                    self.direct_files.insert(file);
+                    return Err(Setback::Final(Miss::Direct));
+                }
                 // `SIGBUS` would end the program, and its checkpoints with it. A halt keeps them.
                 let bytes = mapped_bytes(reply).unwrap_or_else(|errno| {
                     let error = std::io::Error::from_raw_os_error(errno.0);

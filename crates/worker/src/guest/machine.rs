@@ -11,7 +11,9 @@ use tessellate_types::{Addr, JobTime, Mapping, NodeId, Prot, Region, Span, Usage
 use tessellate_wire::{Consistency, ThreadImage};
 
 use super::{Guest, child};
-use crate::faults::{Originals, copy_in, copy_to, copy_touched_pages, read_touched_pages};
+use crate::faults::{
+    Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
+};
 use crate::mailbox::{Interrupt, Patience};
 use crate::messages::{Peer, PeerReply, Question, unpack};
 
@@ -53,9 +55,8 @@ impl Machine for Guest {
     }
 
     fn compare_exchange(&mut self, word: Addr, expected: u32, new: u32) -> Result<u32, Errno> {
-        self.faults.access(Span::at(word, 4), |window| {
-            window.try_compare_exchange_u32(word, expected, new)
-        })
+        compare_exchange(&mut self.faults, Span::at(word, 4), expected.into(), new.into())
+            .map(|found| found as u32)
     }
 
     fn can_map(&self, span: Span) -> bool {

@@ -7,6 +7,7 @@
 //! The threads of a separate [`child`] are guests too, but another process runs their code.
 
 mod child;
+mod direct;
 mod hosts;
 mod machine;
 mod spin;
@@ -208,6 +209,10 @@ impl Guest {
         };
         self.mailbox.status.wait_state.on_trap(&thread.registers);
         let _span = traps::trap(self.services.faults.memory, self.tid, &thread.registers, &trap);
+        self.on_trap(thread, let_go, trap)
+    }
+
+    fn on_trap(&mut self, thread: &mut Thread, let_go: Registers, trap: Trap) -> Flow {
         match trap {
             Trap::Syscall => thread.on_syscall(self),
             Trap::Exception(exception) => thread.on_exception(self, exception),
@@ -222,6 +227,10 @@ impl Guest {
                 match self.faults.on_fault(&mut thread.registers, fault) {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
+                    Err(Miss::Direct) => {
+                        let trap = self.on_direct_fault(thread, fault);
+                        self.on_trap(thread, let_go, trap)
+                    }
                     Err(Miss::Refused(refusal)) => {
                         thread.on_exception(self, refusal.exception(fault))
                     }

@@ -2,7 +2,6 @@
 # Promise: as on Linux, where a store to bytes that a write has already changed comes after that write
 # Shows: while a write makes a mapped file longer, another thread sees from its size that a page is there, and stores to it. The write then puts its
 #   bytes there again. The status is 0.
-# Cause: the mapping is patched after the file has changed, and pages beyond the end of the file cannot be filled beforehand.
 # Seen: at a41f385. Control: the native run, which is checked first.
 # Limit: 120
 build job

@@ -2,8 +2,6 @@
 # Promise: as on Linux, where the last store to a byte of a file wins
 # Shows: another process rewrites a record that the program has read through a shared mapping, and then the program stores what it had read. The file
 #   keeps the other's record. The status is 0.
-# Cause: stores are found by comparing a page with what it held when it was read (origin/src/files/mapped/baselines.rs). That it was written to is
-#   not known, since pages are fetched for writing on a guess, nor would that tell which bytes were.
 # Seen: at 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job

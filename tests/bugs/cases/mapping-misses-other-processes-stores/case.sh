@@ -2,7 +2,6 @@
 # Promise: as on Linux, where all who map a file shared see each other's stores
 # Shows: a program has an SQLite database open in WAL mode, and runs another program that adds rows. It does not see the other's stores to the mapped
 #   index, and writes over its rows. There is a warning, and the status is 0.
-# Cause: a shared mapping is a copy, and a page of it is read from the file only once.
 # Seen: at 13fc655 and a41f385. Control: the native run, which is checked first.
 # Limit: 120
 needs sqlite3

@@ -2,8 +2,6 @@
 # Promise: as on Linux, where a `read` sees every store to a shared mapping that came before it
 # Shows: another process fills in a record through a mapping, and raises a count in a file that the program has open. The program reads the
 #   count and then the record, and gets the old bytes.
-# Cause: such a store need not alter the file's times, and a read of another file recalls only the loans whose times have changed
-#   (origin/src/files/loans). If it recalled all, two files that are read in turn could never be lent.
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job

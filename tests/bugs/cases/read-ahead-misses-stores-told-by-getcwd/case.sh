@@ -2,7 +2,6 @@
 # Promise: as on Linux, where a `read` sees every store to a shared mapping that came before it
 # Shows: another process fills in a record through a mapping, which leaves the file's times as they were, and says so by renaming the working directory.
 #   The program finds that with `getcwd`, then reads the record, and gets the old bytes.
-# Cause: `getcwd` is not among the calls that drop what was read ahead.
 # Control: the native run, which is checked first.
 # Limit: 120
 build job

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: as on Linux, where the last store to a byte of a file wins
 # Shows: a Python program shares an array with a worker of the `spawn` kind. The worker overwrites it, and the program fills it again. The job halts.
-# Cause: a comparison cannot say whether the program stored to the bytes that look unchanged.
 # Seen: at a41f385. Control: the native run, which is checked first, and 13fc655.
 # Limit: 120
 needs python3

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where a named semaphore is one for all who open it
 # Shows: the program holds a named semaphore, and a program that it had started takes it too. Then that one posts another, and the program is not woken.
-# Cause: the program's mapping of the semaphore's file is a copy (crates/linux/src/memory/shared_files.rs), and a started program maps the real file.
 # Control: the native run (part of this case).
 # Limit: 60
 build job

@@ -2,7 +2,6 @@
 # Promise: as on Linux, where a write happens once
 # Shows: the program writes to a file that it has mapped, and never stores to the mapping. Another process reads those bytes, and writes an answer over them.
 #   The program's bytes come back, and the status is 0.
-# Cause: the save that follows a write takes any difference in the written bytes for a store of the program's.
 # Limit: 120
 build job
 attempt() {

@@ -154,7 +154,9 @@ impl Files {
             Open { .. } | Change(_) | List { .. } | ReadLink(_) => Some(News::Told),
             Status(Subject::Open(_)) => Some(News::Found),
             Status(_) | Access { .. } | Attribute { .. } => Some(News::Told),
-            FileSystem(_) | ChangeDirectory(_) => Some(News::Told),
+            FileSystem(_) | ChangeDirectory(_) | WorkingDirectory | AccessMapped { .. } => {
+                Some(News::Told)
+            }
             _ => None,
         }
     }

@@ -105,13 +105,21 @@ impl Request<'_> {
             inode: file.inode.key(),
             writes: purpose == Use::Write,
         };
+        // This may take a while, so it comes before the lock.
+        let status = fstat(&file).ok()?;
+        if !pledge.writes {
+            self.terms(fd, &file, &status, purpose)
+                .filter(|_| !self.files.sharers.may_store_unseen(&status))?;
+        }
+        let vetted = Stamp::of(&status);
+
         let mut state = loans.state.lock();
         let is_open =
             self.with_table(|table| table.get(fd)).is_ok_and(|it| Arc::ptr_eq(&it, &file));
         if !is_open || !state.lender.may_lend(&pledge) {
             return None;
         }
-        let status = fstat(&file).ok()?;
+        let status = fstat(&file).ok().filter(|it| pledge.writes || Stamp::of(it) == vetted)?;
         let terms = self.terms(fd, &file, &status, purpose)?;
 
         let held = || state.lender.loans().iter().filter(|loan| loan.node == node);

@@ -56,18 +56,17 @@ impl Baselines {
         (file, at): (FileId, u64),
         ours: &[u8],
         theirs: &[u8],
-        occasion: Occasion,
+        occasion: &Occasion,
     ) -> Result<Vec<Range<usize>>, Conflict> {
         let known = Vec::from_iter(self.of(file, at));
         let is_known = |page: &[u8]| known.iter().any(|it| it.is(&padded(page)));
-        let patched = match occasion {
-            Occasion::AfterPatch { start, end } => {
-                let [start, end] =
-                    [start, end].map(|it| it.saturating_sub(at).min(ours.len() as u64) as usize);
-                start..end
-            }
-            _ => 0..0,
-        };
+        // What another process has written over a patch is not for the program's copy to undo.
+        let (mut theirs, mut patched) = (theirs.to_vec(), 0..0);
+        if let Occasion::AfterPatch { start, bytes } = occasion.within(at..at + ours.len() as u64) {
+            patched = (start - at) as usize..(start - at) as usize + bytes.len();
+            theirs[patched.clone()].copy_from_slice(&bytes);
+        }
+        let theirs = &theirs[..];
         if ours == theirs {
             return Ok(Vec::new());
         }
@@ -82,7 +81,8 @@ impl Baselines {
         };
         let all = || {
             let runs = differences(ours, theirs);
-            Vec::from_iter(runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end))
+            let whole = runs.first().zip(runs.last()).map(|(first, last)| first.start..last.end);
+            if patched.is_empty() { Vec::from_iter(whole) } else { runs }
         };
         match known[..] {
             _ if known.is_empty() || is_known(theirs) => Ok(all()),
@@ -170,7 +170,7 @@ mod tests {
     /// What the file holds after a save of the page that was read as `abcd`.
     fn saved(baselines: &Baselines, ours: &[u8], theirs: &[u8]) -> Result<Vec<u8>, Conflict> {
         let mut file = theirs.to_vec();
-        for run in baselines.changes((FILE, 0), ours, theirs, Occasion::Plain)? {
+        for run in baselines.changes((FILE, 0), ours, theirs, &Occasion::Plain)? {
             file[run.clone()].copy_from_slice(&ours[run]);
         }
         Ok(file)
@@ -198,13 +198,23 @@ mod tests {
     fn a_store_over_a_patch_is_the_programs_own() {
         let mut baselines = Baselines::default();
         baselines.note_read(FILE, 0, b"abcd");
-        let occasion = Occasion::AfterPatch { start: 1, end: 3 };
+        let occasion = Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() };
         for (ours, expected) in [(b"abcd", b"abcX"), (b"a1cd", b"a1cX")] {
             let mut file = *b"aPPX";
-            for run in baselines.changes((FILE, 0), ours, b"aPPX", occasion).unwrap() {
+            for run in baselines.changes((FILE, 0), ours, b"aPPX", &occasion).unwrap() {
                 file[run.clone()].copy_from_slice(&ours[run]);
             }
             assert_eq!(&file, expected);
+        }
+    }
+
+    #[test]
+    fn what_another_process_writes_over_a_patch_stays() {
+        for copies in [0, MOST_COPIES] {
+            let mut baselines = Baselines { copies, ..Baselines::default() };
+            baselines.note_read(FILE, 0, b"abcd");
+            let occasion = Occasion::AfterPatch { start: 1, bytes: b"PP".to_vec().into() };
+            assert_eq!(baselines.changes((FILE, 0), b"aPPd", b"aXXd", &occasion), Ok(Vec::new()));
         }
     }
 

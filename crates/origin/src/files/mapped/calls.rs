@@ -2,31 +2,32 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Mode, SealFlags, fchmod, fcntl_get_seals, fstat};
 use tessellate_linux::Errno;
-use tessellate_linux::calls::{Fd, FileReply, Occasion, Overlap, Position};
+use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position};
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::PAGE;
-use super::{Known, Mapped, WRITE_SEALS};
+use super::{Direct, Known, Mapped, WRITE_SEALS, direct};
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
+use crate::files::stamp::is_settled_at;
 use crate::files::{Description, Inode, Kind};
 
 /// How often a mapping that waits for a change looks whether it has been cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(10);
 
 impl Request<'_> {
-    pub fn map(&self, fd: Fd, shared: bool, write: bool) -> Outcome {
+    pub fn map(&self, fd: Fd, shared: bool, write: bool, len: u64) -> Outcome {
         let (file, mapped) = (self.file(fd)?, &self.files.mapped);
         self.will_change(file.kind)?;
         // A private mapping starts as a copy of the file, stores so far included.
         if !shared {
             self.settle(file.kind, false, || Ok(0..u64::MAX))?;
         }
-        let reply = mapped.map(self.caller.thread, &file, shared, write)?;
+        let reply = mapped.map(self.caller.thread, &file, shared, write, len)?;
         if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
             self.job.table.lock().saves_at_end = true;
         }
@@ -45,9 +46,9 @@ impl Request<'_> {
         id: FileId,
         offset: u64,
         bytes: &[u8],
-        occasion: Occasion,
+        occasion: &Occasion,
     ) -> Outcome {
-        let mapped = self.files.mapped.known.read().files.get(&id).cloned();
+        let mapped = self.files.mapped.get(id);
         let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
             return Err(Errno::EACCES.into());
         };
@@ -73,7 +74,7 @@ impl Request<'_> {
                 }
             }
             // A hash could not tell the patch from the bytes that another process has changed.
-            let needs_copy = occasion == Occasion::BeforePatch && now != ours;
+            let needs_copy = *occasion == Occasion::BeforePatch && now != ours;
             baselines.note_saved(id, at, ours, needs_copy);
         }
         // A write clears these bits, and a store does not. Only the owner can set them again.
@@ -96,13 +97,45 @@ impl Request<'_> {
         match mappings.any(|it| {
             it.sharing == Sharing::Shared && it.shared_file().is_some_and(|it| it.0 == id)
         }) {
-            false => Ok(()),
+            false => {
+                self.files.mapped.direct.lock().entry(id).and_modify(Direct::unmap);
+                Ok(())
+            }
             true if seals.contains(SealFlags::WRITE) => Err(Errno(libc::EBUSY).into()),
             true => Err(Stop::Refused(
                 "sealing a file that is mapped for writing".into(),
                 Errno::EINVAL,
             )),
         }
+    }
+
+    pub fn list_copies(&self, which: Copies) -> Outcome {
+        let mapped = &self.files.mapped;
+        let copies = mapped.all().0.into_iter();
+        let mut copies =
+            Vec::from_iter(copies.filter(|(id, it)| it.was_shared && !mapped.is_direct(*id)));
+        match which {
+            Copies::All => {}
+            Copies::Small => copies.retain(|(_, it)| {
+                it.writer.is_some() && it.reader.len().is_ok_and(|len| len <= direct::LARGEST)
+            }),
+            Copies::Doubted | Copies::DoubtedNoMore => {
+                let now = (Instant::now(), SystemTime::now());
+                let last = *mapped.doubts_cleared.lock();
+                let has_had_child = last.is_none_or(|it| self.job.has_had_descendant_since(it.0));
+                copies.retain(|(_, it)| {
+                    let since = last.map_or(it.since, |last| last.1.max(it.since));
+                    // A store need not alter a file's times.
+                    let is_quiet = it.writer.is_none()
+                        && fstat(&it.reader).is_ok_and(|status| is_settled_at(&status, since));
+                    has_had_child && !is_quiet
+                });
+                if which == Copies::DoubtedNoMore {
+                    *mapped.doubts_cleared.lock() = Some(now);
+                }
+            }
+        }
+        Ok(FileReply::Files(copies.into_iter().map(|(id, _)| id).collect()))
     }
 
     pub fn begin_sweep(&self) -> Outcome {
@@ -129,6 +162,8 @@ impl Request<'_> {
         mapped.iter().for_each(|id| _ = doubted.remove(id));
         files.retain(|id, file| !doubted.contains(id) || locked.contains(&file.reader.inode));
         ids.retain(|_, id| files.contains_key(id));
+        self.files.mapped.direct.lock().retain(|id, _| files.contains_key(id));
+        self.files.mapped.patched.lock().retain(|id| files.contains_key(id));
         *survivors = files.len();
         Ok(DONE)
     }
@@ -147,8 +182,29 @@ impl Request<'_> {
         let (mapped, thread) = (&self.files.mapped, self.caller.thread);
         let shared = if changes { mapped.begin_change(thread, kind) } else { mapped.shared(kind) };
         let Some(file) = shared else { return Ok(()) };
+        let is_direct = mapped.is_direct(file);
+        if is_direct && !changes {
+            return Ok(());
+        }
         let was_copied = mapped.known.read().files.get(&file).is_some_and(|it| it.was_copied);
-        let overlap = Overlap { file, bytes: bytes()?, changes, was_copied };
-        if self.settled.as_ref() == Some(&overlap) { Ok(()) } else { Err(Stop::Overlaps(overlap)) }
+        let overlap = Overlap { file, bytes: bytes()?, changes, was_copied, is_direct };
+        if self.settled.as_ref() != Some(&overlap) {
+            return Err(Stop::Overlaps(overlap));
+        }
+        if changes && !is_direct {
+            mapped.patched.lock().insert(file);
+        }
+        Ok(())
+    }
+
+    /// The call has found a file's size. The program may store to what that says is there, so it must
+    /// not hear of it until the change that made it so has reached the mappings.
+    pub fn settle_size(&self, kind: Kind) -> Outcome<()> {
+        let mapped = &self.files.mapped;
+        if let Some(file) = mapped.shared(kind).filter(|id| mapped.patched.lock().contains(id)) {
+            self.settle(kind, false, || Ok(0..0))?;
+            mapped.patched.lock().remove(&file);
+        }
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 
 mod baselines;
 mod calls;
+mod direct;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
@@ -11,6 +12,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Instant, SystemTime};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
@@ -19,6 +21,7 @@ use tessellate_linux::calls::{FileReply, Position};
 use tessellate_types::{FileId, Tid};
 
 pub use self::baselines::Baselines;
+use self::direct::Direct;
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::Outcome;
@@ -42,10 +45,16 @@ pub struct MappedFiles {
     known: RwLock<Known>,
     /// Held while a page is read or written too, so that it is in step with the file.
     pub baselines: Mutex<Baselines>,
+    /// Held for each direct access too. It comes before `known`, and that before `direct`.
     pub settling: Mutex<()>,
+    direct: Mutex<BTreeMap<FileId, Direct>>,
     /// Which file each thread is changing, if that began before any mapping of it.
     changing: Mutex<HashMap<Tid, Inode>>,
     change_ended: Condvar,
+    /// Those whose mappings may not yet show a change that their size does.
+    patched: Mutex<BTreeSet<FileId>>,
+    /// When the copies that a child could have changed were last dropped.
+    doubts_cleared: Mutex<Option<(Instant, SystemTime)>>,
 }
 
 #[derive(Default)]
@@ -70,10 +79,21 @@ pub struct Mapped {
     pub was_shared: bool,
     /// A private mapping has been writable, so its pages may hold stores.
     pub was_copied: bool,
+    /// The job has locked a part of it, as programs do that expect others to be using the rest.
+    pub has_lock_bytes: bool,
+    /// No page of it was read before this.
+    pub since: SystemTime,
 }
 
 impl MappedFiles {
-    fn map(&self, thread: Tid, file: &Arc<Description>, shared: bool, write: bool) -> Outcome {
+    fn map(
+        &self,
+        thread: Tid,
+        file: &Arc<Description>,
+        shared: bool,
+        write: bool,
+        len: u64,
+    ) -> Outcome {
         let flags = fcntl_getfl(file)?;
         let access = flags & OFlags::ACCMODE;
         let writable = access == OFlags::RDWR;
@@ -96,6 +116,7 @@ impl MappedFiles {
                     file,
                     shared,
                     if shared { writable } else { write },
+                    len,
                 )?)
             }
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
@@ -111,6 +132,7 @@ impl MappedFiles {
         file: &Arc<Description>,
         shared: bool,
         writable: bool,
+        len: u64,
     ) -> Outcome<FileId> {
         let Known { ids, files, next, latest, doubted, .. } = &mut *self.known.write();
         let id = match ids.get(&inode) {
@@ -122,7 +144,14 @@ impl MappedFiles {
                 let id = FileId(std::mem::replace(next, *next + 1));
                 files.insert(
                     id,
-                    Mapped { reader, writer: None, was_shared: false, was_copied: false },
+                    Mapped {
+                        reader,
+                        writer: None,
+                        was_shared: false,
+                        was_copied: false,
+                        has_lock_bytes: false,
+                        since: SystemTime::now(),
+                    },
                 );
                 // Nothing holds the original open, so another file may get its inode.
                 if !is_cache {
@@ -135,7 +164,13 @@ impl MappedFiles {
         doubted.remove(&id);
         let mapped = files.get_mut(&id).expect("it has an id");
         if shared && writable && mapped.writer.is_none() {
-            mapped.writer = Some(keep(file, OFlags::WRONLY)?);
+            mapped.writer = Some(keep(file, OFlags::RDWR)?);
+        }
+        if let Some(writer) = &mapped.writer
+            && !mapped.was_shared
+            && len <= direct::LARGEST
+        {
+            self.direct.lock().extend(Direct::of(writer).map(|it| (id, it)));
         }
         mapped.was_shared |= shared;
         mapped.was_copied |= !shared && writable;
@@ -167,14 +202,20 @@ impl MappedFiles {
         (known.files.clone(), known.next)
     }
 
-    pub fn restore(&self, files: BTreeMap<FileId, Mapped>, next: u32) {
+    pub fn restore(&self, files: BTreeMap<FileId, Mapped>, next: u32, direct: &[FileId]) {
+        *self.direct.lock() = direct.iter().map(|&id| (id, Direct::default())).collect();
         let ids = files.iter().map(|(&id, mapped)| (mapped.reader.inode, id)).collect();
         *self.known.write() = Known { ids, files, next, ..Known::default() };
     }
 
     pub fn clear(&self) {
         *self.known.write() = Known::default();
+        self.direct.lock().clear();
         *self.baselines.lock() = Baselines::default();
+    }
+
+    fn get(&self, id: FileId) -> Option<Mapped> {
+        self.known.read().files.get(&id).cloned()
     }
 
     /// `None` if it has been unmapped since the caller saw its mapping.

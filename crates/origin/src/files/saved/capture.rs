@@ -65,7 +65,7 @@ impl Files {
         let mapped = mapped.into_iter().map(|(id, it)| {
             let (reader, writer) =
                 (census.index(&it.reader), it.writer.map(|it| census.index(&it)));
-            (id, (reader, writer, it.was_shared, it.was_copied))
+            (id, (reader, writer, it.was_shared, it.was_copied, it.has_lock_bytes))
         });
         let mapped = mapped.collect();
 
@@ -88,6 +88,7 @@ impl Files {
             tables,
             has_used_network: self.network.was_used.load(Relaxed),
             mapped,
+            direct: self.mapped.direct_files(),
             baselines: self.mapped.baselines.lock().clone(),
             next_mapped,
             loaded: self.image.lock().clone(),

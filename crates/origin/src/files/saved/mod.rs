@@ -31,8 +31,9 @@ pub struct SavedDescriptors {
     sockets: BTreeMap<u64, SavedSocket>,
     tables: BTreeMap<Tid, SavedTable>,
     pub has_used_network: bool,
-    /// The reader, the writer, and whether it was ever mapped shared, and privately for writing.
-    mapped: BTreeMap<FileId, (Index, Option<Index>, bool, bool)>,
+    /// The reader, the writer, and whether it was ever mapped shared, mapped privately for writing, and locked in part.
+    mapped: BTreeMap<FileId, (Index, Option<Index>, bool, bool, bool)>,
+    direct: Vec<FileId>,
     baselines: Baselines,
     next_mapped: u32,
     loaded: Image,

@@ -101,11 +101,13 @@ impl SavedDescriptors {
                 files.feeds.restore(feed, &all[index], tracker)?;
             }
         }
-        let mapped = self.mapped.iter().map(|(&id, &(reader, writer, was_shared, was_copied))| {
+        let mapped = self.mapped.iter().map(|(&id, &saved)| {
+            let (reader, writer, was_shared, was_copied, has_lock_bytes) = saved;
             let (reader, writer) = (all[reader].clone(), writer.map(|it| all[it].clone()));
-            (id, Mapped { reader, writer, was_shared, was_copied })
+            let since = std::time::UNIX_EPOCH;
+            (id, Mapped { reader, writer, was_shared, was_copied, has_lock_bytes, since })
         });
-        files.mapped.restore(mapped.collect(), self.next_mapped);
+        files.mapped.restore(mapped.collect(), self.next_mapped, &self.direct);
         *files.mapped.baselines.get_mut() = self.baselines.clone();
         *files.image.get_mut() = self.loaded.clone();
         *files.network.was_used.get_mut() = self.has_used_network;

@@ -56,7 +56,7 @@ fn a_mapped_memfd_keeps_its_id_content_and_seals() {
     job.put(fd, b"before");
     let seals = |command| FileCall::Control { fd, command, argument: libc::F_SEAL_GROW as u32 };
     job.number(seals(libc::F_ADD_SEALS)).unwrap();
-    let mapped = job.call(FileCall::Map { fd, shared: true, write: true });
+    let mapped = job.call(FileCall::Map { fd, shared: true, write: true, len: u64::MAX });
     let FileReply::Mappable { file: Some(file), .. } = mapped else { panic!() };
     job.checkpoint();
     job.number(FileCall::WriteMapped {
@@ -68,7 +68,13 @@ fn a_mapped_memfd_keeps_its_id_content_and_seals() {
     .unwrap();
     job.recover().unwrap();
     assert_eq!(
-        job.bytes(FileCall::ReadMapped { file, offset: 0, len: 100, will_be_saved: false }),
+        job.bytes(FileCall::ReadMapped {
+            file,
+            offset: 0,
+            len: 100,
+            is_shared: true,
+            will_be_saved: false
+        }),
         b"before"
     );
     assert_eq!(job.number(seals(libc::F_GET_SEALS)), Ok(libc::F_SEAL_GROW as u64));

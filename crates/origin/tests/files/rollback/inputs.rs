@@ -191,7 +191,7 @@ fn a_named_pipe_delays_checkpoints_and_cannot_be_undone() {
 fn the_loaders_cache_is_saved_and_is_no_input() {
     let mut job = Job::start(Vec::new());
     let fd = job.open("/etc/ld.so.cache", libc::O_RDONLY).unwrap();
-    job.call(FileCall::Map { fd, shared: false, write: false });
+    job.call(FileCall::Map { fd, shared: false, write: false, len: 1 });
     job.number(FileCall::Close(fd)).unwrap();
     job.checkpoint();
     assert!(job.store.size() >= fs::read("/etc/ld.so.cache").unwrap().len());

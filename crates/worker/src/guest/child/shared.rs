@@ -13,7 +13,7 @@ use tessellate_linux::{Errno, Machine, Place};
 use tessellate_types::{Addr, Mapping, PAGE_SIZE, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::runner::{Order, Runner};
-use crate::faults::Refusal;
+use crate::faults::{Refusal, compare_exchange};
 use crate::guest::Guest;
 
 /// The shared pages that one instruction has touched.
@@ -196,7 +196,7 @@ impl Store {
 
 fn exchange(guest: &mut Guest, word: Addr, expected: u64, new: u64) -> u64 {
     let span = Span::at(word, 8);
-    let found = guest.faults.access(span, |it| it.try_compare_exchange_u64(word, expected, new));
+    let found = compare_exchange(&mut guest.faults, span, expected, new);
     found.unwrap_or_else(|_| guest.halt("fork: a file that a child shares has been cut short"))
 }
 

@@ -1,0 +1,228 @@
+//! Shared mappings that are not copies. No node has their pages, and every load, store and futex
+//! operation is made here, on a real mapping of the file. So other processes see them as on Linux.
+//!
+//! That is slow, so it is for small files, which is what programs talk through. One that is much used
+//! becomes a copy if nobody else seems to want it, and is direct again when a child is started.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessellate_linux::Errno;
+use tessellate_linux::calls::{DirectAccess, FileReply};
+use tessellate_protocol::loan::Scope;
+use tessellate_sys::FileView;
+use tessellate_types::{FileId, PAGE_SIZE};
+
+use super::{Mapped, MappedFiles};
+use crate::files::Description;
+use crate::files::guard::Extent;
+use crate::files::request::{Outcome, Request, Stop};
+
+pub const LARGEST: u64 = 256 << 10;
+/// For one that others have mapped, or whose bytes stand for locks. SQLite's index grows so.
+const LARGEST_IN_DEMAND: u64 = 16 << 20;
+/// After so many accesses it is asked whether the file may be copied, and then ever less often.
+const FIRST_REVIEW: u64 = 1024;
+const LONGEST_REVIEW_GAP: u64 = 64 << 10;
+
+#[derive(Default)]
+pub struct Direct {
+    view: Option<Arc<FileView>>,
+    /// The words on which the job's threads wait.
+    waiters: Arc<Mutex<Vec<u64>>>,
+    accesses: u64,
+    reviewed_at: u64,
+    last_load: Option<u64>,
+}
+
+impl Direct {
+    /// `None` if its file system has no such mappings.
+    pub fn of(writer: &Description) -> Option<Direct> {
+        let mut direct = Direct::default();
+        direct.view(writer, 0).ok().map(|_| direct)
+    }
+
+    pub fn unmap(&mut self) {
+        self.view = None;
+    }
+
+    fn view(&mut self, writer: &Description, offset: u64) -> Outcome<Arc<FileView>> {
+        if let Some(view) = self.view.as_ref().filter(|view| view.covers(offset)) {
+            return Ok(view.clone());
+        }
+        let view = FileView::new(writer.as_fd(), LARGEST.max((offset + 1).next_power_of_two()))?;
+        Ok(self.view.insert(Arc::new(view)).clone())
+    }
+
+    /// Returns whether a review is due. A thread that polls one word is waiting for somebody.
+    fn count(&mut self, load: Option<u64>) -> bool {
+        let is_polling = std::mem::replace(&mut self.last_load, load) == load && load.is_some();
+        self.accesses += u64::from(!is_polling);
+        self.accesses >= self.reviewed_at + self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP)
+    }
+}
+
+impl MappedFiles {
+    pub fn is_direct(&self, id: FileId) -> bool {
+        self.direct.lock().contains_key(&id)
+    }
+
+    pub fn direct_files(&self) -> Vec<FileId> {
+        self.direct.lock().keys().copied().collect()
+    }
+
+    pub fn make_direct(&self, id: FileId) {
+        let direct = self.get(id).and_then(|it| Direct::of(it.writer.as_ref()?));
+        self.direct.lock().extend(direct.map(|it| (id, it)));
+    }
+
+    pub fn note_lock_bytes(&self, file: &Description) {
+        if let Some(id) = self.shared(file.kind) {
+            self.known.write().files.entry(id).and_modify(|it| it.has_lock_bytes = true);
+        }
+    }
+}
+
+impl Request<'_> {
+    pub fn access_directly(&self, id: FileId, offset: u64, access: &DirectAccess) -> Outcome {
+        use DirectAccess::*;
+        let mapped = &self.files.mapped;
+        let Some(writer) = mapped.get(id).and_then(|it| it.writer).filter(|_| mapped.is_direct(id))
+        else {
+            return Ok(FileReply::IsDirect(false));
+        };
+        if matches!(access, Store(_) | Exchange { .. } | Add { .. }) {
+            // It may tell another process that a file is ready.
+            self.embargo(Scope::Writes)?;
+        }
+        // No call of the job's can now cut the file short.
+        let settling = mapped.settling.lock();
+        let mut all = mapped.direct.lock();
+        let Some(direct) = all.get_mut(&id) else { return Ok(FileReply::IsDirect(false)) };
+        if offset >= writer.len()?.next_multiple_of(PAGE_SIZE) {
+            return Err(Errno::EFAULT.into());
+        }
+        let is_due = direct.count(matches!(access, Load(_)).then_some(offset));
+        let (view, waiters) = (direct.view(&writer, offset)?, direct.waiters.clone());
+        drop(all);
+
+        let number = |number: u64| number.to_le_bytes().to_vec();
+        let mut found = 0;
+        let bytes = match *access {
+            Load(len) => load(&view, offset, len.into()),
+            Store(ref bytes) => {
+                self.store(&writer, &view, offset, bytes.len(), || store(&view, offset, bytes))?;
+                Vec::new()
+            }
+            Exchange { len, expected, new } => {
+                let change = |old| (old == expected).then_some(new);
+                let len = len.into();
+                self.store(&writer, &view, offset, len, || {
+                    found = update(&view, offset, len, change)
+                })?;
+                number(found)
+            }
+            Add { len, amount } => {
+                let (len, change) = (len.into(), |old: u64| Some(old.wrapping_add(amount)));
+                self.store(&writer, &view, offset, len, || {
+                    found = update(&view, offset, len, change)
+                })?;
+                number(found)
+            }
+            Wake { count, bitset } => number(view.wake(offset, count, bitset)?.into()),
+            Wait { expected, bitset, timeout } => {
+                waiters.lock().push(offset);
+                drop(settling);
+                let outcome = self.blocking(|| view.wait(offset, expected, bitset, timeout));
+                let mut waiters = waiters.lock();
+                let place = waiters.iter().position(|&it| it == offset).expect("it was listed");
+                waiters.swap_remove(place);
+                outcome.map(|()| Vec::new())?
+            }
+        };
+        Ok(FileReply::Accessed { bytes: bytes.into(), is_due })
+    }
+
+    fn store(
+        &self,
+        writer: &Description,
+        view: &FileView,
+        offset: u64,
+        len: usize,
+        mut change: impl FnMut(),
+    ) -> Outcome<()> {
+        let extent = || Ok(Extent::Bytes(offset..offset + len as u64));
+        let mut attempt = || {
+            view.prepare_store(offset).or(Err(rustix::io::Errno::NOSPC))?;
+            change();
+            Ok(0)
+        };
+        let stored =
+            self.files.with_room(writer, || self.files.on_content(writer, extent, &mut attempt));
+        if let Err(Stop::Failed(Errno(code))) = stored {
+            let error = std::io::Error::from_raw_os_error(code);
+            self.job.events.halt(&format!("cannot save a shared mapping to its file: {error}"));
+            return Err(Stop::Interrupted);
+        }
+        stored.map(drop)
+    }
+
+    /// The caller has its turn, so no other call on the file is half done.
+    pub fn review_direct(&self, id: FileId, must_copy: bool) -> Outcome {
+        let mapped = &self.files.mapped;
+        match mapped.direct.lock().get_mut(&id) {
+            Some(direct) => direct.reviewed_at = direct.accesses,
+            None => return Ok(FileReply::IsDirect(false)),
+        }
+        let Some(Mapped { reader, has_lock_bytes, .. }) = mapped.get(id) else {
+            return Ok(FileReply::IsDirect(false));
+        };
+        let len = reader.len()?;
+        let is_semaphore = len == size_of::<libc::sem_t>() as u64;
+        let may_be_wanted = has_lock_bytes && len <= LARGEST_IN_DEMAND
+            || is_semaphore
+            || len <= LARGEST && self.job.has_descendant();
+        if may_be_wanted && !must_copy
+            || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode.number)
+        {
+            return Ok(FileReply::IsDirect(true));
+        }
+        let _settling = mapped.settling.lock();
+        let direct = mapped.direct.lock().remove(&id);
+        // A futex's waiters may always be woken early. They wait again where the copy is.
+        while let Some(Direct { view: Some(view), waiters, .. }) = &direct
+            && let waiting @ [_, ..] = &{ waiters.lock().clone() }[..]
+        {
+            waiting.iter().for_each(|&offset| _ = view.wake(offset, u32::MAX, u32::MAX));
+            thread::sleep(Duration::from_micros(100));
+        }
+        Ok(FileReply::IsDirect(false))
+    }
+}
+
+fn load(view: &FileView, offset: u64, len: u64) -> Vec<u8> {
+    let words = (offset & !7..offset + len).step_by(8).map(|at| view.word(at).load(SeqCst));
+    words.flat_map(u64::to_le_bytes).skip(offset as usize % 8).take(len as usize).collect()
+}
+
+fn store(view: &FileView, mut offset: u64, mut bytes: &[u8]) {
+    while !bytes.is_empty() {
+        let (piece, rest) = bytes.split_at(bytes.len().min(8 - offset as usize % 8));
+        let value = piece.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
+        update(view, offset, piece.len(), |_| Some(value));
+        (offset, bytes) = (offset + piece.len() as u64, rest);
+    }
+}
+
+/// Changes bytes of one word in one step, and returns what they held.
+fn update(view: &FileView, offset: u64, len: usize, change: impl Fn(u64) -> Option<u64>) -> u64 {
+    let (mask, shift) = (u64::MAX >> (64 - 8 * len), offset % 8 * 8);
+    let old = view.word(offset).fetch_update(SeqCst, SeqCst, |word| {
+        Some(word & !(mask << shift) | (change(word >> shift & mask)? & mask) << shift)
+    });
+    old.unwrap_or_else(|unchanged| unchanged) >> shift & mask
+}

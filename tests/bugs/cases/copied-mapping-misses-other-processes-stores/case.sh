@@ -1,0 +1,23 @@
+# Class: wrong answer
+# Promise: as on Linux, where all who map a file shared see each other's stores
+# Shows: another process changes a page of a large file that the program has read through a shared mapping. The program goes on seeing the old bytes.
+# Cause: only a small file's mapping is direct (origin/src/files/mapped/direct.rs). Any other is a copy, read again only when a child is waited for.
+# Tried: a direct access takes some 20 microseconds, which no large file can bear. And nothing tells us in time that another process has stored:
+#   that need alter no time, and a lease is refused while the program has the file open to write.
+# Control: the native run, which is checked first.
+# Limit: 120
+build job
+attempt() {
+  rm -f ready go
+  printf o >data && truncate -s 1M data
+  "$@" "$dir/job" >"$dir/out" &
+  local job=$!
+  within 40 test -e ready && printf n 1<>data && touch go && ends 40 $job || unsure "it did not end"
+  found=$status:$(cat "$dir/out")
+}
+
+attempt env
+[ "$found" = 0:on ] || unsure "it fails natively"
+attempt "$ts" run --nodes 2 --
+[ "$found" = 0:on ] && holds "it saw the new byte"
+bug "the status and the bytes are '$found', for '0:on'"
