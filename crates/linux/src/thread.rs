@@ -154,6 +154,18 @@ impl Thread {
         Flow::Resume
     }
 
+    /// Whether [`Thread::only_core`] has been asked since its answer may have changed.
+    pub fn knows_cores(&self) -> bool {
+        self.affinity.is_some()
+    }
+
+    /// The core that the program has pinned it to, if that is only one.
+    pub fn only_core(&mut self, machine: &mut dyn Machine) -> Option<u32> {
+        let mask = query(machine, self.caller(), ProcessCall::SwapAffinity(Tid(0), None));
+        let cores = process::cores_in(self.affinity.insert(mask.unwrap_or_default()));
+        if let [only] = cores[..] { Some(only) } else { None }
+    }
+
     /// Whether it runs a child of the job's process, in either way.
     pub(crate) fn is_in_child(&self) -> bool {
         self.child.is_some() || self.separate_child.is_some()

@@ -1,7 +1,7 @@
 //! The vsyscall page, through which old static programs read the time.
 //!
-//! The node's kernel answers those calls itself, with no trap. But if their result or their stack is
-//! in a page that is not here, it raises `SIGSEGV`, and then we answer in its place.
+//! The worker keeps the node's kernel from answering those calls, and reports each as a `SIGSEGV`. So
+//! does the kernel, if their stack is in a page that is not here.
 
 use tessellate_types::{Addr, Exception};
 

@@ -4,7 +4,7 @@
 //! - [`Window`] is the guest's memory on this node, and [`SplitPages`] the pages that it has in parts.
 //! - [`Vcpu`] runs guest code on the calling thread, and returns when it traps.
 //! - An [`interrupt`] borrows such a thread for messages and timers.
-//! - [`vdso`] lets it read the clock without trapping.
+//! - [`vdso`] lets it read the clock without trapping, and [`vsyscall`] makes the older way trap.
 //! - [`cpu`] finds what the CPUs of a cluster have in common, and [`memory`] what this machine can spare.
 //! - [`child`] starts the real processes that a guest asks for.
 //! - [`trace`] follows a script that runs natively, and [`outsiders`] shields our other processes from signals.
@@ -51,6 +51,7 @@ mod timer;
 pub mod trace;
 mod vcpu;
 pub mod vdso;
+pub mod vsyscall;
 mod window;
 
 pub use alarm::Alarm;

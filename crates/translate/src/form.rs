@@ -64,7 +64,10 @@ fn needs_native_code(instruction: &Instruction) -> bool {
     instruction.segment_prefix() == Register::GS
         || instruction.memory_base() == Register::EIP
         || instruction.op0_register().is_segment_register()
-        || matches!(instruction.mnemonic(), Popf | Popfq | Wrfsbase | Wrgsbase | Lfs | Lgs | Lss)
+        || matches!(
+            instruction.mnemonic(),
+            Popf | Popfq | Rdgsbase | Wrfsbase | Wrgsbase | Lfs | Lgs | Lss
+        )
 }
 
 fn operand_form(instruction: &Instruction, info: &mut InstructionInfoFactory) -> Option<Form> {

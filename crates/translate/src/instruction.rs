@@ -245,8 +245,13 @@ impl Translation<'_> {
 /// Jumps to the guest's own code.
 pub fn go_native(a: &mut Assembler, rip: u64) {
     const JUMP_THROUGH_RELATIVE: [u8; 2] = [0xff, 0x25];
+    const LOAD_GS_RELATIVE: [u8; 2] = [0x8e, 0x2d];
+    const USER_DATA: u64 = 0x2b;
     a.reach(rip);
     a.emit(Instruction::with2(Code::Mov_rm8_imm8, slot::is_inside(), 0));
+    // That clears GS with no register to spare. On AMD, a null selector alone would keep the base.
+    let selectors = [USER_DATA, 0].map(|it| (a.refer_forward(&LOAD_GS_RELATIVE), it));
     let reference = a.refer_forward(&JUMP_THROUGH_RELATIVE);
+    selectors.into_iter().for_each(|(reference, it)| a.place_constant(reference, it));
     a.place_constant(reference, rip);
 }

@@ -15,6 +15,7 @@ mod stand_in;
 mod wait;
 
 pub(crate) use exit::{end_process, leave};
+pub(crate) use schedule::cores_in;
 pub(crate) use separate::separate;
 pub(crate) use stand_in::{StandIn, dispatch};
 
@@ -72,7 +73,7 @@ crate::table::syscall_table! {
     full sched_yield => schedule::sched_yield;
     full getcpu => schedule::getcpu, "The cluster's cores are numbered as one machine's, with one NUMA node.";
     partial sched_getaffinity => schedule::getaffinity, "All the cluster's cores, until it is set.";
-    partial sched_setaffinity => schedule::setaffinity, "`getcpu` and `sched_getaffinity` answer as if it were obeyed, but the runtime places threads. So threads that are pinned to one core may run at the same time.";
+    partial sched_setaffinity => schedule::setaffinity, "`getcpu` and `sched_getaffinity` answer as if it were obeyed, but the runtime places threads. Threads that are pinned to the same core take turns on each node.";
     partial sched_getscheduler => schedule::getscheduler, "Always `SCHED_OTHER`.";
     partial sched_setscheduler => schedule::setscheduler, "Ignored. Real-time policies give `EPERM`.";
     full sched_getparam => schedule::getparam;

@@ -1,7 +1,7 @@
 //! Scheduling. Every thread may run on every core of the cluster, at one priority; a request for
 //! anything else is a hint about speed, and is answered as an unprivileged user's would be.
 //! But a thread that is confined to some cores is told that it is on one of them, since programs
-//! take that number for its index.
+//! take that number for its index. And threads that are pinned to the same one take turns.
 
 use std::ops::RangeInclusive;
 
@@ -25,12 +25,17 @@ pub fn getcpu(cx: &mut Context, cpu_at: Option<Addr>, numa_node_at: Option<Addr>
         cx.thread.affinity = Some(cx.query(ProcessCall::SwapAffinity(Tid(0), None))?);
     }
     let (mask, actual) = (cx.thread.affinity.as_deref().unwrap_or(&[]), cx.machine.current_cpu());
-    let has = |core: &u32| mask[*core as usize / 8] & 1 << (core % 8) != 0;
-    let allowed: Vec<u32> = (0..8 * mask.len() as u32).filter(has).collect();
+    let allowed = cores_in(mask);
     let cpu = if allowed.is_empty() { actual } else { allowed[actual as usize % allowed.len()] };
     cx.machine.write_optional(cpu_at, &cpu)?;
     cx.machine.write_optional(numa_node_at, &0_u32)?;
     Ok(0)
+}
+
+pub fn cores_in(mask: &[u8]) -> Vec<u32> {
+    (0..8 * mask.len() as u32)
+        .filter(|core| mask[*core as usize / 8] & 1 << (core % 8) != 0)
+        .collect()
 }
 
 /// A bit for each core, in whole words.

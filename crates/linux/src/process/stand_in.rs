@@ -106,6 +106,8 @@ impl StandIn {
         }
         let child = cx.thread.pid;
         *cx.thread = self.parent;
+        // The child may have pinned itself.
+        cx.thread.affinity = None;
         cx.thread.set_result(Ok(child.0 as u64));
         cx.machine.set_vector_state(&self.parent_vectors).expect("it came from this job's CPUs");
         let _ = cx.machine.write_optional(self.id_in_parent, &child.0);

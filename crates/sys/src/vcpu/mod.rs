@@ -21,7 +21,7 @@ use tessellate_types::{Addr, CpuModel, Exception, Registers, VectorState};
 use crate::cpu::host;
 use crate::mapped::Mapped;
 use crate::window::is_guests;
-use crate::{PageFault, Window, fault, signals, vdso};
+use crate::{PageFault, Window, fault, signals, vdso, vsyscall};
 pub use deadline::{CpuTicker, Deadline, uptime};
 use decode::Instruction;
 use frame::Frame;
@@ -205,6 +205,11 @@ impl Vcpu {
         match signal {
             signals::KICK => Trap::Kicked,
             signals::INTERRUPT | signals::ARRIVAL => Trap::Interrupted,
+            libc::SIGSYS if code == vsyscall::TRAPPED => {
+                // The kernel has returned from the call. It is put back, as if it had faulted.
+                (registers.rip, registers.rsp) = (fault::address_in(info).0, registers.rsp - 8);
+                Trap::Exception(refusal(libc::SIGSEGV))
+            }
             libc::SIGSYS => syscall(info, registers),
             _ => PageFault::from_signal(info, context).map(Trap::Fault).unwrap_or_else(|| {
                 Trap::Exception(Exception {

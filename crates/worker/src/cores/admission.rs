@@ -1,6 +1,7 @@
 //! One guest thread's claim to a core.
 
 use std::cell::Cell;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -25,6 +26,8 @@ pub struct Task {
     sleep: Mutex<Sleep>,
     has_core: AtomicBool,
     is_pinned: AtomicBool,
+    /// It shares a real core with others, and must not be steered.
+    is_confined: Mutex<bool>,
     is_victim: AtomicBool,
 }
 
@@ -69,10 +72,25 @@ impl Task {
 
     /// The kernel would wake it on its last core even if that is busy, and leave ours idle.
     pub(super) fn admit(&self, steer_to: Option<usize>) {
-        let is_pinned = steer_to.is_some_and(|core| self.host.pin(&[core]).is_ok());
+        let is_pinned = steer_to.is_some_and(|core| self.steer(&[core]));
         self.is_pinned.store(is_pinned, Relaxed);
         self.has_core.store(true, SeqCst);
         self.thread.unpark();
+    }
+
+    fn steer(&self, cores: &[usize]) -> bool {
+        let is_confined = self.is_confined.lock();
+        !*is_confined && self.host.pin(cores).is_ok()
+    }
+
+    /// When this returns, it runs nowhere else.
+    pub(super) fn confine(&self, core: Option<usize>, allowed: &[usize]) -> io::Result<()> {
+        let mut is_confined = self.is_confined.lock();
+        match (std::mem::replace(&mut *is_confined, core.is_some()), core) {
+            (_, Some(core)) => self.host.pin(&[core]),
+            (true, None) => self.host.pin(allowed),
+            (false, None) => Ok(()),
+        }
     }
 
     pub(super) fn mark_victim(&self) {
@@ -97,6 +115,8 @@ pub struct Admission {
     task: Arc<Task>,
     /// Spent on the node's work and on spinning, and not on the thread's own.
     borrowed: Cell<Duration>,
+    /// The one core that the program lets it use, by the program's number.
+    only_core: Cell<Option<u32>>,
 }
 
 impl Admission {
@@ -108,13 +128,24 @@ impl Admission {
             sleep: Mutex::new(Sleep { asleep: Some(Wake::Start), ..Sleep::default() }),
             has_core: false.into(),
             is_pinned: false.into(),
+            is_confined: Mutex::new(false),
             is_victim: false.into(),
         });
-        Admission { cores, task, borrowed: Cell::default() }
+        Admission { cores, task, borrowed: Cell::default(), only_core: Cell::default() }
     }
 
     pub fn task(&self) -> &Arc<Task> {
         &self.task
+    }
+
+    /// It must be let go again before its host thread is.
+    pub fn confine(&self, core: Option<u32>) -> io::Result<()> {
+        let (old, Cores { confinements, allowed, .. }) = (self.only_core.replace(core), self.cores);
+        if old != core {
+            old.map_or(Ok(()), |old| confinements.leave(&self.task, old, allowed))?;
+            core.map_or(Ok(()), |core| confinements.join(&self.task, core, allowed))?;
+        }
+        Ok(())
     }
 
     /// Waits for its first core. Until then the thread counts as asleep, and can be hurried.
@@ -263,7 +294,7 @@ impl Admission {
         }
         if self.task.is_pinned.swap(false, Relaxed) {
             // It fails only if cores have been taken from the process, and then it is moved anyway.
-            let _ = self.task.host.pin(&self.cores.allowed);
+            self.task.steer(&self.cores.allowed);
         }
     }
 

@@ -10,6 +10,7 @@
 mod admission;
 mod alarm;
 mod coalescing;
+mod confinement;
 mod idle;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -21,6 +22,7 @@ pub use admission::{Admission, Task};
 use alarm::Alarm;
 use antidote::{Mutex, MutexGuard};
 use coalescing::Batch;
+use confinement::Confinements;
 use idle::Idle;
 use smallvec::SmallVec;
 use tessellate_net::monotonic_now;
@@ -57,6 +59,7 @@ pub struct Cores {
     is_taken: Vec<AtomicBool>,
     waiting: AtomicUsize,
     batch: Batch,
+    confinements: Confinements,
     alarm: Alarm,
     idle: Idle,
     service: OnceLock<&'static dyn Service>,
@@ -71,6 +74,7 @@ impl Cores {
             is_taken: allowed.iter().map(|_| false.into()).collect(),
             waiting: 0.into(),
             batch: Batch::default(),
+            confinements: Confinements::default(),
             alarm: Alarm::new()?,
             idle: Idle::default(),
             service: OnceLock::new(),

@@ -29,7 +29,7 @@ use tessellate_policy::placement::Team;
 use tessellate_sys::{self as sys, Trap};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{NodeId, Registers, Tid, Usage};
-use tessellate_wire::{ThreadImage, ToLauncher};
+use tessellate_wire::{Consistency, ThreadImage, ToLauncher};
 
 use crate::faults::{Faults, Miss, Parts};
 use crate::futex::Futexes;
@@ -136,7 +136,21 @@ impl Guest {
         guest.host
     }
 
-    fn run(&mut self, mut thread: Thread) {
+    fn run(&mut self, thread: Thread) {
+        self.run_while_here(thread);
+        self.confine(None);
+    }
+
+    fn confine(&self, core: Option<u32>) {
+        // Otherwise all of the node's threads are on one core already.
+        if self.link.plan.consistency == Consistency::Native
+            && let Err(error) = self.mailbox.admission().confine(core)
+        {
+            self.link.fail(format!("cannot choose a thread's cores: {error}"));
+        }
+    }
+
+    fn run_while_here(&mut self, mut thread: Thread) {
         let Services { link, threads, .. } = self.services;
         if threads.must_report(self.tid) {
             link.tell_launcher(&ToLauncher::Arrived { thread: self.tid, moves: self.moves });
@@ -163,6 +177,11 @@ impl Guest {
                 }
                 Some(id) => child::advance(self, id, &mut thread, is_poked),
                 None if is_poked => thread.on_poke(self),
+                None if !thread.knows_cores() => {
+                    let core = thread.only_core(self);
+                    self.confine(core);
+                    Flow::Resume
+                }
                 None => self.run_until_trap(&mut thread),
             };
             if flow == Flow::Exit {

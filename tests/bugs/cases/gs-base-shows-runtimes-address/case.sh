@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/split-pages.md: "The program cannot tell, and there is nothing to set"
 # Shows: threads that falsely share a page read their GS base, which they never set. Some are given an address of the runtime's in place of zero.
-# Cause: translated code finds its slots through GS, and jumps back to the program's own code without clearing it (sys/src/vcpu/frame.rs).
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job -mfsgsbase

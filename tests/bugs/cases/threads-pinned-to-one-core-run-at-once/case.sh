@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where threads that are pinned to one core take turns, so that one instruction needs no lock
 # Shows: two threads are pinned to one core, and count in one word with an `inc` that has no lock. Counts are lost. The status is 0.
-# Cause: a thread's mask is only reported back to it (linux/src/process/schedule.rs). Neither placement nor the scheduler heeds it.
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job

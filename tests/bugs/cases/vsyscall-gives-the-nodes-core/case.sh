@@ -2,7 +2,6 @@
 # Promise: docs/compatibility.md: "Every system call of the program is answered by Tessellate; none is passed through to a node's kernel"
 # Shows: a thread pins itself to each core in turn and asks which it is on through the vsyscall page, as old static programs do. It is told a core of
 #   the node's, and in the same way the node's time.
-# Cause: the kernel answers those calls with no trap, unless they fault (linux/src/vsyscall.rs). Only a seccomp filter on the worker could stop them.
 # Seen: at 13fc655 and 482b062. Control: the native run, which is checked first.
 # Limit: 120
 build job
