@@ -9,7 +9,7 @@ its operand, and the origin makes the load, the store or the compare-and-swap on
 system calls would have been faster, but cannot make an atomic instruction atomic.
 
 After 1,024 accesses the file becomes a copy, unless it is a semaphore, the job has locked a part of it, a child is running or another process has it
-mapped. It is direct again when a child starts. The pages of larger files are saved and dropped when a child is waited for.
+mapped. It is direct again when a child starts. The pages of larger files are saved and dropped when a child is waited for, or the file is locked.
 What is left is `copied-mapping-misses-other-processes-stores`.
 
 **Test.** `tests/bugs/cases/mapping-misses-other-processes-stores`, and the guest `map_file_direct.c`.

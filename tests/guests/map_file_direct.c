@@ -1,9 +1,10 @@
 // A small shared file is one memory for the program and for the programs that it starts.
 // children: yes
-// cases: instructions contention after_heat large
+// cases: instructions contention after_heat large locked
 #include "children.h"
 #include <immintrin.h>
 #include <spawn.h>
+#include <sys/file.h>
 
 #define TURNS 100
 
@@ -132,12 +133,36 @@ static void large(void) {
     OK(strcmp(start, "ppppc"));
 }
 
+static void count_under_lock(int fd, long *count) {
+    OK(flock(fd, LOCK_EX));
+    ++*count;
+    OK(flock(fd, LOCK_UN));
+}
+
+static void count_beside(void) {
+    int fd = MUST(open("shared", O_RDWR));
+    long *count = map(fd, MIB);
+    REPEAT(TURNS) count_under_lock(fd, count), sleep_ns(MS);
+}
+
+// And whenever its file is locked.
+static void locked(void) {
+    int fd = make_file(MIB);
+    long *count = map(fd, MIB);
+    pid_t child = start_self("count_beside");
+    REPEAT(TURNS) count_under_lock(fd, count), sleep_ns(MS);
+    OK(status_of(child));
+    CHECK_EQ(*count, 2 * TURNS);
+}
+
 int main(int argc, char **argv) {
     CHECK_EQ(argc, 2);
     if (!strcmp(argv[1], "instructions")) instructions();
     if (!strcmp(argv[1], "contention")) contention(false);
     if (!strcmp(argv[1], "after_heat")) contention(true);
     if (!strcmp(argv[1], "large")) large();
+    if (!strcmp(argv[1], "locked")) locked();
+    if (!strcmp(argv[1], "count_beside")) count_beside();
     if (!strcmp(argv[1], "contend")) contend();
     if (!strcmp(argv[1], "overwrite")) overwrite();
 }

@@ -81,8 +81,8 @@ pub enum Copies {
     Small,
     /// Those that a child may have changed since they were last read afresh.
     Doubted,
-    /// The same, for a caller that will now drop their pages.
-    DoubtedNoMore,
+    /// The one that this leads to.
+    Open(Fd),
 }
 
 /// The file that a call is about.
@@ -220,6 +220,8 @@ pub enum FileCall {
     ListCopies(Copies),
     /// No node has a page of its shared mappings, and no thread runs.
     MakeDirect(FileId),
+    /// The same is true, so whatever is read of it from now on is fresh.
+    NoteDropped(FileId),
     /// Writes what the program has changed in these pages, and never extends the file.
     WriteMapped { file: FileId, offset: u64, bytes: ByteBuf, occasion: Occasion },
     /// The pages with these bytes will not be saved again unless they are read again.

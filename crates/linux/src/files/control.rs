@@ -8,6 +8,7 @@ use super::ask::answer;
 use crate::Errno;
 use crate::calls::{Fd, FileCall, FileReply, RangeLock};
 use crate::context::{Context, SysResult};
+use crate::memory::around_lock;
 
 pub fn fcntl(cx: &mut Context, fd: Fd, command: i32, argument: u64) -> SysResult {
     let number = argument as u32;
@@ -45,16 +46,19 @@ struct Flock {
 fn lock_range(cx: &mut Context, fd: Fd, command: i32, at: Addr) -> SysResult {
     let asked @ Flock { kind, whence, start, len, pid, .. } = cx.machine.read_value(at)?;
     let lock = RangeLock { kind, whence, start, len, pid };
-    let reply = cx.ask_blocking(FileCall::LockRange { fd, command, lock })?;
-    let RangeLock { kind, whence, start, len, pid } = answer!(reply, FileReply::Lock(lock) => lock);
-    if matches!(command, F_GETLK | F_OFD_GETLK) {
-        cx.machine.write_value(at, &Flock { kind, whence, start, len, pid, ..asked })?;
+    let call = FileCall::LockRange { fd, command, lock };
+    if !matches!(command, F_GETLK | F_OFD_GETLK) {
+        return around_lock(cx, fd, kind != F_UNLCK as i16, |cx| cx.ask_blocking(call).map(|_| 0));
     }
+    let reply = cx.ask_blocking(call)?;
+    let RangeLock { kind, whence, start, len, pid } = answer!(reply, FileReply::Lock(lock) => lock);
+    cx.machine.write_value(at, &Flock { kind, whence, start, len, pid, ..asked })?;
     Ok(0)
 }
 
 pub fn flock(cx: &mut Context, fd: Fd, operation: i32) -> SysResult {
-    cx.forward_blocking(FileCall::LockFile { fd, operation })
+    let call = FileCall::LockFile { fd, operation };
+    around_lock(cx, fd, operation & LOCK_UN == 0, |cx| cx.forward_blocking(call))
 }
 
 pub fn ioctl(cx: &mut Context, fd: Fd, request: u32, at: Addr) -> SysResult {

@@ -90,13 +90,8 @@ pub fn copies(
     Ok(answer!(ask(machine, caller, FileCall::ListCopies(which))?, FileReply::Files(all) => all))
 }
 
-/// The caller is alone and has its turn, and has dropped every page of the file's shared mappings.
-pub fn make_direct(machine: &mut dyn Machine, caller: Caller, file: FileId) {
-    tell(machine, caller, FileCall::MakeDirect(file));
-}
-
 /// For a call that fails only once the job has ended.
-fn tell(machine: &mut dyn Machine, caller: Caller, call: FileCall) {
+pub fn tell(machine: &mut dyn Machine, caller: Caller, call: FileCall) {
     let _ = ask(machine, caller, call);
 }
 

@@ -3,7 +3,7 @@
 use tessellate_types::{Addr, FileId, Mapping, Prot, Region, Sharing, Span, USER_SPACE};
 
 use super::{Contents, alone_if};
-use crate::calls::{Copies, Description, ProcessCall};
+use crate::calls::{Copies, Description, Fd, FileCall, ProcessCall};
 use crate::context::{Context, SysResult};
 use crate::{Errno, files};
 
@@ -72,35 +72,55 @@ pub fn drop_pages(cx: &mut Context, contents: &Contents) -> SysResult<()> {
 
 /// A child is about to become a real process, which may share any small file that the job has mapped.
 pub fn share_small_files(cx: &mut Context) -> SysResult<()> {
-    drop_copies(cx, [Copies::Small; 2], |cx, file| {
-        files::make_direct(cx.machine, cx.thread.caller(), file)
-    })
+    drop_copies(cx, Copies::Small, FileCall::MakeDirect)
 }
 
 /// The program is about to hear that a child has finished, and may look for what it has stored.
 pub fn read_files_afresh(cx: &mut Context) -> SysResult<()> {
-    drop_copies(cx, [Copies::Doubted, Copies::DoubtedNoMore], |_, _| ())
+    drop_copies(cx, Copies::Doubted, FileCall::NoteDropped)
 }
 
-/// The files are listed to see whether there are any, and again once the other threads have stopped.
-fn drop_copies(
+/// Takes or releases a lock, under which another process may use the file's mappings in its turn.
+/// The call may be made again.
+pub fn around_lock(
     cx: &mut Context,
-    lists: [Copies; 2],
-    then: fn(&mut Context, FileId),
-) -> SysResult<()> {
+    fd: Fd,
+    takes: bool,
+    lock: impl FnOnce(&mut Context) -> SysResult,
+) -> SysResult {
     let caller = cx.caller();
+    let file = files::copies(cx.machine, caller, Copies::Open(fd))?;
+    let of_file = |cx: &mut Context| {
+        let all = if file.is_empty() { Vec::new() } else { cx.machine.regions(USER_SPACE) };
+        Vec::from_iter(all.into_iter().filter(|it| shares(it.mapping, &file)).map(|it| it.span))
+    };
+    for span in of_file(cx) {
+        let saved = files::write_back(cx.machine, caller, span);
+        insist(cx, saved);
+    }
+    let result = lock(cx)?;
+    for span in if takes { of_file(cx) } else { Vec::new() } {
+        let contents = Contents::of(cx.machine, span);
+        drop_pages(cx, &contents)?;
+    }
+    Ok(result)
+}
+
+/// The origin is told of each file that no node has a page of any more.
+fn drop_copies(cx: &mut Context, which: Copies, news: fn(FileId) -> FileCall) -> SysResult<()> {
+    let caller = cx.caller();
+    let copies = files::copies(cx.machine, caller, which)?;
     // A separate child cannot stop the job's threads.
-    if cx.thread.separate_child.is_some() || files::copies(cx.machine, caller, lists[0])?.is_empty()
-    {
+    if cx.thread.separate_child.is_some() || copies.is_empty() {
         return Ok(());
     }
     alone_if(cx, true, |cx| {
         in_turn_if(cx, true, |cx| {
             let all = cx.machine.regions(USER_SPACE);
-            for file in files::copies(cx.machine, caller, lists[1])? {
+            for file in copies {
                 let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
                 if drop_saved(cx, of_file.copied(), true)? {
-                    then(cx, file);
+                    files::tell(cx.machine, caller, news(file));
                 }
             }
             Ok(())

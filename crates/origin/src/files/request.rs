@@ -172,6 +172,10 @@ impl Request<'_> {
             AccessMapped { file, offset, ref access } => self.access_directly(file, offset, access),
             ReviewDirect { file, must_copy } => self.review_direct(file, must_copy),
             ListCopies(which) => self.list_copies(which),
+            NoteDropped(file) => {
+                mapped.note_dropped(file);
+                Ok(DONE)
+            }
             MakeDirect(file) => {
                 mapped.make_direct(file);
                 Ok(DONE)

@@ -5,8 +5,9 @@ use std::fs;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use rustix::fs::Stat;
+use rustix::fs::{Stat, makedev, stat};
 
+use super::Inode;
 use super::stamp::is_settled_at;
 
 /// Searches take no more than this share of the time.
@@ -16,23 +17,28 @@ const REST_PER_SEARCH: u32 = 10;
 pub struct Sharers(Mutex<Option<Search>>);
 
 struct Search {
-    /// Whether any mapping is writable, by inode number. Some file systems show another device in
-    /// `/proc` than to `stat`, and a chance match costs only speed.
-    files: HashMap<u64, bool>,
+    /// By inode number.
+    files: HashMap<u64, Vec<Mapping>>,
     began: SystemTime,
     next_allowed: Instant,
 }
 
+struct Mapping {
+    device: u64,
+    path: String,
+    is_writable: bool,
+}
+
 impl Sharers {
     /// As of a moment ago.
-    pub fn has_any(&self, inode: u64) -> bool {
-        Search::recent(&mut self.0.lock()).files.contains_key(&inode)
+    pub fn has_any(&self, inode: Inode) -> bool {
+        Search::recent(&mut self.0.lock()).of(inode).next().is_some()
     }
 
     /// Whether a store could leave the file's times as they are. The first through a new mapping does not.
-    pub fn may_store_unseen(&self, status: &Stat) -> bool {
+    pub fn may_store_unseen(&self, inode: Inode, status: &Stat) -> bool {
         let is_clear = |search: &Search| {
-            is_settled_at(status, search.began) && search.files.get(&status.st_ino) != Some(&true)
+            is_settled_at(status, search.began) && !search.of(inode).any(|it| it.is_writable)
         };
         let mut last = self.0.lock();
         !last.as_ref().is_some_and(is_clear) && !is_clear(Search::recent(&mut last))
@@ -45,6 +51,14 @@ impl Search {
         last.get_or_insert_with(Search::new)
     }
 
+    fn of(&self, inode: Inode) -> impl Iterator<Item = &Mapping> {
+        // Some file systems show another device in `/proc` than to `stat`.
+        let has_device = move |it: &&Mapping| {
+            it.device == inode.device || stat(&it.path).is_ok_and(|it| it.st_dev == inode.device)
+        };
+        self.files.get(&inode.number).into_iter().flatten().filter(has_device)
+    }
+
     fn new() -> Search {
         let (began, start, mut files) = (SystemTime::now(), Instant::now(), HashMap::new());
         let own = fs::read_link("/proc/self").unwrap_or_default();
@@ -53,8 +67,8 @@ impl Search {
             name != own && name.as_encoded_bytes().iter().all(u8::is_ascii_digit)
         });
         for text in processes.filter_map(|it| fs::read(it.path().join("maps")).ok()) {
-            for (inode, is_writable) in String::from_utf8_lossy(&text).lines().filter_map(shared) {
-                *files.entry(inode).or_default() |= is_writable;
+            for (inode, mapping) in String::from_utf8_lossy(&text).lines().filter_map(shared) {
+                files.entry(inode).or_insert_with(Vec::new).push(mapping);
             }
         }
         let rest: Duration = start.elapsed() * REST_PER_SEARCH;
@@ -62,8 +76,12 @@ impl Search {
     }
 }
 
-fn shared(line: &str) -> Option<(u64, bool)> {
-    let mut fields = line.split_whitespace();
-    let rights = fields.nth(1).filter(|it| it.ends_with('s'))?;
-    Some((fields.nth(2)?.parse().ok()?, rights.contains('w')))
+fn shared(line: &str) -> Option<(u64, Mapping)> {
+    let mut fields = line.splitn(6, ' ');
+    let is_writable = fields.nth(1).filter(|it| it.ends_with('s'))?.contains('w');
+    let (major, minor) = fields.nth(1)?.split_once(':')?;
+    let device =
+        makedev(u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?);
+    let (inode, path) = (fields.next()?.parse().ok()?, fields.next()?.trim_start().into());
+    Some((inode, Mapping { device, path, is_writable }))
 }

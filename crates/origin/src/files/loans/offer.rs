@@ -109,7 +109,7 @@ impl Request<'_> {
         let status = fstat(&file).ok()?;
         if !pledge.writes {
             self.terms(fd, &file, &status, purpose)
-                .filter(|_| !self.files.sharers.may_store_unseen(&status))?;
+                .filter(|_| !self.files.sharers.may_store_unseen(file.inode, &status))?;
         }
         let vetted = Stamp::of(&status);
 

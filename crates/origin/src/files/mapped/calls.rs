@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, SealFlags, fchmod, fcntl_get_seals, fstat};
 use tessellate_linux::Errno;
@@ -10,7 +10,7 @@ use tessellate_linux::calls::{Copies, Fd, FileReply, Occasion, Overlap, Position
 use tessellate_types::{FileId, Sharing, Tid};
 
 use super::baselines::PAGE;
-use super::{Direct, Known, Mapped, WRITE_SEALS, direct};
+use super::{Known, Mapped, WRITE_SEALS, direct};
 use crate::files::read::read_once;
 use crate::files::request::{DONE, Outcome, Request, Stop};
 use crate::files::stamp::is_settled_at;
@@ -98,7 +98,8 @@ impl Request<'_> {
             it.sharing == Sharing::Shared && it.shared_file().is_some_and(|it| it.0 == id)
         }) {
             false => {
-                self.files.mapped.direct.lock().entry(id).and_modify(Direct::unmap);
+                // Our own real mapping would be in the way.
+                self.files.mapped.direct.lock().remove(&id);
                 Ok(())
             }
             true if seals.contains(SealFlags::WRITE) => Err(Errno(libc::EBUSY).into()),
@@ -119,20 +120,18 @@ impl Request<'_> {
             Copies::Small => copies.retain(|(_, it)| {
                 it.writer.is_some() && it.reader.len().is_ok_and(|len| len <= direct::LARGEST)
             }),
-            Copies::Doubted | Copies::DoubtedNoMore => {
-                let now = (Instant::now(), SystemTime::now());
-                let last = *mapped.doubts_cleared.lock();
-                let has_had_child = last.is_none_or(|it| self.job.has_had_descendant_since(it.0));
+            Copies::Doubted => copies.retain(|(_, it)| {
+                let since = it.since.elapsed().ok().and_then(|ago| Instant::now().checked_sub(ago));
+                // A store need not alter a file's times.
+                let is_quiet = it.writer.is_none()
+                    && fstat(&it.reader).is_ok_and(|status| is_settled_at(&status, it.since));
+                !is_quiet && since.is_none_or(|since| self.job.has_had_descendant_since(since))
+            }),
+            Copies::Open(fd) => {
+                let open = self.with_table(|table| table.get(fd)).ok();
                 copies.retain(|(_, it)| {
-                    let since = last.map_or(it.since, |last| last.1.max(it.since));
-                    // A store need not alter a file's times.
-                    let is_quiet = it.writer.is_none()
-                        && fstat(&it.reader).is_ok_and(|status| is_settled_at(&status, since));
-                    has_had_child && !is_quiet
+                    open.as_ref().is_some_and(|open| open.inode == it.reader.inode)
                 });
-                if which == Copies::DoubtedNoMore {
-                    *mapped.doubts_cleared.lock() = Some(now);
-                }
             }
         }
         Ok(FileReply::Files(copies.into_iter().map(|(id, _)| id).collect()))

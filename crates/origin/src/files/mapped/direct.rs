@@ -46,10 +46,6 @@ impl Direct {
         direct.view(writer, 0).ok().map(|_| direct)
     }
 
-    pub fn unmap(&mut self) {
-        self.view = None;
-    }
-
     fn view(&mut self, writer: &Description, offset: u64) -> Outcome<Arc<FileView>> {
         if let Some(view) = self.view.as_ref().filter(|view| view.covers(offset)) {
             return Ok(view.clone());
@@ -77,7 +73,9 @@ impl MappedFiles {
 
     pub fn make_direct(&self, id: FileId) {
         let direct = self.get(id).and_then(|it| Direct::of(it.writer.as_ref()?));
-        self.direct.lock().extend(direct.map(|it| (id, it)));
+        if let Some(direct) = direct {
+            self.direct.lock().entry(id).or_insert(direct);
+        }
     }
 
     pub fn note_lock_bytes(&self, file: &Description) {
@@ -187,7 +185,7 @@ impl Request<'_> {
             || is_semaphore
             || len <= LARGEST && self.job.has_descendant();
         if may_be_wanted && !must_copy
-            || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode.number)
+            || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode)
         {
             return Ok(FileReply::IsDirect(true));
         }

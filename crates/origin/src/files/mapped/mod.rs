@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::fs::{MemfdFlags, OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, memfd_create};
@@ -53,8 +53,6 @@ pub struct MappedFiles {
     change_ended: Condvar,
     /// Those whose mappings may not yet show a change that their size does.
     patched: Mutex<BTreeSet<FileId>>,
-    /// When the copies that a child could have changed were last dropped.
-    doubts_cleared: Mutex<Option<(Instant, SystemTime)>>,
 }
 
 #[derive(Default)]
@@ -194,6 +192,10 @@ impl MappedFiles {
 
     pub fn will_copy(&self, id: FileId) {
         self.known.write().files.entry(id).and_modify(|file| file.was_copied = true);
+    }
+
+    pub fn note_dropped(&self, id: FileId) {
+        self.known.write().files.entry(id).and_modify(|file| file.since = SystemTime::now());
     }
 
     /// With the next id.
