@@ -9,7 +9,8 @@ use tessellate_protocol::futex::{Answer, End, Op, Requeue, Sleeper, Step};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, JobTime, Tid};
 
-use crate::faults::{Declined, Faults, copy_in};
+use crate::faults::direct::{Declined, access_directly, access_word};
+use crate::faults::{Faults, copy_in};
 use crate::link::Link;
 use crate::mailbox::{Mail, Mailbox, Patience};
 use crate::memory::Memory;
@@ -34,7 +35,7 @@ impl Futexes<'_> {
     ) -> Result<WaitEnd, Errno> {
         self.faults.check_readable(word)?;
         let timeout = deadline.map(|it| it.since(self.link.now()));
-        match self.faults.access_directly(word, DirectAccess::Wait { expected, bitset, timeout }) {
+        match access_directly(self.faults, word, DirectAccess::Wait { expected, bitset, timeout }) {
             Ok(_) => return Ok(WaitEnd::Woken),
             Err(Declined::Failed(Errno::ETIMEDOUT)) => return Ok(WaitEnd::TimedOut),
             Err(Declined::Failed(errno)) => return Err(errno),
@@ -100,7 +101,7 @@ impl Futexes<'_> {
     }
 
     pub fn wake(&mut self, word: Addr, count: u32, bitset: u32) -> u32 {
-        match self.faults.access_word(word, DirectAccess::Wake { count, bitset }) {
+        match access_word(self.faults, word, DirectAccess::Wake { count, bitset }) {
             Err(Declined::NotDirect) => {}
             woken => return woken.unwrap_or(0) as u32,
         }
@@ -138,7 +139,8 @@ impl Futexes<'_> {
 
     /// Two queues can change in one step only on one node, so this does bring both pages here.
     pub fn requeue(&mut self, requeue: Requeue, to: Addr) -> Result<u32, Errno> {
-        let mut is_direct = |word| self.faults.access_directly(word, DirectAccess::Load(4)).is_ok();
+        let mut is_direct =
+            |word| access_directly(self.faults, word, DirectAccess::Load(4)).is_ok();
         if is_direct(requeue.from) || is_direct(to) {
             return self.wake_in_place_of(requeue);
         }

@@ -70,7 +70,7 @@ pub struct Process {
     /// Each thread, with the signals that are pending for it alone.
     pub threads: BTreeMap<Tid, Queue>,
     pub names: BTreeMap<Tid, Vec<u8>>,
-    /// The cores that threads have been confined to. Only `getcpu` heeds them.
+    /// The cores that threads have been confined to.
     pub affinities: BTreeMap<Tid, Vec<u8>>,
     pub pending: Queue,
     /// Signals from outside that a rollback has undone, and when the last of them was posted.
@@ -357,6 +357,11 @@ impl Table {
 
     pub fn has_running_child(&self) -> bool {
         self.children.values().any(|child| child.running_pid().is_some())
+    }
+
+    /// Whether a thread is playing a child, which will most likely call `execve` soon.
+    pub fn plays_a_child(&self) -> bool {
+        self.processes.values().any(|process| matches!(process.role, Role::Played { .. }))
     }
 
     pub fn begin_turn(&mut self, thread: Tid) -> Option<()> {

@@ -10,7 +10,8 @@ use tessellate_protocol::coherence::{Goal, Need};
 use tessellate_sys::{PageFault, PartialCopy};
 use tessellate_types::{Addr, PageSet, Span};
 
-use super::{Declined, Faults, Miss};
+use super::direct::{Declined, access_directly, access_word};
+use super::{Faults, Miss};
 use crate::memory::MOST_NEEDED_PAGES;
 
 pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), Errno> {
@@ -22,7 +23,7 @@ pub fn copy_in(faults: &mut Faults, from: Addr, into: &mut [u8]) -> Result<(), E
         copy_in(faults, from + done as u64, &mut into[done..piece.start])?;
         let load = DirectAccess::Load(piece.len() as u16);
         done = piece.start;
-        if let Some(bytes) = if_direct(faults.access_directly(from + done as u64, load))? {
+        if let Some(bytes) = if_direct(access_directly(faults, from + done as u64, load))? {
             done = piece.end;
             into[piece].copy_from_slice(&bytes);
         }
@@ -38,7 +39,7 @@ pub fn copy_to(faults: &mut Faults, to: Addr, bytes: &[u8]) -> Result<(), Errno>
         let piece = direct_piece(span, done, obstacle)?;
         copy_to(faults, to + done as u64, &bytes[done..piece.start])?;
         let store = DirectAccess::Store(bytes[piece.clone()].to_vec().into());
-        let stored = if_direct(faults.access_directly(to + piece.start as u64, store))?;
+        let stored = if_direct(access_directly(faults, to + piece.start as u64, store))?;
         done = if stored.is_some() { piece.end } else { piece.start };
     }
     Ok(())
@@ -60,7 +61,7 @@ pub fn compare_exchange(
         });
         let Err((Miss::Direct, _)) = found else { return found.or(Err(Errno::EFAULT)) };
         let exchange = DirectAccess::Exchange { len: word.len() as u8, expected, new };
-        if let Some(found) = if_direct(faults.access_word(word.start, exchange))? {
+        if let Some(found) = if_direct(access_word(faults, word.start, exchange))? {
             return Ok(found);
         }
     }

@@ -5,7 +5,7 @@
 //! The pages of a [`direct`] mapping never come.
 
 mod copy;
-mod direct;
+pub mod direct;
 mod miss;
 mod pins;
 mod remote;
@@ -19,7 +19,6 @@ use std::time::Duration;
 pub use copy::{
     Originals, compare_exchange, copy_in, copy_to, copy_touched_pages, read_touched_pages,
 };
-pub use direct::Declined;
 pub use miss::{Miss, Refusal};
 use pins::Pinner;
 pub use pins::Pins;
@@ -128,7 +127,7 @@ impl Faults {
 
     fn serve(&mut self, registers: &Registers, fault: PageFault) -> Result<(), Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, fault.fetch)?;
-        self.check_not_direct(region)?;
+        direct::check_not_direct(self, region)?;
         if let Some(span) = self.missing_parts(fault) {
             if split::serve(self, registers, fault, span, region)? {
                 return Ok(());
@@ -198,7 +197,7 @@ impl Faults {
 
     fn pin_for_access(&mut self, fault: PageFault, span: Span) -> Result<Option<Pins>, Miss> {
         let region = self.pinner.region_allowing(fault.addr, fault.access, false)?;
-        self.check_not_direct(region)?;
+        direct::check_not_direct(self, region)?;
         if let Some(missing) = self.missing_parts(fault) {
             if let Some(pins) =
                 pin_parts(self, missing, [fault.access; 2], None, Patience::UntilDone)?

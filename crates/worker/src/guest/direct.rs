@@ -7,7 +7,8 @@ use tessellate_sys::{Addition, Detached, PageFault, Remedy, StringMove, Trap, re
 use tessellate_types::{Access, Addr, PAGE_SIZE, Registers, Span, VectorState};
 
 use super::Guest;
-use crate::faults::{Declined, Refusal};
+use crate::faults::Refusal;
+use crate::faults::direct::{Declined, access_word, check_allowed, note_copied, place_in_file};
 use tessellate_linux::Thread;
 
 const LONGEST_INSTRUCTION: usize = 15;
@@ -30,189 +31,188 @@ impl From<(Declined, Addr)> for Undone {
     }
 }
 
-impl Guest {
-    /// Returns what the thread has met meanwhile.
-    pub(super) fn on_direct_fault(&mut self, thread: &mut Thread, fault: PageFault) -> Trap {
-        let before = (thread.registers, self.vector_state());
-        let undone = match self.carry_out(&mut thread.registers, fault, &before.1) {
-            Ok(trap) => {
-                if let Some(file) = self.faults.due_for_review.take() {
-                    review_direct(self, thread.caller(), file, false);
-                }
-                return trap;
+/// Returns what the thread has met meanwhile.
+pub(super) fn on_direct_fault(guest: &mut Guest, thread: &mut Thread, fault: PageFault) -> Trap {
+    let before = (thread.registers, guest.vector_state());
+    let undone = match carry_out(guest, &mut thread.registers, fault, &before.1) {
+        Ok(trap) => {
+            if let Some(file) = guest.faults.due_for_review.take() {
+                review_direct(guest, thread.caller(), file, false);
             }
-            Err(undone) => undone,
-        };
-        thread.registers = before.0;
-        self.set_vector_state(&before.1).expect("it was this CPU's");
-        match undone {
-            Undone::Trapped(trap) => trap,
-            Undone::Refused(why, addr) => {
-                Trap::Exception(why.exception(PageFault { addr, ..fault }))
-            }
-            Undone::Unfit => {
-                if let Some((file, _)) = self.faults.place_in_file(fault.addr, Access::Read) {
-                    if review_direct(self, thread.caller(), file, true) {
-                        self.halt(&format!(
-                            "the instruction at {:#x} cannot be used on a file that another process \
+            return trap;
+        }
+        Err(undone) => undone,
+    };
+    thread.registers = before.0;
+    guest.set_vector_state(&before.1).expect("it was this CPU's");
+    match undone {
+        Undone::Trapped(trap) => trap,
+        Undone::Refused(why, addr) => Trap::Exception(why.exception(PageFault { addr, ..fault })),
+        Undone::Unfit => {
+            if let Some((file, _)) = place_in_file(&guest.faults, fault.addr, Access::Read) {
+                if review_direct(guest, thread.caller(), file, true) {
+                    guest.halt(&format!(
+                        "the instruction at {:#x} cannot be used on a file that another process \
                              has mapped too: let one of them have the file at a time",
-                            thread.registers.rip
-                        ));
-                    }
-                    self.faults.note_copied(file);
+                        thread.registers.rip
+                    ));
                 }
-                Trap::Stepped
+                note_copied(&mut guest.faults, file);
             }
+            Trap::Stepped
         }
     }
+}
 
-    fn carry_out(
-        &mut self,
-        registers: &mut Registers,
-        fault: PageFault,
-        vectors: &VectorState,
-    ) -> Result<Trap, Undone> {
-        let (rip, mut code) = (Addr(registers.rip), [0; LONGEST_INSTRUCTION]);
-        let mut len = rest_of_page(rip).min(code.len());
-        if fault.fetch || self.read(rip, &mut code[..len]).is_err() {
-            return Err(Undone::Unfit);
-        }
-        if self.read(rip + len as u64, &mut code[len..]).is_ok() {
-            len = code.len();
-        }
-        let code = &code[..len];
-        if let Remedy::Emulate(string) = remedy(code, registers) {
-            return self.move_string(registers, string).map(|()| Trap::Stepped);
-        }
-        // A counter that another process keeps adding to is never as it was last seen.
-        if let Some(addition) = Addition::decode(code, registers)
-            && addition.word.start == fault.addr
-            && is_in_one_word(addition.word)
-        {
-            let add =
-                DirectAccess::Add { len: addition.word.len() as u8, amount: addition.amount() };
-            let old = self.faults.access_word(fault.addr, add).map_err(|why| (why, fault.addr))?;
-            addition.finish(old, registers);
-            return Ok(Trap::Stepped);
-        }
-        let instruction = Detached::decode(code, registers)
-            .filter(|it| it.operand.contains(fault.addr))
-            .filter(|it| !it.is_atomic || is_in_one_word(it.operand));
-        self.run_on_copy(registers, &instruction.ok_or(Undone::Unfit)?, fault, vectors)
+fn carry_out(
+    guest: &mut Guest,
+    registers: &mut Registers,
+    fault: PageFault,
+    vectors: &VectorState,
+) -> Result<Trap, Undone> {
+    let (rip, mut code) = (Addr(registers.rip), [0; LONGEST_INSTRUCTION]);
+    let mut len = rest_of_page(rip).min(code.len());
+    if fault.fetch || guest.read(rip, &mut code[..len]).is_err() {
+        return Err(Undone::Unfit);
     }
+    if guest.read(rip + len as u64, &mut code[len..]).is_ok() {
+        len = code.len();
+    }
+    let code = &code[..len];
+    if let Remedy::Emulate(string) = remedy(code, registers) {
+        return move_string(guest, registers, string).map(|()| Trap::Stepped);
+    }
+    // A counter that another process keeps adding to is never as it was last seen.
+    if let Some(addition) = Addition::decode(code, registers)
+        && addition.word.start == fault.addr
+        && is_in_one_word(addition.word)
+    {
+        let add = DirectAccess::Add { len: addition.word.len() as u8, amount: addition.amount() };
+        let old =
+            access_word(&mut guest.faults, fault.addr, add).map_err(|why| (why, fault.addr))?;
+        addition.finish(old, registers);
+        return Ok(Trap::Stepped);
+    }
+    let instruction = Detached::decode(code, registers)
+        .filter(|it| it.operand.contains(fault.addr))
+        .filter(|it| !it.is_atomic || is_in_one_word(it.operand));
+    run_on_copy(guest, registers, &instruction.ok_or(Undone::Unfit)?, fault, vectors)
+}
 
-    fn run_on_copy(
-        &mut self,
-        registers: &mut Registers,
-        instruction: &Detached,
-        fault: PageFault,
-        vectors: &VectorState,
-    ) -> Result<Trap, Undone> {
-        let Detached { operand, loads, stores, is_masked, .. } = *instruction;
-        let mut old = vec![0; operand.len() as usize];
-        let (first, second) =
-            old.split_at_mut(rest_of_page(operand.start).min(operand.len() as usize));
-        for (at, piece) in [(operand.start, first), (operand.end - second.len() as u64, second)] {
-            // A mask may spare a page that is not there.
-            let is_needed = !is_masked || at.page() == fault.addr.page();
-            let loaded = if loads { self.load(at, piece) } else { Ok(()) };
-            loaded.or_else(|undone| if is_needed { Err(undone) } else { Ok(()) })?;
-        }
-        let (before, mut new) = (*registers, old.clone());
-        let trap = self.run_once(registers, instruction, &mut new)?;
-        if !stores {
-            return Ok(trap);
-        }
-        if is_masked {
-            // The bytes that it stores come out the same, whatever was there.
-            let mut again = vec![u8::MAX; new.len()];
-            *registers = before;
-            self.set_vector_state(vectors).expect("it was this CPU's");
-            self.run_once(registers, instruction, &mut again)?;
-            let stored = Vec::from_iter((0..new.len()).filter(|&at| new[at] == again[at]));
-            for run in stored.chunk_by(|one, next| one + 1 == *next) {
-                self.store(operand.start + run[0] as u64, &new[run[0]..][..run.len()])?;
-            }
-        } else if !loads || !is_in_one_word(operand) {
-            self.store(operand.start, &new)?;
-        } else if new != old {
-            let (len, expected, new) = (operand.len() as u8, number(&old), number(&new));
-            let exchange = DirectAccess::Exchange { len, expected, new };
-            let found = self.faults.access_word(operand.start, exchange);
-            if found.map_err(|why| (why, operand.start))? != expected {
-                return Err(Undone::Trapped(Trap::Stepped));
-            }
-        }
-        Ok(trap)
+fn run_on_copy(
+    guest: &mut Guest,
+    registers: &mut Registers,
+    instruction: &Detached,
+    fault: PageFault,
+    vectors: &VectorState,
+) -> Result<Trap, Undone> {
+    let Detached { operand, loads, stores, is_masked, .. } = *instruction;
+    let mut old = vec![0; operand.len() as usize];
+    let (first, second) = old.split_at_mut(rest_of_page(operand.start).min(operand.len() as usize));
+    for (at, piece) in [(operand.start, first), (operand.end - second.len() as u64, second)] {
+        // A mask may spare a page that is not there.
+        let is_needed = !is_masked || at.page() == fault.addr.page();
+        let loaded = if loads { load(guest, at, piece) } else { Ok(()) };
+        loaded.or_else(|undone| if is_needed { Err(undone) } else { Ok(()) })?;
     }
+    let (before, mut new) = (*registers, old.clone());
+    let trap = run_once(guest, registers, instruction, &mut new)?;
+    if !stores {
+        return Ok(trap);
+    }
+    if is_masked {
+        // The bytes that it stores come out the same, whatever was there.
+        let mut again = vec![u8::MAX; new.len()];
+        *registers = before;
+        guest.set_vector_state(vectors).expect("it was this CPU's");
+        run_once(guest, registers, instruction, &mut again)?;
+        let stored = Vec::from_iter((0..new.len()).filter(|&at| new[at] == again[at]));
+        for run in stored.chunk_by(|one, next| one + 1 == *next) {
+            store(guest, operand.start + run[0] as u64, &new[run[0]..][..run.len()])?;
+        }
+    } else if !loads || !is_in_one_word(operand) {
+        store(guest, operand.start, &new)?;
+    } else if new != old {
+        let (len, expected, new) = (operand.len() as u8, number(&old), number(&new));
+        let exchange = DirectAccess::Exchange { len, expected, new };
+        let found = access_word(&mut guest.faults, operand.start, exchange);
+        if found.map_err(|why| (why, operand.start))? != expected {
+            return Err(Undone::Trapped(Trap::Stepped));
+        }
+    }
+    Ok(trap)
+}
 
-    fn run_once(
-        &mut self,
-        registers: &mut Registers,
-        instruction: &Detached,
-        operand: &mut [u8],
-    ) -> Result<Trap, Undone> {
-        let (rip, mut was_kicked) = (registers.rip, false);
-        // Kicks wait, or one could always come just ahead of the instruction.
-        let outcome = loop {
-            match self.host.vcpu.run_detached(registers, instruction, operand) {
-                None => break Err(Undone::Unfit),
-                Some(Trap::Kicked) => was_kicked = true,
-                Some(Trap::Interrupted) => self.mailbox.admission().take_interrupt(),
-                Some(trap) if registers.rip == rip => break Err(Undone::Trapped(trap)),
-                Some(trap) => break Ok(trap),
-            }
-            if registers.rip != rip {
-                break Ok(Trap::Stepped);
-            }
-        };
-        if was_kicked {
-            self.host.vcpu.kicker().kick();
+fn run_once(
+    guest: &mut Guest,
+    registers: &mut Registers,
+    instruction: &Detached,
+    operand: &mut [u8],
+) -> Result<Trap, Undone> {
+    let (rip, mut was_kicked) = (registers.rip, false);
+    // Kicks wait, or one could always come just ahead of the instruction.
+    let outcome = loop {
+        match guest.host.vcpu.run_detached(registers, instruction, operand) {
+            None => break Err(Undone::Unfit),
+            Some(Trap::Kicked) => was_kicked = true,
+            Some(Trap::Interrupted) => guest.mailbox.admission().take_interrupt(),
+            Some(trap) if registers.rip == rip => break Err(Undone::Trapped(trap)),
+            Some(trap) => break Ok(trap),
         }
-        outcome
-    }
-
-    /// One piece of it, which lies in one page on either side unless it is a single element.
-    fn move_string(&mut self, registers: &mut Registers, string: StringMove) -> Result<(), Undone> {
-        let StringMove { element_len, is_copy, is_repeated, next_rip } = string;
-        let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
-        let mut room = rest_of_page(to) as u64;
-        if is_copy {
-            room = room.min(rest_of_page(from) as u64).min(to.0.abs_diff(from.0));
+        if registers.rip != rip {
+            break Ok(Trap::Stepped);
         }
-        let left = if is_repeated { registers.rcx } else { 1 };
-        let count = (room / element_len).max(1).min(left);
-        let mut piece = registers.rax.to_le_bytes()[..element_len as usize].repeat(count as usize);
-        if is_copy {
-            self.load(from, &mut piece)?;
-        }
-        self.store(to, &piece)?;
-        registers.rdi += piece.len() as u64;
-        registers.rsi += if is_copy { piece.len() as u64 } else { 0 };
-        registers.rcx -= if is_repeated { count } else { 0 };
-        if count == left {
-            registers.rip = next_rip;
-        }
-        Ok(())
+    };
+    if was_kicked {
+        guest.host.vcpu.kicker().kick();
     }
+    outcome
+}
 
-    fn load(&mut self, from: Addr, into: &mut [u8]) -> Result<(), Undone> {
-        self.check(Span::at(from, into.len() as u64), Access::Read)?;
-        self.read(from, into).or(Err(Undone::Refused(Refusal::BeyondFile, from)))
+/// One piece of it, which lies in one page on either side unless it is a single element.
+fn move_string(
+    guest: &mut Guest,
+    registers: &mut Registers,
+    string: StringMove,
+) -> Result<(), Undone> {
+    let StringMove { element_len, is_copy, is_repeated, next_rip } = string;
+    let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
+    let mut room = rest_of_page(to) as u64;
+    if is_copy {
+        room = room.min(rest_of_page(from) as u64).min(to.0.abs_diff(from.0));
     }
+    let left = if is_repeated { registers.rcx } else { 1 };
+    let count = (room / element_len).max(1).min(left);
+    let mut piece = registers.rax.to_le_bytes()[..element_len as usize].repeat(count as usize);
+    if is_copy {
+        load(guest, from, &mut piece)?;
+    }
+    store(guest, to, &piece)?;
+    registers.rdi += piece.len() as u64;
+    registers.rsi += if is_copy { piece.len() as u64 } else { 0 };
+    registers.rcx -= if is_repeated { count } else { 0 };
+    if count == left {
+        registers.rip = next_rip;
+    }
+    Ok(())
+}
 
-    fn store(&mut self, to: Addr, bytes: &[u8]) -> Result<(), Undone> {
-        self.check(Span::at(to, bytes.len() as u64), Access::Write)?;
-        self.write(to, bytes).or(Err(Undone::Refused(Refusal::BeyondFile, to)))
-    }
+fn load(guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Undone> {
+    check(guest, Span::at(from, into.len() as u64), Access::Read)?;
+    guest.read(from, into).or(Err(Undone::Refused(Refusal::BeyondFile, from)))
+}
 
-    /// The span lies in two pages at most.
-    fn check(&self, span: Span, access: Access) -> Result<(), Undone> {
-        let starts = [span.start, span.start.page_ceil()].into_iter();
-        starts.filter(|&at| span.contains(at)).try_for_each(|at| {
-            self.faults.check_allowed(at, access).map_err(|why| Undone::Refused(why, at))
-        })
-    }
+fn store(guest: &mut Guest, to: Addr, bytes: &[u8]) -> Result<(), Undone> {
+    check(guest, Span::at(to, bytes.len() as u64), Access::Write)?;
+    guest.write(to, bytes).or(Err(Undone::Refused(Refusal::BeyondFile, to)))
+}
+
+/// The span lies in two pages at most.
+fn check(guest: &Guest, span: Span, access: Access) -> Result<(), Undone> {
+    let starts = [span.start, span.start.page_ceil()].into_iter();
+    starts.filter(|&at| span.contains(at)).try_for_each(|at| {
+        check_allowed(&guest.faults, at, access).map_err(|why| Undone::Refused(why, at))
+    })
 }
 
 fn rest_of_page(addr: Addr) -> usize {

@@ -247,7 +247,7 @@ impl Guest {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
                     Err(Miss::Direct) => {
-                        let trap = self.on_direct_fault(thread, fault);
+                        let trap = direct::on_direct_fault(self, thread, fault);
                         self.on_trap(thread, let_go, trap)
                     }
                     Err(Miss::Refused(refusal)) => {

@@ -181,9 +181,10 @@ impl Request<'_> {
         };
         let len = reader.len()?;
         let is_semaphore = len == size_of::<libc::sem_t>() as u64;
+        let is_starting_child = self.job.table.lock().plays_a_child();
         let may_be_wanted = has_lock_bytes && len <= LARGEST_IN_DEMAND
             || is_semaphore
-            || len <= LARGEST && self.job.has_descendant();
+            || len <= LARGEST && (is_starting_child || self.job.has_descendant());
         if may_be_wanted && !must_copy
             || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode)
         {
