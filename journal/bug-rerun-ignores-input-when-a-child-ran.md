@@ -4,7 +4,7 @@
 
 **Cause.** Only what the origin opened was noted, and the check skipped every closed input once a child had run since the checkpoint.
 
-**Fix.** When a child starts, each file that its command or the job's names is noted as an input. After a child has run, a new launcher excuses only those files that a child may have made or been told to write. A file that a child finds without either command naming it is still not seen.
+**Fix.** When a child starts, each file that its command or the job's names is noted as an input. After a child has run, a new launcher excuses only those files that a child may have made or been told to write. Since then, [children are followed](bug-rerun-ignores-input-that-no-command-names.md).
 
 **Test.** `tests/bugs/cases/rerun-ignores-input-when-a-child-ran`.
 

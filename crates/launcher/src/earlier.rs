@@ -67,9 +67,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
             refuse_other_parameters(&it, recipe, job_dir)?;
-            if !site.output_is_log {
-                refuse_other_values(&it, recipe, job_dir)?;
-            }
+            refuse_other_values(&changed_variables(&it, recipe, site), recipe, job_dir)?;
             Way::Unfinished(version, it.into())
         }
         Some(it) => {
@@ -156,14 +154,19 @@ fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, job_dir: &Path) ->
 
 /// Nothing shows where a pipe leads. So it gets no answer that was begun with another value of a
 /// variable that the program seems to know.
-fn refuse_other_values(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
+pub fn changed_variables(earlier: &JobRecord, now: &Recipe, site: &Site) -> Vec<OsString> {
     let is_piped = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
-    if !is_piped || earlier.standing.saved.is_none() {
-        return Ok(());
+    if !is_piped || site.output_is_log || earlier.standing.saved.is_none() {
+        return Vec::new();
     }
     let [before, after] = [&earlier.recipe, now].map(|it| BTreeSet::from_iter(&it.env));
-    let mut changed = before.symmetric_difference(&after).map(|(name, _)| name);
-    if let Some(name) = changed.find(|name| may_be_parameter(name) && mentions(now, name)) {
+    let changed = before.symmetric_difference(&after).map(|(name, _)| name);
+    changed.filter(|name| may_be_parameter(name)).cloned().collect()
+}
+
+/// The libraries and other files that the job has read are searched when its files are restored.
+fn refuse_other_values(changed: &[OsString], now: &Recipe, job_dir: &Path) -> Result<()> {
+    if let Some(name) = changed.iter().find(|name| mentions(now, name)) {
         bail!(
             "the unfinished job in {} has another ${}: {REMEDIES}",
             job_dir.display(),

@@ -122,6 +122,8 @@ pub struct Site {
     pub output_is_log: bool,
     /// The job is resumed because its command was run again.
     pub is_rerun: bool,
+    /// Then, those that make it another job if it knows of them.
+    pub changed_variables: Vec<OsString>,
     pub is_standby: bool,
     /// The hosts are those of the job's record, so some may have been lost or switched off.
     pub may_lack_hosts: bool,
@@ -149,6 +151,7 @@ impl Site {
             stop_signals: Vec::new(),
             output_is_log: false,
             is_rerun: false,
+            changed_variables: Vec::new(),
             is_standby: false,
             may_lack_hosts: false,
             is_successor: false,

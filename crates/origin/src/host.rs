@@ -18,7 +18,7 @@ use tessellate_sys::ours;
 use tessellate_types::{Epoch, Tid};
 
 use crate::AdoptedProcess;
-use crate::files::KeptSockets;
+use crate::files::{KeptSockets, ModuleSearches};
 use crate::given::{Given, Originals};
 use crate::process::{self, Table};
 use crate::streams::{Streams, Undelivered};
@@ -47,6 +47,11 @@ pub struct Settings {
     /// The job is resumed because its command was run again. So whatever is at the far end of its
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
+    /// With `is_rerun`: those whose values differ, if that makes it another job to one who reads them.
+    pub changed_variables: Vec<OsString>,
+    /// The scheduler's job that this launcher is part of, and whether it has been started before.
+    pub submission: Option<OsString>,
+    pub is_requeued: bool,
     pub trust: Trust,
     /// This launcher was started to wait for another's death.
     pub is_standby: bool,
@@ -79,6 +84,7 @@ pub struct Shared {
     pub(crate) streams: Streams,
     pub(crate) sockets: KeptSockets,
     pub(crate) named_directories: OnceLock<Vec<PathBuf>>,
+    pub(crate) module_searches: Mutex<ModuleSearches>,
     /// Of the last epoch's forked children.
     pub(crate) placeholders: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
     directory: PathBuf,
@@ -156,6 +162,7 @@ impl Host {
             streams: Streams::default(),
             sockets: KeptSockets::default(),
             named_directories: OnceLock::new(),
+            module_searches: Mutex::default(),
             placeholders: Mutex::default(),
             directory,
             first_process,

@@ -1,5 +1,5 @@
-//! Follows a tree of ordinary processes with `ptrace`, stopping them only to fork, exec or take a
-//! signal. Every call must come from the one thread.
+//! Follows a tree of ordinary processes with `ptrace`, stopping them to fork, exec or take a
+//! signal, and at each call if that is asked for. Every call must come from the one thread.
 
 use std::fs::File;
 use std::io;
@@ -35,9 +35,18 @@ pub enum Stop {
     Executed,
     /// It is about to take this signal.
     Signalled(i32),
+    /// At either end of a system call.
+    AtCall,
     /// By job control.
     Suspended,
     Other,
+}
+
+/// A system call that is about to be made.
+pub enum Call {
+    Native(i64, [u64; 6]),
+    /// By another table of numbers.
+    Foreign,
 }
 
 /// `None` once there is no tracee. `__WCLONE` takes in every tracee, and leaves out the children
@@ -52,6 +61,7 @@ pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
     };
     let stop = match (status >> 16, libc::WSTOPSIG(status)) {
         _ if !libc::WIFSTOPPED(status) => Stop::Ended(ExitStatus::from_raw(status)),
+        (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::AtCall,
         (0, signal) => Stop::Signalled(signal),
         (libc::PTRACE_EVENT_EXEC, _) => Stop::Executed,
         (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => Stop::Suspended,
@@ -92,6 +102,45 @@ impl Tracee {
     pub fn seize(process: u32) -> io::Result<Tracee> {
         let tracee = Tracee(process as i32);
         tracee.request(libc::PTRACE_SEIZE, DIE_WITH_US | FOLLOW).map(|()| tracee)
+    }
+
+    /// The same, for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
+    pub fn seize_calls(process: i32) -> io::Result<()> {
+        Tracee(process).request(libc::PTRACE_SEIZE, FOLLOW | libc::PTRACE_O_TRACESYSGOOD)?;
+        Tracee(process).request(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    pub fn resume_until_call(self, signal: i32) -> io::Result<()> {
+        self.request(libc::PTRACE_SYSCALL, signal)
+    }
+
+    /// After [`Stop::AtCall`]. `None` if the call is over.
+    pub fn call(self) -> Option<Call> {
+        const GET_SYSCALL_INFO: Request = 0x420e;
+        const X86_64: u64 = 0xc000_003e;
+        const AT_ENTRY: u8 = 1;
+        // The kind and the architecture, two pointers, the number and the arguments.
+        let mut info = [0_u64; 10];
+        // SAFETY: the kernel writes no more than the size that it is told.
+        unsafe { libc::ptrace(GET_SYSCALL_INFO, self.0, size_of_val(&info), info.as_mut_ptr()) };
+        let [head, _, _, number, arguments @ ..] = info;
+        let call = Call::Native(number as i64, arguments);
+        (head as u8 == AT_ENTRY).then_some(if head >> 32 == X86_64 { call } else { Call::Foreign })
+    }
+
+    pub fn signal_mask(self) -> io::Result<u64> {
+        let mut mask = 0_u64;
+        // SAFETY: the pointer is to a live set of the size that we name.
+        checked(unsafe {
+            libc::ptrace(libc::PTRACE_GETSIGMASK as _, self.0, 8_usize, &raw mut mask)
+        })?;
+        Ok(mask)
+    }
+
+    pub fn set_signal_mask(self, mask: u64) -> io::Result<()> {
+        // SAFETY: as above.
+        checked(unsafe { libc::ptrace(libc::PTRACE_SETSIGMASK as _, self.0, 8_usize, &mask) })
+            .map(drop)
     }
 
     /// Zero is no signal.

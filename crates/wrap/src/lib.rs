@@ -85,7 +85,7 @@ pub fn run(
             }
             Stop::Signalled(signal) => tracee.resume(signal),
             Stop::Suspended => tracee.leave_suspended(),
-            Stop::Other => tracee.resume(0),
+            Stop::AtCall | Stop::Other => tracee.resume(0),
         };
     }
     if has_unfinished_run || audience.lock().was_stopped {

@@ -1,10 +1,10 @@
 //! Tells the undo tracker what the job reads, and by which names.
 
-use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{self, Mode, OFlags};
 use tessellate_linux::Errno;
@@ -15,9 +15,7 @@ use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{
-    Location, Roles, Usage, is_name_cache, links_along, possible_names, values_used,
-};
+use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names, values_used};
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];
@@ -46,20 +44,30 @@ impl Files {
         }
         let location = Location::of(file);
         if let Some(path) = name.whole().filter(|path| location.as_deref() != Some(path)) {
-            tracker.add_links(links_along(&path));
+            tracker.add_links(links_along(&path), Usage::Read);
         }
         if is_file {
-            tracker.add_input(file, location, Usage::Read, false);
+            tracker.add_input(file, location, Usage::Read);
         }
     }
 
-    /// Other directories gain files all the time, and a program lists many that it takes nothing from.
-    pub fn will_list(&self, directory: &Description) {
-        let Some(Rollback { host, tracker }) = &self.rollback else { return };
-        let named = host.named_directories.get_or_init(|| named_directories(host));
-        let location = if named.is_empty() { None } else { Location::of(directory) };
-        if let Some(location) = location.filter(|it| named.iter().any(|top| it.starts_with(top))) {
-            tracker.ledger.lock().inputs.add_listing(location);
+    /// `to_read` if it is to open it, and does not only ask.
+    pub fn will_look_for(&self, name: &Name, to_read: bool) {
+        let is_wanted = |it: &&Rollback| it.tracker.fence.is_durable && !name.path.is_empty();
+        if let Some(rollback) = self.rollback.as_ref().filter(is_wanted)
+            && let Some(path) = name.whole()
+        {
+            rollback.will_look_for(&path, to_read);
+        }
+    }
+
+    pub fn will_list(&self, directory: &Description, program: &Path) {
+        if let Some(rollback) = &self.rollback
+            && fs::tell(directory) == Ok(0)
+            && let Some(location) = Location::of(directory)
+        {
+            let searches = &rollback.host.module_searches;
+            rollback.will_list(location, program, |it| searches.lock().insert((0, it.clone())));
         }
     }
 
@@ -77,44 +85,29 @@ impl Files {
     pub fn note_given_inputs(&self) {
         let Some(Rollback { host, tracker }) = &self.rollback else { return };
         for slot in host.given.slots().values().filter(|slot| slot.role == Role::Read) {
-            tracker.add_input(&slot.file, Location::of(&slot.file), Usage::Named, false);
+            tracker.add_input(&slot.file, Location::of(&slot.file), Usage::Named);
         }
     }
 
-    /// We do not see what a child opens, so we take its command and the job's at their word.
-    pub fn guess_inputs(&self, cwd: &Description, child: &Settings) {
+    /// A later child may read these again, so even `resume` is held to them.
+    pub fn note_named_inputs(&self, cwd: &Description, child: &Settings) {
         let Some(rollback) = &self.rollback else { return };
-        let mut written = Vec::new();
         if let Ok(start) = std::env::current_dir() {
             let arguments = rollback.host.settings.arguments.iter();
             let names = arguments.flat_map(|argument| possible_names(argument.as_bytes()));
-            names.for_each(|name| guess(rollback, &start.join(name), false));
-            let arguments = rollback.host.settings.arguments.iter().map(|it| it.as_bytes());
-            written
-                .extend(Roles::in_command(arguments).written.iter().map(|name| start.join(name)));
+            names.for_each(|name| note_named(rollback, &start.join(name)));
         }
         if let Some(cwd) = Location::of(cwd) {
             let variables = Vec::from_iter(child.env.iter().map(|it| it.as_bytes()));
             let words = child.args.iter().chain([&child.path]).map(|it| it.as_bytes());
             let command = words.flat_map(|it| [values_used(it, &variables), vec![it]].concat());
-            let roles = Roles::in_command(child.args.iter().map(|it| it.as_bytes()));
-            let read = BTreeSet::from_iter(roles.read.iter().map(PathBuf::as_path));
-            for name in command.flat_map(possible_names) {
-                guess(rollback, &cwd.join(name), !read.contains(name));
-            }
-            written.extend(roles.written.iter().map(|name| cwd.join(name)));
-        }
-        for path in written {
-            let link = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
-            for name in [link(), path.canonicalize().ok()].into_iter().flatten() {
-                rollback.tracker.ledger.lock().inputs.leave_to_child(&name.into());
-            }
+            command.flat_map(possible_names).for_each(|name| note_named(rollback, &cwd.join(name)));
         }
     }
 }
 
 /// Those that the job's command names, but for the working directory and those that all users share.
-fn named_directories(host: &Host) -> Vec<PathBuf> {
+pub fn named_directories(host: &Host) -> Vec<PathBuf> {
     let start = std::env::current_dir().unwrap_or_default();
     let names = host.settings.arguments.iter().flat_map(|it| possible_names(it.as_bytes()));
     let is_apart = |path: &PathBuf| {
@@ -135,15 +128,22 @@ fn is_given(host: &Host, file: &Description) -> bool {
     host.given.slots().values().any(|slot| slot.inode == file.inode)
 }
 
-fn guess(Rollback { host, tracker }: &Rollback, path: &Path, is_for_child: bool) {
-    if NEVER_GUESSED.iter().any(|it| path.starts_with(it)) {
-        return;
+fn note_named(rollback: &Rollback, path: &Path) {
+    let is_wanted = !NEVER_GUESSED.iter().any(|it| path.starts_with(it));
+    let file = is_wanted.then(|| mark(path)).flatten();
+    if let Some(file) = file.filter(|it| !is_given(&rollback.host, it)) {
+        rollback.tracker.add_links(links_along(path), Usage::Named);
+        note_input(rollback, &file, Usage::Named);
     }
-    // Closing a descriptor of this kind releases none of the guest's locks.
-    let marked = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-    let Some(file) = marked.and_then(|it| Description::new(it).ok()) else { return };
-    if !is_given(host, &file) {
-        tracker.add_links(links_along(path));
-        tracker.add_input(&file, Location::of(&file), Usage::Named, is_for_child);
+}
+
+pub fn note_input(Rollback { host, tracker }: &Rollback, file: &Description, usage: Usage) {
+    if !is_given(host, file) {
+        tracker.add_input(file, Location::of(file), usage);
     }
+}
+
+/// Closing a descriptor of this kind releases none of the guest's locks.
+pub fn mark(path: &Path) -> Option<Arc<Description>> {
+    Description::new(fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?).ok()
 }

@@ -27,7 +27,7 @@ impl Request<'_> {
         if directory.made_up.is_some() {
             return self.list_made_up(&directory, room);
         }
-        self.files.will_list(&directory);
+        self.files.will_list(&directory, &self.job.program());
         Ok(FileReply::Entries(match &mut *directory.restored_listing.lock() {
             Some(rest) => take(&directory, rest, room)?,
             None => directory.list_shown(&directory, room, self.files.tracker())?,

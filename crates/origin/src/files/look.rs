@@ -16,8 +16,17 @@ use super::{Description, Kind};
 use crate::undo::FileIdentity;
 
 impl Request<'_> {
-    pub fn status(&self, subject: &Subject) -> Outcome {
+    /// Whether it is there may decide the job's answer.
+    fn sought(&self, subject: &Subject) -> Outcome<Target> {
         let target = self.target(subject)?;
+        if let Target::Real(name) = &target {
+            self.files.will_look_for(name, false);
+        }
+        Ok(target)
+    }
+
+    pub fn status(&self, subject: &Subject) -> Outcome {
+        let target = self.sought(subject)?;
         let made_up =
             if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
         let Name { from, path, flags } = self.lookalike(target)?;
@@ -68,7 +77,7 @@ impl Request<'_> {
     }
 
     pub fn access(&self, subject: &Subject, mode: u32, effective: bool) -> Outcome {
-        let name = self.lookalike(self.target(subject)?)?;
+        let name = self.lookalike(self.sought(subject)?)?;
         let mode = Access::from_bits(mode).filter(|_| mode < 8).ok_or(Errno::EINVAL)?;
         let mut flags = name.flags - AtFlags::EMPTY_PATH;
         flags.set(AtFlags::EACCESS, effective);
@@ -77,7 +86,7 @@ impl Request<'_> {
     }
 
     pub fn read_link(&self, subject: &Subject) -> Outcome {
-        let target = match self.target(subject)? {
+        let target = match self.sought(subject)? {
             Target::Real(name) => fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes(),
             Target::MadeUp(_, Node::Link(target)) => target,
             Target::MadeUp(_, Node::Descriptor(file)) => file.shown_path()?,
@@ -102,7 +111,7 @@ impl Request<'_> {
     }
 
     pub fn change_directory(&self, subject: &Subject) -> Outcome {
-        let name = match self.target(subject)? {
+        let name = match self.sought(subject)? {
             Target::Real(name) => name,
             Target::MadeUp(path, _) => {
                 let what = format!("working in {}", String::from_utf8_lossy(&path));

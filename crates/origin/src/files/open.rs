@@ -52,6 +52,9 @@ impl Request<'_> {
         let file = match self.resolve(path, follow)? {
             Target::Real(name) => {
                 self.files.refuse_name_cache(&name)?;
+                if !how.intersects(OFlags::WRONLY | OFlags::CREATE) {
+                    self.files.will_look_for(&name, true);
+                }
                 let file = self.open_real(name.clone(), how, mode)?;
                 if !how.contains(OFlags::WRONLY) {
                     self.files.has_reached(&name, &file);

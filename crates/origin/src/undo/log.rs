@@ -44,6 +44,8 @@ pub enum Record {
     Unrepeatable(String),
     /// The job did this on a socket that leads outside.
     Traffic(String),
+    /// A child was about to change this name, or what it leads to.
+    ChildChanged(Location),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

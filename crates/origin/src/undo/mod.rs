@@ -38,7 +38,7 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
-pub use inputs::{Roles, Usage, is_name_cache, links_along, possible_names, values_used};
+pub use inputs::{Finding, Usage, is_name_cache, links_along, possible_names, values_used};
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -51,7 +51,7 @@ pub use saved::{Key, Location, SavedFiles};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::JobTime;
 
-use self::inputs::Doings;
+use self::inputs::{Doings, Inputs};
 use self::log::Record;
 use crate::Events;
 use crate::cancel::Cancel;
@@ -165,27 +165,54 @@ impl Tracker {
     }
 
     /// Does nothing unless it is a regular file that the job has not written.
-    pub fn add_input(
-        &self,
-        file: impl AsFd,
-        name: Option<Location>,
-        usage: Usage,
-        is_for_child: bool,
-    ) {
+    pub fn add_input(&self, file: impl AsFd, name: Option<Location>, usage: Usage) {
         let Some(name) = name.filter(|name| !name.is_kernels()) else { return };
-        let ledger = &mut *self.ledger.lock();
+        let mut ledger = self.ledger.lock();
         let Ok(status) = fstat(file) else { return };
         let Kind::Regular(inode) = Kind::of(&status) else { return };
-        if !ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
-            let doings = Doings { touched: &ledger.touched, child_ran: ledger.child_ran };
-            ledger.inputs.add((name, &status), usage, is_for_child, doings);
+        if ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
+            return;
+        }
+        let Ledger { inputs, touched, child_ran, has_posix_locks, busy, .. } = &mut *ledger;
+        let new = inputs.add((&name, &status), usage, Doings { touched, child_ran: *child_ran });
+        // By the next checkpoint an edit may have come, and have left the size and time as they were.
+        if let Some(mut input) = new.filter(|_| self.fence.is_durable && !*has_posix_locks) {
+            let busy = busy.clone();
+            let leave = busy.begin(inode);
+            drop(ledger);
+            input.add_hash(&name);
+            drop(leave);
+            self.ledger.lock().inputs.learn(&name, &input);
         }
     }
 
-    pub fn add_links(&self, links: Vec<Location>) {
-        let ledger = &mut *self.ledger.lock();
-        let doings = Doings { touched: &ledger.touched, child_ran: ledger.child_ran };
-        links.into_iter().for_each(|link| ledger.inputs.add_link(link, doings));
+    pub fn add_links(&self, links: Vec<Location>, usage: Usage) {
+        self.with_inputs(|inputs, doings| {
+            links.into_iter().for_each(|link| inputs.add_link(link, usage, doings))
+        });
+    }
+
+    pub fn with_inputs<T>(&self, act: impl FnOnce(&mut Inputs, Doings) -> T) -> T {
+        let Ledger { inputs, touched, child_ran, .. } = &mut *self.ledger.lock();
+        act(inputs, Doings { touched, child_ran: *child_ran })
+    }
+
+    /// For when the program has ended.
+    fn check_awaited(&self) -> Result<()> {
+        let Ledger { inputs, touched, .. } = &mut *self.ledger.lock();
+        inputs.awaited.retain(|it| !it.ancestors().any(|it| touched.contains(&it.into())));
+        inputs.check_awaited()
+    }
+
+    /// It is logged, so that a later launcher can tell it from a change by others.
+    pub fn child_will_change(&self, name: Location, is_new: bool) {
+        if self.with_inputs(|inputs, doings| inputs.child_will_change(&name, is_new, doings)) {
+            let _ = self.or_halt(|| {
+                let mut ledger = self.ledger.lock();
+                ledger.log.add(Record::ChildChanged(name));
+                ledger.log.flush()
+            });
+        }
     }
 
     /// The record is written with those of the change, until which the result must be kept.
@@ -269,7 +296,6 @@ impl Tracker {
             let mut ledger = self.ledger.lock();
             let needless_links = ledger.prepare_for_child(may_run_again)?;
             ledger.kept.doubt_copies();
-            ledger.inputs.will_start_child();
             // Once more if names have changed, to show which directories a child can have met.
             let is_first = !std::mem::replace(&mut ledger.child_ran, true);
             if std::mem::take(&mut ledger.has_names_since_child) || is_first {

@@ -6,8 +6,11 @@
 mod family;
 mod helper;
 mod line;
+mod observer;
+mod path_calls;
 mod placeholder;
 mod reserved;
+mod shield;
 
 use std::time::Duration;
 use std::{io, mem, ptr};
@@ -16,6 +19,8 @@ pub use family::{Mark, Reaper};
 pub use helper::{ask_at_a_distance, leave_helper, leave_relay};
 use helper::{await_input, close_all_but, fork_helper};
 pub use line::{Bell, Process};
+pub use observer::Observer;
+pub use path_calls::{Sighting, Use};
 pub use reserved::{Failure, News, Recipe, Reserved, Settings, Started};
 use serde::{Deserialize, Serialize};
 

@@ -82,6 +82,8 @@ fn answer(question: Question, socket: UnixStream) -> Option<UnixStream> {
 }
 
 fn start(socket: &mut UnixStream, launcher: i32) -> io::Result<()> {
+    // SAFETY: it takes only numbers. Where Yama rules, the launcher's observer may then trace us.
+    unsafe { libc::prctl(libc::PR_SET_PTRACER, launcher as libc::c_ulong) };
     send(socket, &News::Ready)?;
     let (settings, numbers): (Settings, Vec<i32>) = receive(socket)?;
     if let Err(error) = take_files(socket, &numbers).and_then(|()| prepare(&settings, launcher)) {
@@ -231,7 +233,7 @@ fn set_limit(resource: usize, limit: [u64; 2]) -> io::Result<()> {
     checked(unsafe { libc::syscall(libc::SYS_setrlimit, resource, limit.as_ptr()) }).map(drop)
 }
 
-fn set_death_signal(signal: i32) -> io::Result<()> {
+pub(super) fn set_death_signal(signal: i32) -> io::Result<()> {
     // SAFETY: it takes only numbers.
     checked(unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, signal as libc::c_ulong) }).map(drop)
 }

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/launching.md: "`--rerun-children` says that it is safe to run that program again"
 # Shows: After the last checkpoint a child edits a file that the job had read, and the launcher is killed. `resume --rerun-children` is refused until the file is put back.
-# Cause: a child runs natively, so its edit cannot be told from a correction by the user. See crates/origin/src/undo/inputs/mod.rs.
 # Control: it holds with CONTROL=1, where the child edits another file.
 # Limit: 60
 . "$lib/twice/lib.sh"

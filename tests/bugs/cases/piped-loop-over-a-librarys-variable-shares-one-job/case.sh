@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: piped-loop-over-a-variable-shares-one-job, where a shared library reads the variable.
-# Cause: the variable's name is looked for only in the command, its program and the scripts that it names.
 # Limit: 90
 build setting -shared -fPIC
 build job "$dir/setting"

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: Before the first checkpoint, an input that the job has read is edited in place, and given its old time again. After a stop, the same command gives the old answer.
-# Cause: an input is first hashed by the next checkpoint. Its time of change would tell, but that also moves with every link, rename and chmod, our own among them.
 # Control: it holds with CONTROL=1, where a checkpoint comes first.
 # Limit: 60
 . "$lib/twice/lib.sh"

@@ -2,7 +2,6 @@
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: A program looks for a file that is not there, or lists a directory that its command does not name. It is stopped, the file is made, and the same command
 #   gives the answer without it.
-# Cause: crates/origin/src/undo/inputs keeps no names that were absent. Programs look for many, and wait for some, and nothing tells those from an input.
 # Control: rerun-ignores-file-added-to-directory, where the command names the directory.
 # Limit: 60
 . "$lib/twice/lib.sh"

@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: a program is given 'samples/*/reads.fq'. After a stop one such file is taken out, and the same command gives the answer for the old set.
-# Cause: only the directory before the first wildcard is watched.
 # Limit: 60
 . "$lib/twice/lib.sh"
 arguments=('samples/*/reads.fq')

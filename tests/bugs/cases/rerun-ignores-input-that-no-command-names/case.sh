@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: A program runs a script, which reads a file that neither command names. The job is stopped, the file is corrected, and the same command gives the old answer.
-# Cause: a child runs natively, and crates/origin/src/files/inputs.rs can only guess what it opens. To see that, children would have to be traced.
 # Control: it holds with CONTROL=1, where the child's command names the file by a variable.
 # Limit: 60
 build ask

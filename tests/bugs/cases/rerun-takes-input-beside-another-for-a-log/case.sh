@@ -1,7 +1,6 @@
 # Class: wrong answer
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: rerun-takes-new-input-for-a-log, where the program has read some other file in that directory first.
-# Cause: a numbered log is then taken for a scheduler's, even though the command's own pattern names it.
 # Limit: 60
 . "$lib/twice/lib.sh"
 arguments=('days/*.log')

@@ -2,7 +2,6 @@
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: the program reads a file, and a child only reads it too, by a command that looks like a write. It is corrected before the next checkpoint,
 #   and after a stop the same command gives the old answer.
-# Cause: a command's words are taken apart without regard to quotes, or to whose options they are.
 # Limit: 90
 . "$lib/twice/lib.sh"
 wrong=

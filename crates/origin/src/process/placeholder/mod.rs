@@ -141,7 +141,7 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
 }
 
 fn exec(
-    job: &Job,
+    job: &Arc<Job>,
     caller: Caller,
     process: &Reserved,
     recipe: Recipe<Arc<Description>>,
@@ -151,6 +151,7 @@ fn exec(
     let blocked = SigSet(recipe.settings.blocked_signals);
     job.update(|table| table.hand_signals_over(caller, blocked, pid));
     job.note_sender(Sender { pid, id, ended: None });
+    job.observe(pid);
     let started = process.exec(&recipe).inspect_err(|_| job.note_silent(pid))?;
     drop(recipe);
     job.warn_of_lost_children(id);

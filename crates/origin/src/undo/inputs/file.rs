@@ -22,14 +22,14 @@ pub struct Input {
     pub usage: Usage,
     /// Whether it was open or mapped at the cut.
     pub is_open: bool,
-    /// Whether a change may be the work of the job's children.
-    pub may_be_childs: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Usage {
     /// It was found open, and may be for writing only.
     Held,
+    /// A child has read it. They read much that only the machine or the user's account is about.
+    ByChild,
     /// A command names it, so it may have been read where we cannot see.
     Named,
     Read,
@@ -77,9 +77,9 @@ impl Stamp {
 }
 
 impl Input {
-    pub fn new(status: &Stat, usage: Usage, may_be_childs: bool) -> Input {
+    pub fn new(status: &Stat, usage: Usage) -> Input {
         let (version, inode) = (Version::of(status), Inode::of(status));
-        Input { version, inode, usage, is_open: false, may_be_childs }
+        Input { version, inode, usage, is_open: false }
     }
 
     /// Another small file may have the same size and time. A large one is known by those alone.

@@ -5,7 +5,7 @@ use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::file::Complaint;
+use super::file::{Complaint, Usage};
 use crate::files::MOST_LINKS;
 use crate::undo::saved::Location;
 
@@ -14,13 +14,13 @@ pub struct Link {
     text: Location,
     /// Where that led in the end. Other words for the same place do no harm.
     end: Option<Location>,
-    pub may_be_childs: bool,
+    pub usage: Usage,
 }
 
 impl Link {
-    pub fn at(location: &Location, may_be_childs: bool) -> Option<Link> {
+    pub fn at(location: &Location, usage: Usage) -> Option<Link> {
         let text = fs::read_link(&**location).ok()?.into();
-        Some(Link { text, end: end_of(location), may_be_childs })
+        Some(Link { text, end: end_of(location), usage })
     }
 
     pub fn complaint(&self, location: &Location) -> Option<Complaint> {

@@ -4,32 +4,35 @@
 //! recovery. But a command that is given again asks for the answer to its inputs as they are now. So
 //! we also keep how each was before others first changed it.
 
+mod check;
+mod children;
 mod file;
 mod link;
-mod listing;
+mod searches;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
-use rustix::fs::{Stat, lstat, stat};
+use rustix::fs::{Stat, stat};
 use serde::{Deserialize, Serialize};
 
+pub use self::check::{Circumstances, Occasion};
+use self::children::Children;
 pub use self::file::Usage;
-use self::file::{Complaint, Input, Version};
+use self::file::{Input, Version};
 use self::link::Link;
 pub use self::link::links_along;
-use self::listing::Listing;
-pub use self::words::{Roles, possible_names, values_used};
-use super::identity::{Time, Translation};
+pub use self::searches::Finding;
+use self::searches::Searches;
+pub use self::words::{possible_names, values_used};
+use super::identity::Translation;
 use super::saved::Location;
 use crate::files::{Inode, Kind};
 
-const MOST_NAMED: usize = 8;
-/// The clock that stamps files may be a tick behind.
-const TICK: Duration = Duration::from_millis(10);
+/// Each is in every checkpoint.
+const MOST_SEARCHES: usize = 200_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inputs {
@@ -37,11 +40,16 @@ pub struct Inputs {
     files: BTreeMap<Location, Input>,
     links: BTreeMap<Location, Link>,
     /// As the job first used them, if others have changed them since.
-    former_files: BTreeMap<Location, Option<Version>>,
+    former_files: BTreeMap<Location, (Usage, Option<Version>)>,
     former_links: BTreeMap<Location, Link>,
-    /// Directories that the command names, as the job first listed them.
-    listings: BTreeMap<Location, Listing>,
-    first_child_at: Option<Time>,
+    searches: Searches,
+    children: Children,
+    /// Why the job may have inputs that we do not know of.
+    unseen: Option<String>,
+    /// Names that had appeared when its command was given again. It must look for them once more.
+    pub awaited: BTreeSet<Location>,
+    /// The scheduler's job that last ran it.
+    pub submission: Option<OsString>,
 }
 
 /// What the job has done in this generation that would explain a change.
@@ -51,69 +59,72 @@ pub struct Doings<'a> {
     pub child_ran: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Occasion {
-    /// The same launcher goes on.
-    Recovery,
-    Resumption,
-    /// The job's command has been given again.
-    Rerun,
-}
-
 impl Inputs {
     pub fn names(&self) -> impl Iterator<Item = &Location> {
         self.files
             .keys()
             .chain(self.links.keys())
             .chain(self.former_files.keys())
-            .chain(self.listings.keys())
+            .chain(self.searches.directories())
     }
 
     pub fn has(&self, location: &Location) -> bool {
         self.files.contains_key(location) || self.links.contains_key(location)
     }
 
-    pub fn will_start_child(&mut self) {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(TICK);
-        self.first_child_at.get_or_insert((now.as_secs() as i64, now.subsec_nanos().into()));
+    pub fn lose_sight(&mut self, why: String) {
+        self.unseen.get_or_insert(why);
     }
 
-    /// Whether a child may have made it.
-    fn is_new(&self, status: &Stat) -> bool {
-        self.first_child_at.is_some_and(|it| (status.st_ctime, status.st_ctime_nsec as i64) >= it)
-    }
-
-    /// `is_for_child` if all we know is that a child was told of it.
+    /// Returns it if it is new to us, and not of a child's making.
     pub fn add(
         &mut self,
-        (location, status): (Location, &Stat),
+        (location, status): (&Location, &Stat),
         usage: Usage,
-        is_for_child: bool,
         doings: Doings,
-    ) {
-        self.see(&location, Some(status), doings);
-        let may_be_childs = is_for_child || self.is_new(status);
-        let input = self.files.entry(location).or_insert(Input::new(status, usage, may_be_childs));
+    ) -> Option<Input> {
+        self.see(location, Some(status), doings);
+        let is_new = !self.files.contains_key(location) && !self.is_childs(location);
+        let input = self.files.entry(location.clone()).or_insert(Input::new(status, usage));
         input.usage = input.usage.max(usage);
-        input.may_be_childs &= may_be_childs;
+        is_new.then_some(*input)
     }
 
-    pub fn add_link(&mut self, location: Location, doings: Doings) {
+    pub fn learn(&mut self, location: &Location, hashed: &Input) {
+        self.files.get_mut(location).into_iter().for_each(|known| known.learn(hashed));
+    }
+
+    pub fn add_link(&mut self, location: Location, usage: Usage, doings: Doings) {
         self.see_link(&location, doings);
-        if !self.links.contains_key(&location) {
-            let is_new = lstat(&*location).is_ok_and(|status| self.is_new(&status));
-            self.links.extend(Link::at(&location, is_new).map(|link| (location, link)));
+        match self.links.get_mut(&location) {
+            Some(link) => link.usage = link.usage.max(usage),
+            None => self.links.extend(Link::at(&location, usage).map(|link| (location, link))),
         }
     }
 
-    /// A child has been told to write it.
-    pub fn leave_to_child(&mut self, location: &Location) {
-        self.files.get_mut(location).into_iter().for_each(|it| it.may_be_childs = true);
-        self.links.get_mut(location).into_iter().for_each(|it| it.may_be_childs = true);
+    pub fn note_search(&mut self, name: &Location, finding: Option<Finding>) {
+        if finding.is_none() || self.searches.finding(name).is_some() || self.has_room() {
+            self.searches.note(name, finding);
+        }
     }
 
-    pub fn add_listing(&mut self, directory: Location) {
-        self.listings.entry(directory).or_insert_with_key(Listing::of);
+    pub fn note_listing(&mut self, directory: Location, is_named: bool) {
+        if is_named || self.has_room() {
+            self.searches.note_listing(directory, is_named);
+        }
+    }
+
+    fn has_room(&mut self) -> bool {
+        let has_room = self.searches.len() < MOST_SEARCHES;
+        if !has_room {
+            self.lose_sight(format!("it has looked for over {MOST_SEARCHES} names"));
+        }
+        has_room
+    }
+
+    /// A launcher's own file is not new to the job, also when that launcher has gone.
+    pub fn was_given(&mut self, name: &Location) {
+        self.searches.was_changed_by_job(name);
     }
 
     /// Notes how the input or link of that name is now, if there is one.
@@ -134,13 +145,15 @@ impl Inputs {
     }
 
     fn see(&mut self, location: &Location, status: Option<&Stat>, doings: Doings) {
-        let Some(input) = self.files.get_mut(location) else { return };
+        let Some(usage) = self.files.get(location).map(|it| it.usage) else { return };
+        let is_childs = self.may_be_childs(location, usage, doings);
+        let input = self.files.get_mut(location).expect("it was just found");
         if !status.is_some_and(|status| input.is(status)) {
             let has_moved = status.is_none_or(|status| Inode::of(status) != input.inode);
-            let is_own = has_moved && doings.touched.contains(location)
-                || doings.child_ran && input.may_be_childs;
-            if !is_own && input.usage != Usage::Held {
-                self.former_files.entry(location.clone()).or_insert(input.version_before(status));
+            let is_own = has_moved && doings.touched.contains(location) || is_childs;
+            if !is_own && usage != Usage::Held {
+                let former = (usage, input.version_before(status));
+                self.former_files.entry(location.clone()).or_insert(former);
             }
             let Some(status) = status else {
                 self.files.remove(location);
@@ -151,14 +164,20 @@ impl Inputs {
         input.inode = status.map_or(input.inode, Inode::of);
     }
 
+    fn may_be_childs(&self, location: &Location, usage: Usage, doings: Doings) -> bool {
+        self.children.may_be_changing(location)
+            || doings.child_ran && self.unseen.is_some() && usage != Usage::Read
+    }
+
     fn see_link(&mut self, location: &Location, doings: Doings) {
         if self.links.get(location).is_none_or(|link| link.complaint(location).is_none()) {
             return;
         }
         let former = self.links.remove(location).expect("it was just found");
-        let now = Link::at(location, former.may_be_childs);
+        let now = Link::at(location, former.usage);
         self.links.extend(now.map(|link| (location.clone(), link)));
-        if !(doings.touched.contains(location) || doings.child_ran && former.may_be_childs) {
+        if !doings.touched.contains(location) && !self.may_be_childs(location, former.usage, doings)
+        {
             self.former_links.entry(location.clone()).or_insert(former);
         }
     }
@@ -173,20 +192,19 @@ impl Inputs {
     ) {
         self.files.retain(|location, _| !is_output(location));
         self.former_files.retain(|location, _| !is_output(location));
-        let doubtful = self.names().filter(|it| doings.child_ran || is_the_jobs(it));
+        self.settle(doings);
+        let is_blind = doings.child_ran && self.unseen.is_some();
+        let doubtful = self.names().filter(|it| is_blind || is_the_jobs(it));
         for location in Vec::from_iter(doubtful.cloned()) {
             self.look_again(&location, doings);
         }
-        for (directory, listing) in self.listings.iter_mut().filter(|_| doings.child_ran) {
-            *listing = Listing::of(directory);
+        if is_blind {
+            self.searches.list_again();
         }
-        for location in doings.touched {
-            let listing = location.parent().and_then(|it| self.listings.get_mut(&it.into()));
-            listing.into_iter().for_each(|it| it.forget(location));
-        }
+        doings.touched.iter().for_each(|it| self.searches.was_changed_by_job(it));
         self.files.values_mut().for_each(|input| input.is_open = false);
         for (location, status) in open {
-            self.add((location.clone(), &status), Usage::Held, true, doings);
+            self.add((&location, &status), Usage::Held, doings);
             self.files.entry(location).and_modify(|input| input.is_open = true);
         }
         self.files.retain(|_, input| input.is_open || input.usage != Usage::Held);
@@ -208,11 +226,12 @@ impl Inputs {
             let Some(leave) = may_open(input.inode) else { return };
             let former = input.add_hash(location);
             drop(leave);
-            if former.is_some() && !input.may_be_childs && input.usage != Usage::Held {
+            if former.is_some() && input.usage != Usage::Held {
+                let former = (input.usage, former);
                 self.former_files.entry(location.clone()).or_insert(former);
                 live().former_files.entry(location.clone()).or_insert(former);
             }
-            live().files.get_mut(location).into_iter().for_each(|known| known.learn(input));
+            live().learn(location, input);
         }
     }
 
@@ -225,82 +244,6 @@ impl Inputs {
             }
         }
     }
-
-    /// `child_ran` if one has run since the cut, and will again. `is_the_jobs` if it touched the name.
-    pub fn check(
-        &self,
-        occasion: Occasion,
-        child_ran: bool,
-        is_the_jobs: impl Fn(&Location) -> bool,
-    ) -> Result<()> {
-        let is_recovery = occasion == Occasion::Recovery;
-        let files = self.files.iter().filter_map(|(location, input)| {
-            let is_excused = match input.usage {
-                _ if input.is_open => is_name_cache(location),
-                _ if describes_machine(location) => true,
-                Usage::Named if is_recovery => true,
-                Usage::Named if occasion == Occasion::Resumption => child_ran,
-                _ => child_ran && (is_recovery || input.may_be_childs),
-            };
-            let may_be_missing = !input.is_open && (child_ran || input.usage != Usage::Read);
-            let look = || input.version.complaint(location, is_recovery, || is_the_jobs(location));
-            let complaint = (!is_excused).then(look)??;
-            (complaint != Complaint::Missing || !may_be_missing).then_some((location, complaint))
-        });
-        let links = self.links.iter().filter_map(|(location, link)| {
-            let is_excused =
-                is_recovery || describes_machine(location) || child_ran && link.may_be_childs;
-            Some((location, link.complaint(location).filter(|_| !is_excused)?))
-        });
-        complain(files.chain(links), "")?;
-        if occasion != Occasion::Rerun {
-            return Ok(());
-        }
-        let files = self.former_files.iter().map(|(location, version)| match version {
-            Some(it) => (location, it.complaint(location, false, || is_the_jobs(location))),
-            None => (location, location.exists().then_some(Complaint::Changed)),
-        });
-        let links =
-            self.former_links.iter().map(|(location, it)| (location, it.complaint(location)));
-        // What was gone by the cut is not missed, since no other data can come by that name.
-        let changes = files.chain(links).filter_map(|(location, complaint)| {
-            let complaint = complaint.filter(|it| *it != Complaint::Missing)?;
-            (!describes_machine(location)).then_some((location, complaint))
-        });
-        let listings = self.listings.iter().filter(|_| !child_ran);
-        let mut listed = Vec::from_iter(listings.flat_map(|(directory, it)| it.changes(directory)));
-        listed.retain(|(location, complaint)| {
-            let was_used = *complaint == Complaint::Missing
-                && (self.has(location) || self.former_files.contains_key(location));
-            !was_used && !is_the_jobs(location) && !self.is_foreign_log(location)
-        });
-        let changes = changes.chain(listed.iter().map(|(location, it)| (location, *it)));
-        complain(changes, " since the job looked; `tessellate resume` goes on with what it read")
-    }
-
-    /// A scheduler makes one for each submission, and numbers it. Until the job has used a file in
-    /// that directory, nothing shows that such files are not what it is after.
-    fn is_foreign_log(&self, name: &Location) -> bool {
-        let stem = name.file_stem().unwrap_or_default().as_encoded_bytes();
-        let is_alike =
-            |it: &Location| it.extension() == name.extension() && it.parent() == name.parent();
-        let is_near = |it: &Location| name.parent().is_some_and(|parent| it.starts_with(parent));
-        let used = || self.files.iter().filter(|it| it.1.usage != Usage::Held).map(|it| it.0);
-        name.extension().is_some_and(|it| ["out", "err", "log"].iter().any(|kind| it == *kind))
-            && stem.iter().any(u8::is_ascii_digit)
-            && used().any(is_near)
-            && !used().any(is_alike)
-    }
-}
-
-fn complain<'a>(all: impl Iterator<Item = (&'a Location, Complaint)>, rest: &str) -> Result<()> {
-    let mut list = Vec::from_iter(all.map(|(name, what)| format!("{} {what}", name.display())));
-    if list.len() > MOST_NAMED {
-        let unnamed = list.split_off(MOST_NAMED);
-        list.push(format!("and {} more", unnamed.len()));
-    }
-    ensure!(list.is_empty(), "the job's inputs are not as they were: {}{rest}", list.join(", "));
-    Ok(())
 }
 
 /// It follows no link, which might lead to one of the job's outputs.

@@ -9,6 +9,7 @@ mod adrift;
 mod content;
 mod directories;
 mod given;
+mod inputs;
 mod names;
 mod patch;
 mod scratch;
@@ -35,7 +36,6 @@ use super::appends::{self, Appends, Tail};
 use super::attributes::Attributes;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
-use super::inputs::Occasion;
 use super::kept;
 use super::ledger::Ledger;
 use super::log::{self, Record};
@@ -58,6 +58,7 @@ pub struct Plan<'a> {
     /// Where each of the launcher's descriptors was before the job moved it.
     offsets: BTreeMap<i32, u64>,
     child_ran: bool,
+    changed_by_children: BTreeSet<Location>,
     has_log: bool,
     tails: BTreeMap<Key, Tail>,
     scratch: Scratch,
@@ -130,6 +131,7 @@ impl<'a> Plan<'a> {
             saved.map(|(key, saved)| (key, Wanted::new(saved))).collect();
         let (mut child_ran, mut retimed) = (false, BTreeSet::new());
         let mut offsets = BTreeMap::new();
+        let mut changed_by_children = BTreeSet::new();
         let mut last_new = BTreeSet::new();
         let mut visits = adrift::Visits::default();
         for record in records {
@@ -161,6 +163,7 @@ impl<'a> Plan<'a> {
                 Record::Offset(number, offset) => _ = offsets.entry(number).or_insert(offset),
                 Record::Did(key, deed) => drop(files.entry(key).and_modify(|it| it.note(deed))),
                 Record::Times(key) => drop(retimed.insert(key)),
+                Record::ChildChanged(name) => drop(changed_by_children.insert(name)),
                 Record::Child(_) if host.settings.rerun_children => child_ran = true,
                 Record::Child(program) => bail!(
                     "since its last checkpoint the job has run {program}, whose effects cannot be \
@@ -198,6 +201,7 @@ impl<'a> Plan<'a> {
             retimed,
             offsets,
             child_ran,
+            changed_by_children,
             has_log: floor.is_some() || image.is_none(),
             tails: appends::read(fence)?,
             scratch: Scratch::new(fence),
@@ -261,11 +265,7 @@ impl<'a> Plan<'a> {
         for (&number, &offset) in self.offsets.iter().filter(|_| self.image.is_none()) {
             self.host.given.rewind(number, offset)?;
         }
-        let occasion = match last {
-            Some(_) => Occasion::Recovery,
-            None if self.host.settings.is_rerun => Occasion::Rerun,
-            None => Occasion::Resumption,
-        };
+        let awaited = last.as_ref().map(|it| it.ledger.lock().inputs.awaited.clone());
         drop(last);
         let mut restored = self.track(staged, events)?;
         restored.tracker.ledger.lock().absences = absences;
@@ -278,15 +278,12 @@ impl<'a> Plan<'a> {
                     state.status.1.apply(way.open()?)?;
                 }
             }
-            let given = self.host.given.slots();
-            let is_the_jobs = |it: &Location| {
-                self.names.contains_key(it) || given.values().any(|slot| it.leads_to(slot.inode))
-            };
-            image.inputs.check(occasion, self.child_ran, is_the_jobs)?;
+            self.check_inputs(image, &restored.tracker, awaited)?;
             let mut translation = image.translation.carried_over(&image.mounts)?;
             restored.tracker.ledger.lock().inputs.translate(&image.translation, &mut translation);
             restored.translation = Some(translation);
         }
+        self.note_launcher(&restored.tracker);
         log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;
         Ok(restored)
     }

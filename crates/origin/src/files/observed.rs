@@ -1,0 +1,180 @@
+//! Tells the undo tracker what the job's children do to files, and what the job looks for.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path};
+use std::sync::{Arc, mpsc};
+
+use tessellate_sys::child::{Observer, Sighting, Use};
+
+use super::inputs::{mark, named_directories, note_input};
+use crate::epoch::Rollback;
+use crate::undo::{Finding, Location, Usage, links_along};
+use crate::{Job, start_thread};
+
+/// These differ between machines, or would mean the launcher's own files.
+const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \
+    /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
+
+/// The directories that each Python process has listed once.
+pub type ModuleSearches = BTreeSet<(i32, Location)>;
+
+impl Job {
+    /// Follows a process that is about to get its program. Only a job with a directory can be given
+    /// its command again, so no other pays for that.
+    pub(crate) fn observe(self: &Arc<Job>, pid: i32) {
+        let Some(Rollback { tracker, .. }) = &self.files.rollback else { return };
+        if !tracker.fence.is_durable {
+            return tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
+        }
+        // It, or the one that it was forked from, may have tried another program first.
+        if Observer::is_on(pid) {
+            return;
+        }
+        let (job, tracker, (attached, is_attached)) =
+            (Arc::downgrade(self), tracker.clone(), mpsc::channel::<()>());
+        tracker.ledger.lock().inputs.child_begins();
+        start_thread("origin-observer", move || {
+            let lose_sight = |why: &String| {
+                tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
+            };
+            let observer = Observer::new(pid, may_matter).inspect_err(lose_sight);
+            drop(attached);
+            let mut searches = ModuleSearches::new();
+            let see = |sighting| {
+                let Some(job) = job.upgrade() else { return };
+                let is_retired = job.is_retired.read();
+                if let Some(rollback) = job.files.rollback.as_ref().filter(|_| !*is_retired) {
+                    rollback.child_will(sighting, &mut searches);
+                }
+            };
+            if let Ok(observer) = observer {
+                let _ = observer.watch(see).inspect_err(lose_sight);
+            }
+            tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
+        });
+        let _ = is_attached.recv();
+    }
+}
+
+impl Rollback {
+    fn child_will(
+        &self,
+        Sighting { thread, usage, path }: Sighting,
+        searches: &mut ModuleSearches,
+    ) {
+        let (path, tracker) = (Path::new(&path), &self.tracker);
+        let place = match usage {
+            Use::Make | Use::Replace => name_of(path),
+            _ => end_of(path),
+        };
+        let Some(place) = place else { return };
+        let found = place.symlink_metadata().ok();
+        match usage {
+            Use::Seek | Use::Read => {
+                self.will_look_for(path, usage == Use::Read);
+                let is_input =
+                    may_matter(&place) && !tracker.ledger.lock().inputs.is_childs(&place);
+                if found.is_some() && *place != *path {
+                    let links = links_along(path).into_iter().filter(|it| may_matter(it));
+                    tracker.add_links(links.collect(), Usage::ByChild);
+                }
+                if let Some(file) = (usage == Use::Read && is_input).then(|| mark(&place)).flatten()
+                {
+                    note_input(self, &file, Usage::ByChild);
+                }
+            }
+            Use::List => {
+                let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
+                self.will_list(place, &program, |it| searches.insert((thread, it.clone())));
+            }
+            Use::Make if found.is_some() => {}
+            Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
+            Use::Make | Use::Write | Use::Replace => {
+                tracker.child_will_change(place, found.is_none())
+            }
+        }
+    }
+
+    /// `to_read` if it is to open it, and does not only ask.
+    pub(super) fn will_look_for(&self, path: &Path, to_read: bool) {
+        let is_wanted = self.tracker.fence.is_durable && may_matter(path);
+        let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
+        // A link that leads nowhere stands for its target.
+        let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
+        let finding = match name.symlink_metadata() {
+            Ok(found) => (!found.is_dir() && self.is_users(&name)).then_some(Finding::There),
+            Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
+        };
+        if may_matter(&name) {
+            self.tracker.ledger.lock().inputs.note_search(&name, finding);
+        }
+    }
+
+    /// `is_first` says whether the process has never listed it before.
+    pub(super) fn will_list(
+        &self,
+        directory: Location,
+        program: &Path,
+        is_first: impl FnOnce(&Location) -> bool,
+    ) {
+        let is_named = self.is_named(&directory);
+        // All users' files come and go in such a one.
+        let is_shared = || directory.metadata().is_ok_and(|it| it.mode() & libc::S_ISVTX != 0);
+        let is_noise = || {
+            let is_search = is_module_path(&directory, program) && is_first(&directory);
+            is_search || is_shared() || !may_matter(&directory) || !self.tracker.fence.is_durable
+        };
+        if is_named || !is_noise() {
+            self.tracker.ledger.lock().inputs.note_listing(directory, is_named);
+        }
+    }
+
+    fn is_named(&self, path: &Path) -> bool {
+        let named = self.host.named_directories.get_or_init(|| named_directories(&self.host));
+        named.iter().any(|top| path.starts_with(top))
+    }
+
+    /// Elsewhere a file may be gone only because this is another machine.
+    fn is_users(&self, path: &Path) -> bool {
+        self.is_named(path) || std::env::current_dir().is_ok_and(|start| path.starts_with(start))
+    }
+}
+
+/// Python lists its script's directory when it starts, to see which modules are there.
+fn is_module_path(directory: &Path, program: &Path) -> bool {
+    let is_module = |it: fs::DirEntry| it.path().extension() == Some(OsStr::new("py"));
+    program.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"python"))
+        && fs::read_dir(directory).into_iter().flatten().flatten().any(is_module)
+}
+
+fn may_matter(path: &Path) -> bool {
+    path.starts_with("/dev/shm")
+        || path.components().any(|it| it == Component::ParentDir)
+        || !OF_THE_MACHINE.split(' ').any(|it| path.starts_with(it))
+}
+
+/// Without links, but for one in its last part. It need not exist.
+fn name_of(path: &Path) -> Option<Location> {
+    match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => Some(end_of(parent)?.join(name).into()),
+        _ => Location::of(&*mark(path)?),
+    }
+}
+
+/// Where it leads, or would.
+fn end_of(path: &Path) -> Option<Location> {
+    match mark(path) {
+        Some(found) => Location::of(&*found),
+        None => {
+            let name = name_of(path)?;
+            let is_loop = path.metadata().is_err_and(|it| it.raw_os_error() == Some(libc::ELOOP));
+            match fs::read_link(&*name) {
+                Ok(text) if !is_loop && !name.is_kernels() => end_of(&name.parent()?.join(text)),
+                _ => Some(name),
+            }
+        }
+    }
+}

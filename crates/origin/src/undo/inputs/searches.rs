@@ -1,0 +1,136 @@
+//! What the job found when it looked for a name, or listed a directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::file::Complaint;
+use crate::undo::saved::Location;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Searches {
+    /// By the last look.
+    names: Arc<BTreeMap<Location, Finding>>,
+    /// By the first.
+    listings: BTreeMap<Location, Listing>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    There,
+    /// The job tried once to read it, and did without.
+    Lacking,
+    /// The job may be waiting for it.
+    NotYet,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Listing {
+    names: Arc<BTreeSet<OsString>>,
+    /// Whether the job's command names it, or one above it.
+    is_named: bool,
+}
+
+impl Searches {
+    pub fn directories(&self) -> impl Iterator<Item = &Location> {
+        self.listings.keys()
+    }
+
+    pub fn len(&self) -> usize {
+        self.names.len() + self.listings.len()
+    }
+
+    pub fn finding(&self, name: &Location) -> Option<Finding> {
+        self.names.get(name).copied()
+    }
+
+    /// `None` if it is there, and would not be missed.
+    pub fn note(&mut self, name: &Location, finding: Option<Finding>) {
+        let known = self.finding(name);
+        match finding {
+            Some(Finding::Lacking) if known.is_some() => self.note(name, Some(Finding::NotYet)),
+            _ if finding == known => {}
+            Some(finding) => drop(Arc::make_mut(&mut self.names).insert(name.clone(), finding)),
+            None => drop(Arc::make_mut(&mut self.names).remove(name)),
+        }
+    }
+
+    pub fn note_listing(&mut self, directory: Location, is_named: bool) {
+        let new = |it: &Location| Listing { names: names_in(it).into(), is_named };
+        self.listings.entry(directory).or_insert_with_key(new);
+    }
+
+    /// For when we do not know what the job has done to them.
+    pub fn list_again(&mut self) {
+        self.listings.iter_mut().for_each(|(directory, it)| it.names = names_in(directory).into());
+    }
+
+    /// It may have been made, removed or replaced, with all that is below it.
+    pub fn was_changed_by_job(&mut self, name: &Location) {
+        let below = self.names.range(name.below()).map(|it| it.0);
+        for name in Vec::from_iter(below.chain([name]).cloned()) {
+            if self.finding(&name).is_some_and(|it| (it == Finding::There) != is_there(&name)) {
+                self.note(&name, None);
+            }
+        }
+        let listing = name.parent().and_then(|it| self.listings.get_mut(&it.into()));
+        if let (Some(Listing { names, .. }), Some(entry)) = (listing, name.file_name()) {
+            match (names.contains(entry), is_shown(entry) && is_there(name)) {
+                (true, false) => drop(Arc::make_mut(names).remove(entry)),
+                (false, true) => drop(Arc::make_mut(names).insert(entry.into())),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn forget_listings_within(&mut self, top: &Location) {
+        let below = self.listings.range(top.below()).map(|it| it.0);
+        for directory in Vec::from_iter(below.chain([top]).cloned()) {
+            self.listings.remove(&directory);
+        }
+    }
+
+    /// Those that are no longer as they were found.
+    pub fn changed_names(&self) -> impl Iterator<Item = (&Location, Finding)> {
+        let names = self.names.iter().map(|(name, &finding)| (name, finding));
+        names.filter(|&(name, finding)| (finding == Finding::There) != is_there(name))
+    }
+
+    /// None for a directory that has gone itself, which may be the job's doing.
+    pub fn changed_entries(&self, only_named: bool) -> Vec<(Location, Complaint)> {
+        let mut all = Vec::new();
+        for (directory, Listing { names, is_named }) in &self.listings {
+            if (*is_named || !only_named) && directory.is_dir() {
+                let now = names_in(directory);
+                let added = now.difference(names).map(|name| (name, Complaint::Added));
+                let lost = names.difference(&now).map(|name| (name, Complaint::Missing));
+                all.extend(added.chain(lost).map(|(it, what)| (directory.join(it).into(), what)));
+            }
+        }
+        all
+    }
+
+    /// Whether its directory had a name with the same ending.
+    pub fn had_one_like(&self, name: &Location) -> bool {
+        let listing = name.parent().and_then(|it| self.listings.get(&it.into()));
+        let is_alike = |it: &OsString| std::path::Path::new(it).extension() == name.extension();
+        listing.is_some_and(|it| it.names.iter().any(is_alike))
+    }
+}
+
+fn names_in(directory: &Location) -> BTreeSet<OsString> {
+    let entries = fs::read_dir(&**directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name()).filter(|it| is_shown(it)).collect()
+}
+
+/// We, NFS and editors make hidden names.
+fn is_shown(name: &OsStr) -> bool {
+    !name.as_encoded_bytes().starts_with(b".")
+}
+
+fn is_there(name: &Location) -> bool {
+    name.symlink_metadata().is_ok()
+}
