@@ -23,15 +23,19 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 8628d0c | 325751 | 74 | 370 | None |
 | 909d8d5 | 685780* | 43 | 216 | None |
 | 909d8d5 | 685781 | 42 | 206 | None |
+| b3363f6 | 291790* | 66 | 346 | None |
+| b3363f6 | 183114§ | 87 | 165 | None |
+| 4681660 | 112924* | 32 | 148 | None |
 
-\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes.
+\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes. § Short trials only, most with a fault at the end.
 
 - **A.** `halt`: a restore took an old write error for its own. That was a regression, [since fixed](bug-old-write-error-fails-the-restore.md).
 - **B.** `runs-again-soon`: 10.4 s after the launcher was killed, over ssh, with a load of 2.1. That is `resume-over-ssh-waits-out-a-dead-lease`, which was still open then.
 - **C.** The harness gave the second job an output file of root's. It no longer does.
 - **D.** `no-hang`: Ctrl-C did nothing, since the check had been started in a script's background, with SIGINT ignored. 13fc655 does the same. The harness now resets it, and that plan passes.
-- **J.** `output-file`: the launcher was killed after the job had finished, and the operator's `resume >out` emptied the output. `resume` rightly gave 125, but the judge takes any
-  "already finished" for success. Both copies of the judge still do.
+- **J.** `output-file`: the launcher was killed after the job had finished, and the operator's `resume >out` emptied the output. `resume` rightly gave 125, but the judge took any
+  125 that said "finished" or "has ended" for the program's own status. That hid a lost status, and the loss of any file that only the guest checks.
+  It now breaks `finishes`. The judge also skipped the output of a job that ended just before its launcher was to be killed. The last three runs pass with that judge too.
 
 ## The fault campaign
 
@@ -44,6 +48,10 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | c132023 | 2709, 16 trials | 4: G (0, 3, 11) and H (14) |
 | aa9b577 | 2704, trials 5 and 11 | None |
 | 8628d0c | 325752, 16 trials | 1: `restored-store-is-lost-with-power` (9), since fixed |
+| b3363f6 | 136836, 32 trials | 1: the same (4) |
+| b3363f6 | 889313, 30 trials, of the faults that come in pairs | 1: K (2) |
+| b3363f6 | 55021, 24 trials, and 471902, 9 trials, of kills and pauses | None |
+| 7e0f022 | 136836, trial 4 | None |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
@@ -53,6 +61,16 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
   The message [now says what was only moved](bug-lost-log-invites-deleting-moved-data.md). Trial 46 then still ended in a halt, which was `lost-log-loses-what-job-first-changed`.
 - **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
   71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
+- **K.** A node was paused just as a recovery began, and threads stood still for 68 s: `pause-during-recovery-stalls-a-minute`. Until then the campaign set no limit after two faults.
+
+## Tests that no longer excuse a failure
+
+- The fault campaign limits every stall, and traces a checkpoint to the epoch in which it was asked for. That found K. `resume --from-copies` always takes just over 10 s,
+  since it cannot know that the old launcher is dead, so it has the limit of a silent cut-off.
+- The recovery model fails on every broken promise. Of the million seeds from 7000000, four do: 7123360, 7226084, 7495874 and 7834385. Each has the combination of
+  `from-copies-trusts-a-rolled-back-disk`. In 7495874 the old launcher, which was not stopped, deletes the checkpoint of the rebuilt record.
+- The instruction fuzzer holds all seeds to its limit on joins, which is one for four misses. Four of eight new ranges of 12,000 exceed it, with at most 0.27, and none gave a wrong result.
+  Most joins are of string moves. That costs only speed, and is not fixed, so a long run may end in "too many are joined in all".
 
 ## What it has gained, and still lacks
 
