@@ -291,7 +291,7 @@ class Judge:
     def on_exit(self, e):
         who, status, said = e['who'], e['status'], e['said']
         self.exits[who] = e
-        if who != self.in_charge or who in self.killed or who in self.superseded:
+        if who != self.in_charge or who in self.killed and status != self.wanted() or who in self.superseded:  # It may end before the kill.
             return
         if self.stop and status != 125 and not (self.finishing and status == self.wanted()):
             early = self.fault and self.fault['kind'].startswith(('stop-in-resume', 'chaos')) and status == -self.stop['signal']  # A shell shows that as 143 too.
