@@ -25,3 +25,9 @@ halts the job (`Tracker::sync_content`).
 
 It still failed at b3363f6, with "fewer than half of the former nodes can be fenced". A node came back with an old disk, whose copy was not synced, and lost its identity in the
 blackout that followed. It passes with [the fix of that](bug-restored-store-is-lost-with-power.md).
+
+## A confirmed checkpoint that `resume` refused on overlayfs
+
+Reproduced, by random calls on the files of a lower layer before and after a checkpoint. A file with two hard links gets another inode when it is copied up, and two places missed that:
+[a descriptor that was open before](bug-copy-up-of-an-open-file-stops-resume.md), and [an open for writing](bug-copy-up-at-an-open-stops-resume.md). Both are fixed, and have cases.
+The message of the first sighting was not kept, so it cannot be said which it was.

@@ -18,7 +18,7 @@ use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{MOST_LINKS, Name, Target};
 use super::unreadable::set_mode;
 use super::write::appends;
-use super::{Description, Files};
+use super::{Description, Files, Inode};
 
 impl Files {
     pub fn write(&self, file: &Description, at: Position, bytes: &[u8]) -> Outcome<u64> {
@@ -94,7 +94,14 @@ impl Request<'_> {
         let mode = Mode::from_raw_mode(mode);
         let open = || self.blocking(|| fs::openat(&name.from, &name.path, flags, mode));
         let creates = flags.contains(OFlags::CREATE) || flags.contains(OFlags::TMPFILE);
-        if creates { self.with_umask(open) } else { open() }
+        let tracker =
+            self.files.tracker().filter(|_| !creates && flags.intersects(OFlags::ACCMODE));
+        let before = tracker.and_then(|_| fs::statat(&name.from, &name.path, name.flags).ok());
+        let opened = if creates { self.with_umask(open) } else { open() }?;
+        if let Some((tracker, before)) = tracker.zip(before) {
+            tracker.has_opened_to_write(&opened, Inode::of(&before))?;
+        }
+        Ok(opened)
     }
 
     /// Creating and emptying are made calls of their own, so that each can be recorded first.

@@ -44,7 +44,7 @@ pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use renaming::Renaming;
 pub use restore::{Plan, Restored, is_left_by_restore, is_set_aside};
-use rustix::fs::{FileType, Statx, fstat};
+use rustix::fs::{FileType, Statx, fstat, fstatfs};
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io;
 pub use saved::{Key, Location, SavedFiles};
@@ -111,6 +111,23 @@ impl Tracker {
             return Ok(None);
         }
         ledger.will_write(file.as_fd(), name).map(Some)
+    }
+
+    /// On overlayfs, that alone may have given it another inode than it had `before`.
+    pub fn has_opened_to_write(&self, file: impl AsFd, before: Inode) -> Result<(), Errno> {
+        let Some(now) = fstat(&file).ok().map(|it| Inode::of(&it)).filter(|it| *it != before)
+        else {
+            return Ok(());
+        };
+        let is_overlay = fstatfs(&file).is_ok_and(|it| it.f_type == libc::OVERLAYFS_SUPER_MAGIC);
+        let Some(name) = Location::of(&file).filter(|_| is_overlay) else { return Ok(()) };
+        let mut ledger = self.ledger.lock();
+        let old = ledger.files.get(&before).and_then(Weak::upgrade);
+        let old = old.filter(|it| it.state.lock().names.contains(&name));
+        match old.filter(|_| ledger.known(now, None).is_none()) {
+            Some(old) => self.or_halt(|| ledger.follow_copy_up(&old, &name)),
+            None => Ok(()),
+        }
     }
 
     /// For a file that the job starts with, open for writing. Until the job does write it, nothing

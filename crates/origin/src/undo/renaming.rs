@@ -172,7 +172,7 @@ impl Ledger {
     }
 
     /// On overlayfs, the first change to a file may give it another inode.
-    fn follow_copy_up(&mut self, file: &Tracked, name: &Location) -> Result<()> {
+    pub fn follow_copy_up(&mut self, file: &Tracked, name: &Location) -> Result<()> {
         let Some(status) = name.examine()? else { return Ok(()) };
         let (inode, mut old) = (Inode::of_statx(&status), file.state.lock());
         let is_file = FileType::from_raw_mode(status.stx_mode.into()).is_file();

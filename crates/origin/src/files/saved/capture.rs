@@ -15,7 +15,7 @@ use super::{Index, Object, SavedDescription, SavedDescriptors, SavedTable};
 use crate::epoch::Rollback;
 use crate::files::description::{Former, Made};
 use crate::files::sockets::SavedEndpoint;
-use crate::files::{Description, Files, Table, examine, magic_link};
+use crate::files::{Description, Files, Inode, Table, examine, magic_link};
 use crate::given::Role;
 use crate::undo::{Attributes, Location, OpenFiles, Translation};
 
@@ -174,7 +174,9 @@ impl Capture<'_> {
     }
 
     fn regular(&mut self, file: &Arc<Description>, name: Option<Location>) -> Result<Object> {
-        let tracked = self.rollback.tracker.ledger.lock().known(file.inode, name.as_ref());
+        // On overlayfs it may have got another inode since it was opened.
+        let status = fstat(file)?;
+        let tracked = self.rollback.tracker.ledger.lock().known(Inode::of(&status), name.as_ref());
         let tracked = tracked.filter(|tracked| tracked.state.lock().is_saved());
         if let Some(tracked) = tracked {
             self.open.saved.push((file.clone(), name.clone()));
@@ -182,7 +184,7 @@ impl Capture<'_> {
         }
         let name = name.context("an open file has just been deleted")?;
         if !name.is_kernels() {
-            self.open.inputs.push((name.clone(), fstat(file)?));
+            self.open.inputs.push((name.clone(), status));
         }
         Ok(match (named(file, name)?, file.given) {
             (Object::Named(name), Some(number)) => Object::Input(number, name),
