@@ -24,15 +24,15 @@ resume
 [ "$status $(ls ../far | xargs) $(cat ../far/replaced new | xargs)" = "0 bush replaced moved N" ] || bug "status $status, and there are" $(ls -R ../far)
 [ -z "$(ls "$XDG_STATE_HOME"/tessellate/undo)" ] || bug "the spare outlives the job"
 
-# One for which the spare has no room is named.
-truncate -s 100M ../far/large
-begin 'say one' 'await ../go' 'append ../far/large new' 'say two' 'await ../end'
+# Those for which the spare has no room are named.
+truncate -s 100M ../far/{large,stale}
+begin 'say one' 'await ../go' 'append ../far/large new' 'rm ../far/stale' 'say two' 'await ../end'
 said two
 kill_launcher
 rm -r "$dir"/job/undo-*
 resume
-[ $status = 125 ] && grep -q 'far/large (older)' "$dir/resumed" || bug "status $status, with a large file"
-truncate -s 100M ../far/large
+[ $status = 125 ] && grep -q 'far/large (older), .*far/stale (older)' "$dir/resumed" || bug "status $status, with a large file"
+truncate -s 100M ../far/large; touch ../far/stale
 resume --keep-new-files
 [ "$status $(stat -c %s ../far/large)" = "0 $(((100 << 20) + 4))" ] || bug "status $status, once the large file was put back"
 holds "the change was undone"

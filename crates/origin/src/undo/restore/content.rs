@@ -253,10 +253,6 @@ impl Plan<'_> {
         Ok(())
     }
 
-    pub(super) fn is_only_launcher(&self) -> Result<bool> {
-        Ok(self.has_log && self.host.is_only_launcher()?)
-    }
-
     /// A new inode, which no old writer has open.
     pub(super) fn build(
         &self,

@@ -60,7 +60,7 @@ impl Plan<'_> {
             !is_new_to_us || is_same || had_name || status.stx_size == 0,
             "descriptor {number} must be that same file, or an empty one"
         );
-        let mut staged = if had_name || is_new_to_us && is_same && !self.is_only_launcher()? {
+        let mut staged = if had_name || is_new_to_us && is_same && !self.host.is_only_launcher()? {
             let Some(name) = wanted.names.first() else {
                 bail!(
                     "an earlier launcher may still write to descriptor {number}: give an empty file"

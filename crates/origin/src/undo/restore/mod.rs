@@ -235,6 +235,7 @@ impl<'a> Plan<'a> {
         events: Arc<dyn Events>,
     ) -> Result<Restored> {
         if let Some(image) = self.image.filter(|_| !self.has_log) {
+            self.suspect_a_launcher()?;
             let lost = self.do_without_lost_copies()?;
             if !self.host.settings.keep_new_files {
                 self.refuse_new_names(image, &lost)?;
@@ -252,7 +253,7 @@ impl<'a> Plan<'a> {
         }
         let absences = self.absences(last.as_deref())?;
         self.is_recovery = last.is_some();
-        self.is_alone = self.is_recovery || self.is_only_launcher()?;
+        self.is_alone = self.is_recovery || self.host.is_only_launcher()?;
         self.check_parents(&*events)?;
         self.place_directories()?;
         self.place_adrift(&*events)?;
@@ -262,6 +263,7 @@ impl<'a> Plan<'a> {
         let mut staged = self.stage_all(source, &*events)?;
         self.place_all(&mut staged, &*events)?;
         appends::discard(self.fence)?;
+        self.drop_suspicion()?;
         for (&number, &offset) in self.offsets.iter().filter(|_| self.image.is_none()) {
             self.host.given.rewind(number, offset)?;
         }

@@ -76,7 +76,7 @@ impl Descriptor {
 impl Plan<'_> {
     /// Ends the earlier launchers, if that is possible and some file must keep its inode.
     pub(super) fn clear_way_to_shared_files(&mut self, events: &dyn Events) -> Result<()> {
-        if self.is_alone || !self.has_log {
+        if self.is_alone {
             return Ok(());
         }
         let mut written = self.files.iter().filter(|(_, it)| it.was_ever_written());
@@ -141,7 +141,7 @@ impl Plan<'_> {
         {
             sleep(Duration::from_millis(10));
         }
-        self.is_only_launcher()
+        self.host.is_only_launcher()
     }
 
     /// The file at the name is about to lose it. Whoever has it open will go on appending to it.

@@ -11,6 +11,7 @@ use rustix::fs::{FileType, Statx};
 
 use super::Plan;
 use crate::files::Inode;
+use crate::undo::fence::remove_if_there;
 use crate::undo::identity::{FileIdentity, Time, time};
 use crate::undo::kept::{self, Form};
 use crate::undo::log::Deed;
@@ -18,6 +19,8 @@ use crate::undo::saved::{Entry, Location, SavedFiles};
 
 /// Threads are stopped while they are listed.
 const MOST_AT_HOME: usize = 1024;
+/// A sign of life, and a note that it has been made.
+const SUSPICION: [&str; 2] = ["launcher-unknown", "suspected"];
 
 pub fn list_home() -> BTreeMap<Location, u64> {
     let entries = env::current_dir().into_iter().flat_map(fs::read_dir).flatten();
@@ -29,10 +32,23 @@ pub fn list_home() -> BTreeMap<Location, u64> {
 }
 
 impl Plan<'_> {
-    /// Returns the names of files that the job has changed, and that the spare log had no room for.
-    /// They can only be moved back.
-    pub(super) fn do_without_lost_copies(&mut self) -> Result<Vec<Location>> {
-        let mut lost = Vec::new();
+    /// The launchers' signs of life went with the log. This one stands for them until the files are
+    /// back, unless the user removes it.
+    pub(super) fn suspect_a_launcher(&self) -> Result<()> {
+        if !self.fence.own(SUSPICION[1]).try_exists()? {
+            SUSPICION.iter().try_for_each(|it| fs::write(self.fence.own(it), ""))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_suspicion(&self) -> Result<()> {
+        Ok(SUSPICION.iter().rev().try_for_each(|it| remove_if_there(&self.fence.own(it)))?)
+    }
+
+    /// Returns the names of files that the job has changed or deleted, and that the spare log had
+    /// no room for. At most they can be moved back.
+    pub(super) fn do_without_lost_copies(&mut self) -> Result<BTreeSet<Location>> {
+        let mut lost = BTreeSet::new();
         for (&key, wanted) in self.files.iter_mut().filter(|it| it.1.saved.content.is_none()) {
             if wanted.has_copy() && !kept::path(self.fence, key, Form::Copy).try_exists()? {
                 let was_written = wanted.was_ever_written();
@@ -41,11 +57,22 @@ impl Plan<'_> {
                 (wanted.is_appended, wanted.is_left_to_user) = (false, was_written);
             }
         }
+        let survivors = self.survey(None)?;
+        for (key, wanted) in self.files.iter_mut().filter(|it| it.1.is_logged) {
+            if wanted.is_only_copy() && !survivors.contains_key(key) {
+                wanted.names.iter().for_each(|it| drop(self.names.remove(it)));
+                lost.extend(wanted.names.drain(..));
+            }
+        }
         Ok(lost)
     }
 
     /// It can look only where the job is known to have worked.
-    pub(super) fn refuse_new_names(&self, image: &SavedFiles, lost: &[Location]) -> Result<()> {
+    pub(super) fn refuse_new_names(
+        &self,
+        image: &SavedFiles,
+        lost: &BTreeSet<Location>,
+    ) -> Result<()> {
         let mut directories: BTreeSet<PathBuf> = env::current_dir().into_iter().collect();
         for (location, entry) in &image.names {
             directories.extend(location.parent().map(Path::to_owned));
@@ -59,7 +86,9 @@ impl Plan<'_> {
         while let Some((directory, is_in_new)) = to_search.pop() {
             for path in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path())
             {
-                let changed = self.if_changed(image, &path).filter(|_| !is_searched(&path));
+                let changed = self
+                    .if_changed(image, &path)
+                    .filter(|_| !is_searched(&path) && !lost.contains(&path.as_path().into()));
                 let Some(status) = changed else { continue };
                 let is_directory = FileType::from_raw_mode(status.stx_mode.into()).is_dir();
                 let (word, is_older) =
