@@ -15,5 +15,5 @@ What is left is `copied-mapping-misses-other-processes-stores`.
 **Test.** `tests/bugs/cases/mapping-misses-other-processes-stores`, and the guest `map_file_direct.c`.
 
 **Cost.** A direct access takes some 20 µs. A thousand small transactions in WAL mode took 16 s on a busy host, where they had taken 0.3 s;
-`PRAGMA locking_mode=EXCLUSIVE` needs no mapping. A branch through such memory, a string comparison in one instruction or an atomic access to two words halts
+`PRAGMA locking_mode=EXCLUSIVE` needs no mapping. A branch through such memory or an atomic access to two words halts
 the job if another process has the file mapped. A checkpoint lists the direct files.

@@ -61,7 +61,20 @@ static __attribute__((noinline)) long exercise(char *at) {
     char *to = at + 1000, *from = edge - 600;
     long count = 900;
     asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(count) : : "memory");
-    return sum;
+    to = at + 1900, from = at + 1895, count = 20;
+    asm volatile("std; rep movsw; cld; lodsw; stosb"
+                 : "+D"(to), "+S"(from), "+c"(count), "+a"(sum)
+                 :
+                 : "memory");
+    char is_above;
+    to = at + 1000, from = edge - 600, count = 50, at[1030]++;
+    asm volatile("repe cmpsb; seta %3"
+                 : "+D"(to), "+S"(from), "+c"(count), "=r"(is_above)
+                 :
+                 : "memory");
+    sum += count * 2 + is_above, to = at + 3, count = 500;
+    asm volatile("repne scasb" : "+D"(to), "+c"(count) : "a"(9) : "memory");
+    return sum * 1000 + count;
 }
 
 static void instructions(void) {

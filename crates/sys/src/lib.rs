@@ -63,7 +63,7 @@ pub use revalidate::{revalidate, revalidate_paths};
 pub use self_test::self_test;
 pub use slate::Slate;
 pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
-pub use tessellate_translate::{Addition, Detached, Remedy, StringMove, remedy};
+pub use tessellate_translate::{Addition, Detached};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{
     HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, guest_span_at, leave_room_for_window,

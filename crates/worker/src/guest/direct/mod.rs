@@ -1,9 +1,11 @@
 //! Carries out an instruction that has touched a direct mapping, which no node has the pages of.
 
+mod string;
+
 use tessellate_linux::Machine;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::files::review_direct;
-use tessellate_sys::{Addition, Detached, PageFault, Remedy, StringMove, Trap, remedy};
+use tessellate_sys::{Addition, Detached, PageFault, Trap};
 use tessellate_types::{Access, Addr, PAGE_SIZE, Registers, Span, VectorState};
 
 use super::Guest;
@@ -79,8 +81,8 @@ fn carry_out(
         len = code.len();
     }
     let code = &code[..len];
-    if let Remedy::Emulate(string) = remedy(code, registers) {
-        return move_string(guest, registers, string).map(|()| Trap::Stepped);
+    if let Some(instruction) = string::decode(code, registers.rip) {
+        return string::advance(guest, registers, &instruction).map(|()| Trap::Stepped);
     }
     // A counter that another process keeps adding to is never as it was last seen.
     if let Some(addition) = Addition::decode(code, registers)
@@ -169,34 +171,6 @@ fn run_once(
     outcome
 }
 
-/// One piece of it, which lies in one page on either side unless it is a single element.
-fn move_string(
-    guest: &mut Guest,
-    registers: &mut Registers,
-    string: StringMove,
-) -> Result<(), Undone> {
-    let StringMove { element_len, is_copy, is_repeated, next_rip } = string;
-    let (from, to) = (Addr(registers.rsi), Addr(registers.rdi));
-    let mut room = rest_of_page(to) as u64;
-    if is_copy {
-        room = room.min(rest_of_page(from) as u64).min(to.0.abs_diff(from.0));
-    }
-    let left = if is_repeated { registers.rcx } else { 1 };
-    let count = (room / element_len).max(1).min(left);
-    let mut piece = registers.rax.to_le_bytes()[..element_len as usize].repeat(count as usize);
-    if is_copy {
-        load(guest, from, &mut piece)?;
-    }
-    store(guest, to, &piece)?;
-    registers.rdi += piece.len() as u64;
-    registers.rsi += if is_copy { piece.len() as u64 } else { 0 };
-    registers.rcx -= if is_repeated { count } else { 0 };
-    if count == left {
-        registers.rip = next_rip;
-    }
-    Ok(())
-}
-
 fn load(guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Undone> {
     check(guest, Span::at(from, into.len() as u64), Access::Read)?;
     guest.read(from, into).or(Err(Undone::Refused(Refusal::BeyondFile, from)))
@@ -204,6 +178,10 @@ fn load(guest: &mut Guest, from: Addr, into: &mut [u8]) -> Result<(), Undone> {
 
 fn store(guest: &mut Guest, to: Addr, bytes: &[u8]) -> Result<(), Undone> {
     check(guest, Span::at(to, bytes.len() as u64), Access::Write)?;
+    // Or its first part would be stored, though the second lies beyond the end of the file.
+    if bytes.len() > rest_of_page(to) {
+        load(guest, (to + 1).page_ceil(), &mut [0])?;
+    }
     guest.write(to, bytes).or(Err(Undone::Refused(Refusal::BeyondFile, to)))
 }
 
