@@ -74,7 +74,7 @@ fn extent(file: &Description, offset: Option<u64>, len: usize) -> Outcome<Extent
 impl Request<'_> {
     /// It may create or empty a file, or wait for the other end of a FIFO.
     pub fn open_real(&self, name: Name, flags: OFlags, mode: u32) -> Outcome<Arc<Description>> {
-        if let Some(number) = self.files.mute_behind(&name) {
+        if let Some(number) = self.files.terminal_behind(&name) {
             return Ok(Description::given(self.open_as_is(&name, flags, mode)?, number)?);
         }
         if flags.contains(OFlags::TRUNC)

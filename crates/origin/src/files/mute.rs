@@ -4,7 +4,8 @@
 //! A child's reads do not pass through us. It gets a terminal at which nobody types, and we watch
 //! for a reader there. So the many children that never read their input can run.
 
-use std::os::fd::OwnedFd;
+use std::io::IsTerminal;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -39,10 +40,12 @@ impl Files {
         )))
     }
 
-    /// The same number, if the name is one such as `/dev/stdin`.
-    pub fn mute_behind(&self, name: &Name) -> Option<i32> {
-        let (number, _) = self.mute(&name.from)?;
-        (name.path == magic_link(&name.from).as_bytes()).then_some(number)
+    /// The number of the given terminal that a name such as `/dev/stdin` leads to. What is opened by
+    /// that name follows the descriptor, since the terminal's own name does not outlast it.
+    pub fn terminal_behind(&self, name: &Name) -> Option<i32> {
+        let (file, number) = (&name.from, name.from.given?);
+        let is_terminal = || self.mute(file).is_some() || file.as_fd().is_terminal();
+        (name.path == magic_link(file).as_bytes() && is_terminal()).then_some(number)
     }
 
     /// What a child gets for this descriptor.
