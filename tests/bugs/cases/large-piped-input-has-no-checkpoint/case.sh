@@ -8,6 +8,8 @@ build job; mv "$dir/job" "$dir/program"
 within 30 test -e at1 || unsure "it did not start"
 checkpoint || bug "no checkpoint while the command waited to write"
 kill -9 "$(worker 1)" || unsure "no worker"
+has_recovered() { [ "$(status "s['state'], s['recoveries']")" = "running 1" ]; }
+within 60 has_recovered || bug "it did not recover"
 touch "$dir/go1"; within 60 test -e at2 || bug "it did not go on after the loss of a node"
 checkpoint || bug "no second checkpoint"
 kill $job; ends 30 $job && [ $status = 143 ] || unsure "it did not stop"
