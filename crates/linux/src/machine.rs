@@ -19,6 +19,8 @@ pub struct Cluster {
     pub memory_bytes: u64,
     /// What the tightest node allows, since all threads may be gathered on one.
     pub most_threads: u32,
+    /// What the node that runs forked children allows.
+    pub most_children: u32,
     pub cpu_model: CpuModel,
     /// `CLOCK_REALTIME` when the job clock read zero.
     pub realtime_at_zero: Duration,

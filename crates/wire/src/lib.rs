@@ -91,6 +91,7 @@ pub struct NodeReport {
     pub available_memory_bytes: u64,
     /// How many guest threads the host's limits leave room for.
     pub most_threads: u32,
+    pub most_children: u32,
     /// Whether the host can run code that touches split pages.
     pub can_split_pages: bool,
     /// Whether it allows the vast writable mappings that those and our allocator need.

@@ -102,6 +102,7 @@ fn start(mesh: &Mesh, store: Home) -> Result<&'static Inbox, String> {
         available_memory_bytes: tessellate_sys::memory::usable_bytes()
             .ok_or("cannot read /proc/meminfo")?,
         most_threads: sys::limits::guest_threads(),
+        most_children: sys::limits::forked_children(),
         can_split_pages: sys::SplitPages::are_possible(),
         can_reserve: sys::limits::can_reserve(VAST_BYTES),
         cpu_model: sys::cpu::detect(),

@@ -34,6 +34,7 @@ impl Fake {
                 cpus: 1,
                 memory_bytes: 0,
                 most_threads: u32::MAX,
+                most_children: u32::MAX,
                 cpu_model,
                 realtime_at_zero,
                 has_allocator: false,

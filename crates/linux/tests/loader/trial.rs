@@ -21,6 +21,7 @@ pub fn try_to_load(file: &[u8]) -> bool {
         cpus: 1,
         memory_bytes: 0,
         most_threads: u32::MAX,
+        most_children: u32::MAX,
         cpu_model,
         realtime_at_zero,
         has_allocator: true,

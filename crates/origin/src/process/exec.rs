@@ -30,7 +30,8 @@ pub fn fork(
 ) -> Result<Tid, Errno> {
     // Each takes a descriptor here and another on node 0, and a thread there.
     let descriptors = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    let most = (descriptors - descriptors / 4).min(job.cluster.most_threads.into());
+    let most = (descriptors - descriptors / 4)
+        .min(job.cluster.most_threads.min(job.cluster.most_children).into());
     if job.table.lock().processes.len() as u64 > most {
         job.events.warn(&format!(
             "fork: there is room for only {most} forked children: raise `ulimit -Hn` or `ulimit -u`"

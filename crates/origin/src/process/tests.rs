@@ -120,6 +120,7 @@ fn a_timer_counts_the_expiries_that_its_one_signal_stands_for() {
         cpus: 1,
         memory_bytes: 0,
         most_threads: u32::MAX,
+        most_children: u32::MAX,
         cpu_model,
         realtime_at_zero,
         has_allocator: false,

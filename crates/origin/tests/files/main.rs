@@ -60,6 +60,7 @@ fn cluster() -> Cluster {
         cpus: CPUS,
         memory_bytes: 1 << 40,
         most_threads: u32::MAX,
+        most_children: u32::MAX,
         cpu_model: CpuModel::default(),
         realtime_at_zero: Duration::ZERO,
         has_allocator: false,

@@ -1,7 +1,6 @@
 # Class: lost job
 # Promise: docs/compatibility.md, of `clone`: "It fails with `EAGAIN`" at the nodes' limit
 # Shows: many-forked-children-halt-the-job, where only the standing node has the low limit on descriptors. The job halts.
-# Cause: the number of forked children is held to the launcher's limit, but each takes a descriptor of node 0's.
 # Control: 20 children (part of this case).
 # Limit: 150
 here=$here/../many-forked-children-halt-the-job build job

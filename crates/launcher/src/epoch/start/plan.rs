@@ -105,6 +105,7 @@ fn make(
         cpus: reports.iter().map(cpus).sum(),
         memory_bytes: budgets.iter().copied().fold(0, u64::saturating_add),
         most_threads: reports.iter().map(|report| report.most_threads).fold(u32::MAX, u32::min),
+        most_children: reports[0].most_children,
         cpu_model: cpu_model.map_err(|why| anyhow!(why))?,
         realtime_at_zero: since_1970.saturating_sub(Duration::from_nanos(now.0)),
     };
@@ -112,6 +113,7 @@ fn make(
     let cluster = Cluster {
         cpu_model: present.cpu_model.clone(),
         most_threads: present.most_threads,
+        most_children: present.most_children,
         ..former.cloned().unwrap_or(present)
     };
 

@@ -1,0 +1,9 @@
+# forks-use-up-a-nodes-lower-limit
+
+**Showed.** Node 0 had a far lower limit on descriptors than the launcher, and 150 forked children halted the job.
+
+**Cause.** Their number was held only to the launcher's limit, but each takes a descriptor of node 0's.
+
+**Fix.** Each node reports how many it has room for, and `fork` fails with `EAGAIN` at node 0's number.
+
+**Test.** `tests/bugs/cases/forks-use-up-a-nodes-lower-limit`.
