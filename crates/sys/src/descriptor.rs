@@ -19,14 +19,18 @@ pub fn take_write_error(file: BorrowedFd) -> io::Result<()> {
 /// Keeps this process's own files off the numbers that a program usually has. The two have one pid,
 /// so `/proc/PID/fd/N` would lead the program's children to the wrong file. Now it leads nowhere.
 pub fn block_low_numbers() -> io::Result<()> {
-    let [limit, _] = crate::child::limits(0)[RLIMIT_NOFILE as usize];
-    let end = (limit / 16).min(MOST_BLOCKED) as RawFd;
+    let end = end_of_low_numbers();
     let mut blank = blank()?;
     while blank.as_raw_fd() < end {
         let next = blank.try_clone()?;
         std::mem::forget(std::mem::replace(&mut blank, next));
     }
     Ok(())
+}
+
+pub fn end_of_low_numbers() -> RawFd {
+    let [limit, _] = crate::child::limits(0)[RLIMIT_NOFILE as usize];
+    (limit / 16).min(MOST_BLOCKED) as RawFd
 }
 
 /// A descriptor that cannot be opened again through `/proc`.

@@ -11,6 +11,7 @@ use tessellate_linux::calls::{Caller, Command, SigSet, TimerId};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_protocol::loan::Scope;
 use tessellate_sys::child::{Failure, Recipe, Settings};
+use tessellate_sys::descriptor::end_of_low_numbers;
 use tessellate_types::Tid;
 
 use super::placeholder::Placeholder;
@@ -70,11 +71,7 @@ pub fn spawn(
     embargo: Embargo,
 ) -> Result<(), Errno> {
     let path = String::from_utf8_lossy(&command.path).into_owned();
-    let own_files = format!("/proc/{}/fd/", job.pid.0);
-    let mut strings = command.args.iter().chain(&command.env);
-    if strings.any(|it| String::from_utf8_lossy(it).contains(&own_files)) {
-        job.events.warn("execve: giving a child the name /proc/PID/fd/N is not supported");
-    }
+    check_names_of_descriptors(job, &command)?;
     let recipe = recipe(job, caller.process, command, blocked)?;
     let open: Vec<&Description> = recipe.descriptors.iter().map(|(_, file)| &**file).collect();
     job.files.will_start_child(recipe.settings.path.as_bytes(), &open)?;
@@ -88,6 +85,24 @@ pub fn spawn(
             Errno::EIO
         }
     })
+}
+
+/// To the kernel, `/proc/PID/fd/N` is one of the launcher's files. Only a low number leads nowhere.
+fn check_names_of_descriptors(job: &Job, command: &Command) -> Result<(), Errno> {
+    const WHAT: &str = "execve: giving a child the name /proc/PID/fd/N is not supported";
+    let own_files = format!("/proc/{}/fd/", job.pid.0);
+    for string in command.args.iter().chain(&command.env) {
+        for rest in String::from_utf8_lossy(string).split(&own_files).skip(1) {
+            let number =
+                rest.split(|it: char| !it.is_ascii_digit()).next().and_then(|it| it.parse().ok());
+            if number.is_some_and(|number: i32| number >= end_of_low_numbers()) {
+                job.events.halt(&format!("{WHAT}: let it inherit the descriptor, as /dev/fd/N"));
+                return Err(Errno::EIO);
+            }
+            job.events.warn(WHAT);
+        }
+    }
+    Ok(())
 }
 
 fn start(

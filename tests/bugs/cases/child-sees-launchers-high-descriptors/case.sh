@@ -2,11 +2,13 @@
 # Promise: as on Linux
 # Shows: the program gives a command the name /proc/PID/fd/N, where N is not among the low numbers that the launcher keeps clear: here, the first 64.
 #   The command opens the launcher's descriptor N, which is another file. There is a warning.
-# Cause: the program's pid is the launcher's, whose own descriptors must have some number below the same limit.
 # Limit: 60
 ulimit -n 1024 || unsure "cannot set the limit"
 build job
 [ "$("$dir/job")" = 0 ] || unsure "the native run failed"
-timeout 40 "$ts" run -n 2 --job-dir "$dir/job.d" -- "$dir/job" >out || unsure "it did not run"
+timeout 40 "$ts" run -n 2 --job-dir "$dir/job.d" -- "$dir/job" >out 2>err; status=$?
+cat err
+[ $status = 125 ] && grep -q /dev/fd/N err && ! grep -q '^/' err && holds "it halted before any name led astray"
+[ $status = 0 ] || unsure "it did not run"
 [ "$(cat out)" = 0 ] && holds "no name led to another file"
 bug "$(cat out) of 70 names led to another of the launcher's files"
