@@ -4,6 +4,6 @@
 
 **Cause.** Their number was held only to the launcher's limit, but each takes a descriptor of node 0's.
 
-**Fix.** Each node reports how many it has room for, and `fork` fails with `EAGAIN` at node 0's number.
+**Fix.** Each node reports how many it has room for, and `fork` fails with `EAGAIN` at node 0's number. Children are started there one at a time, since each start takes several.
 
 **Test.** `tests/bugs/cases/forks-use-up-a-nodes-lower-limit`.

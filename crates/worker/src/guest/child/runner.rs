@@ -142,12 +142,15 @@ pub struct Runner {
 impl Runner {
     pub fn start(link: &'static Link, memory: &'static Memory) -> Runner {
         let start = || -> io::Result<Runner> {
+            // A start takes several descriptors for a moment, and there is room for one each.
+            static STARTING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+            let turn = STARTING.lock();
             let (ours, theirs) = UnixStream::pair()?;
             let mut command = Command::new("/proc/self/exe");
             command.arg("forked-child").stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
             let socket = Socket::new(ours, Some((link, memory)))?;
             let mut runner = Runner { socket, process: command.spawn()? };
-            drop(command);
+            drop((command, turn));
             runner.socket.send(&link.plan.cluster)?;
             runner.socket.receive::<Result<(), String>>()?.map_err(io::Error::other)?;
             Ok(runner)
