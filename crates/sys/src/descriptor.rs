@@ -29,8 +29,7 @@ pub fn block_low_numbers() -> io::Result<()> {
 }
 
 pub fn end_of_low_numbers() -> RawFd {
-    let [limit, _] = crate::child::limits(0)[RLIMIT_NOFILE as usize];
-    (limit / 16).min(MOST_BLOCKED) as RawFd
+    (crate::limits::descriptors() / 16).min(MOST_BLOCKED) as RawFd
 }
 
 /// A descriptor that cannot be opened again through `/proc`.

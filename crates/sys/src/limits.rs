@@ -25,11 +25,14 @@ pub fn guest_threads() -> u32 {
     u32::try_from(mapped.min(most - most / 4)).unwrap_or(u32::MAX)
 }
 
+pub fn descriptors() -> u64 {
+    crate::child::limits(0)[libc::RLIMIT_NOFILE as usize][0]
+}
+
 /// How many forked children fit here, at a descriptor each. A quarter of those that are free stay so.
 pub fn forked_children() -> u32 {
-    let [limit, _] = crate::child::limits(0)[libc::RLIMIT_NOFILE as usize];
     let open = fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
-    u32::try_from(limit.saturating_sub(open as u64) / 4 * 3).unwrap_or(u32::MAX)
+    u32::try_from(descriptors().saturating_sub(open as u64) / 4 * 3).unwrap_or(u32::MAX)
 }
 
 /// How many of the guest's regions can be accessible beside so many of its threads. Each may take a

@@ -19,7 +19,9 @@ struct State {
 
 impl Lines {
     pub fn new(mesh: Mesh) -> Lines {
-        Lines { mesh, state: Mutex::new(State { idle: Vec::new(), may_open: MOST_LINES }) }
+        // Forked children may take three quarters of the descriptors.
+        let may_open = MOST_LINES.min(tessellate_sys::limits::descriptors() as usize / 16);
+        Lines { mesh, state: Mutex::new(State { idle: Vec::new(), may_open }) }
     }
 
     pub fn take(&self) -> Option<Line> {
