@@ -179,6 +179,7 @@ impl Origin {
             }
         };
         host.remember(tracker);
+        origin.0.files.note_open_outputs();
         origin.0.take_placeholders(host);
         host.sockets.let_go();
         resets.inspect(|warning| origin.0.events.warn(warning));

@@ -73,6 +73,7 @@ impl Origin {
         }
         names.sync(is_wholesale)?;
         if is_recorded {
+            files.disks.sync_own().context(SYNCING)?;
             outputs.extend(names.describe(&outputs)?);
         }
         Ok(Outputs::new(outputs))

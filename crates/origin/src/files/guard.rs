@@ -72,10 +72,14 @@ impl Files {
     }
 
     pub fn let_guest_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        match self.tracker() {
+        let synced = match self.tracker() {
             Some(tracker) => tracker.let_guest_sync(sync),
             None => sync(),
+        };
+        if synced.as_ref().is_err_and(crate::disk::is_lost_write) {
+            self.disks.note_told();
         }
+        synced
     }
 
     pub fn has_opened(&self, file: &Description, how: OFlags) -> Result<(), Errno> {

@@ -118,7 +118,7 @@ impl Files {
         let table = first_table().expect("the launcher can look at its own descriptors");
         let umask = table.umask;
         let files = Files::with(process, table, umask, None);
-        files.note_given_outputs();
+        files.note_open_outputs();
         files
     }
 

@@ -50,7 +50,7 @@ impl Files {
         Ok(())
     }
 
-    pub(super) fn note_given_outputs(&self) {
+    pub fn note_open_outputs(&self) {
         self.writers().iter().for_each(|file| self.has_opened_to_write(file));
     }
 
@@ -103,7 +103,7 @@ impl Files {
 
     /// The job has begun with writes that we know nothing of.
     pub fn was_adopted(&self) {
-        self.note_given_outputs();
+        self.note_open_outputs();
         self.note_places();
         self.disks.note_dirty_pages();
     }

@@ -53,6 +53,9 @@ pub struct Disks {
     pub names: Mutex<Names>,
     /// A directory on each device that the job is known to use.
     places: Mutex<BTreeMap<u64, PathBuf>>,
+    /// One on each local disk where the program has written, opened before it did. A closed file
+    /// forgets a failed write once anybody has been told of it, or when it leaves the cache.
+    own: Mutex<BTreeMap<u64, Option<File>>>,
     /// `None` unless something has been written behind our back since the last sync.
     doubt: Mutex<Option<Doubt>>,
     /// Held throughout a sync, since one that was given up may still be under way.
@@ -71,14 +74,36 @@ struct Doubt {
 
 impl Disks {
     pub fn new() -> Arc<Disks> {
-        let (names, places, doubt, lost) = Default::default();
-        Arc::new(Disks { names, places, doubt, lost, older: other::mounted_devices() })
+        let (names, places, own, doubt, lost) = Default::default();
+        Arc::new(Disks { names, places, own, doubt, lost, older: other::mounted_devices() })
     }
 
     pub fn note_file(&self, device: u64, name: &Location) {
         if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
             self.places.lock().entry(device).or_insert_with(|| directory.into());
+            if !self.own.lock().contains_key(&device) {
+                // A server tells of its failures when the file is closed.
+                let is_of_use =
+                    |it: &File| self.older.contains(&device) && !disk::may_be_remote(it);
+                let listener = open_place(directory).filter(is_of_use);
+                self.own.lock().entry(device).or_insert(listener);
+            }
         }
+    }
+
+    /// The program has been told of a failed write, so what to do about that is up to it.
+    pub fn note_told(&self) {
+        self.own.lock().values_mut().for_each(|it| *it = None);
+    }
+
+    /// For the exit. Fails if any write has, on a local disk where the program has written.
+    pub fn sync_own(&self) -> Result<()> {
+        let own = std::mem::take(&mut *self.own.lock());
+        for directory in own.into_values().flatten() {
+            let lost = |error| LostWrite::at(&Location::shown(&directory), &error);
+            disk::sync_file_system(&directory).map_err(lost)?;
+        }
+        Ok(())
     }
 
     /// The job may write there, or somewhere below it. It need not exist yet.
