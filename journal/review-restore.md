@@ -8,7 +8,7 @@ has been set aside. The matching of inodes without times of birth, or with numbe
 `rollback-deletes-others-file-from-new-directory`, `line-appended-while-end-is-set-aside-is-lost`, `undo-log-cut-short-goes-unnoticed` and
 `lost-log-invites-deleting-moved-data` had been missed.
 
-**Still open.** Five, in the README's known issues.
+**Left open.** Five. They have since been fixed, but for the narrower ones in the README's known issues.
 
 **Changed tests**, all in `rollback/model.rs`, are as strict as they were. The fence is a directory now, and is removed at the same moments.
 `a_damaged_checkpoint_destroys_nothing` writes after the checkpoint, since a restore that has nothing to fetch no longer fails, and it checks that those
