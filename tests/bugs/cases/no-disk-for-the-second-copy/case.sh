@@ -2,6 +2,7 @@
 # Promise: docs/launching.md, "Where checkpoints go".
 # Shows: Over ssh, nodes whose /tmp and /var/tmp are in memory, or too small for the memory that is asked for, have no place for the second copy. The job must be refused
 #   before it starts, with both remedies, and must take checkpoints with either. If only one node lacks a disk, another keeps its copy.
+#   Whoever takes the usual names there first must not stop it.
 # Limit: 120
 needs unshare
 unshare -rm true || unsure "needs user namespaces"
@@ -37,5 +38,7 @@ refused
 commits --job-dir-is-replicated
 mkdir "$dir/scratch"; commits --store "$dir/scratch"
 hosts bare1 other; commits
+touch {/var,}/tmp/tessellate-$UID-$me@taken{1,2}
+hosts taken1 taken2; commits
 hosts one other; refused --memory-per-node 1000T
 holds "it was refused at the start, and each remedy works"
