@@ -204,8 +204,9 @@ impl Diagnosis {
         // A heap fills the first nodes before it uses others, and each saves to its own disk.
         let holds_full_node =
             rows.iter().all(|row| budget(row, rows, needs) <= least_free / COPIES);
+        let copies = if needs.room_in_mirrors.is_some() { COPIES / 2 } else { COPIES };
         let room =
-            least_free / COPIES * if holds_full_node && !needs.shares_disk { count } else { 1 };
+            least_free / copies * if holds_full_node && !needs.shares_disk { count } else { 1 };
         let fullest = rows.iter().map(|row| budget(row, rows, needs)).max().unwrap_or(0);
         if let Some(each) = needs.room_in_mirrors.filter(|&each| each < fullest && count > 1) {
             let text = format!(
