@@ -31,3 +31,11 @@ blackout that followed. It passes with [the fix of that](bug-restored-store-is-l
 Reproduced, by random calls on the files of a lower layer before and after a checkpoint. A file with two hard links gets another inode when it is copied up, and two places missed that:
 [a descriptor that was open before](bug-copy-up-of-an-open-file-stops-resume.md), and [an open for writing](bug-copy-up-at-an-open-stops-resume.md). Both are fixed, and have cases.
 The message of the first sighting was not kept, so it cannot be said which it was.
+
+## `--hosts localhost,OTHER`
+
+True: such a job could never commit. It is now [refused at the start](bug-localhost-among-hosts-never-commits.md), and `doctor` finds it.
+
+## One node's disk is full and another node is lost
+
+True: the full store could not be fenced, so a job of three halted. It now [goes on](bug-full-disk-and-lost-node-halt-the-job.md), and has a case.

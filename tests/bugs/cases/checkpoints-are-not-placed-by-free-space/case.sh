@@ -2,6 +2,7 @@
 # Promise: docs/promises.md, `Finishes`.
 # Shows: A heap of 256 MiB on 4 nodes, whose disks together have room for three copies. No checkpoint can be committed, so a stop loses all the work. `doctor --heap` refuses such disks, but `run` does not know the heap.
 # Cause: The heap is all on node 0, each node saves to its own disk, and crates/launcher/src/commit/scribe.rs chooses the second copy's store without regard to room. A node's part is never divided.
+# Not tried: dividing a part. Only mirrors are chosen by their room. Here no choice of stores would do, since the first copy alone is larger than any disk.
 # Seen: 3 of 3. Control: it holds with DISK=1100M.
 # Limit: 120
 needs unshare
