@@ -83,7 +83,7 @@ impl Launcher {
 
     pub fn salvage(stores: Roll, around: &mut Around) -> Launcher {
         let mut salvage = Salvage::new(stores);
-        if around.stores.is_directory_lost {
+        if around.stores.is_directory_lost && around.history.confirmed.is_some() {
             salvage.trust_mirrors();
         }
         let mut launcher = Launcher::new(Role::Salvaging(salvage.into()), vec![], around);

@@ -1,5 +1,7 @@
 //! Everything at once, and the events that can happen to it.
 
+use tessellate_types::Epoch;
+
 use super::history::History;
 use super::launcher::{Around, Launcher};
 use super::stores::{Disk, Request, Stores};
@@ -181,7 +183,10 @@ impl World {
             Event::LoseDirectory => {
                 self.budget.lost_directories -= 1;
                 let inside = self.stores.first_mirror.expect("it has mirrors").into();
-                self.stores.disks[..inside].fill(Some(Disk::default()));
+                // Those of the next directory take their place, where no launcher of this one comes.
+                let mut empty = Disk::default();
+                empty.ledger.fence = Some(Epoch(999_999));
+                self.stores.disks[..inside].fill(Some(empty));
                 self.stores.is_directory_lost = true;
                 self.failed_disks += 1;
             }
