@@ -16,3 +16,4 @@ names no later checkpoint, or with `--trust-copy`. The recovery model has mirror
 
 **Cost.** Twice a node's memory on its own disk, a second port, and twice as many stores to mark at each commit. The shared file system takes half of the writes and room that it did. The record has two new fields.
 Under Slurm, former nodes keep their mirrors until the site cleans them, and `remove` may wait 90 s for the nodes. Each job leaves a closed ledger of a few bytes on each node.
+A full checkpoint of 1 GiB on four hosts of one machine, with one disk under all, took 2.1 to 2.3 s, and 2.4 s before. An empty one took 0.08 s either way.
