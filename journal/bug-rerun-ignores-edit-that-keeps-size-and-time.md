@@ -4,7 +4,7 @@
 
 **Cause.** It was first hashed by that checkpoint.
 
-**Fix.** In a job with a directory it is hashed when it is first opened. Its time of change was tried first, but others' hard links move that too. A program that has taken an `fcntl` lock still gets no new hashes, since closing the file would release the lock.
+**Fix.** In a job with a directory it is hashed when it is first opened. Its time of change was tried first, but others' hard links move that too. If the program has taken an `fcntl` lock, its own descriptor is used, since closing another would release the lock. What only its children read then has no hash.
 
 **Test.** `tests/bugs/cases/rerun-ignores-edit-that-keeps-size-and-time`.
 

@@ -94,7 +94,9 @@ fn end(register: &Register, (version, mut record): (Version, JobRecord)) -> Resu
 /// Clears up what a job has outside its directory.
 pub(crate) fn forget(record: &JobRecord, site: &Site) {
     forget_elsewhere(record, site);
-    let _ = StateFiles::of_user().and_then(|files| files.retire(record.job, true));
+    for files in [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten() {
+        let _ = files.retire(record.job, true);
+    }
     StateFiles::remove_spare_log(record.job);
 }
 

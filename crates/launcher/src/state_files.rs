@@ -43,6 +43,13 @@ impl StateFiles {
         tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
     }
 
+    /// On this machine's own disk, for when the user's would go back with the job's directory.
+    pub fn of_machine() -> io::Result<StateFiles> {
+        let user = rustix::process::geteuid().as_raw();
+        let directory = PathBuf::from(format!("/var/tmp/tessellate-state-{user}"));
+        tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
+    }
+
     pub fn directory(&self) -> &Path {
         &self.0
     }

@@ -1,5 +1,5 @@
 // Takes the steps in $STEPS, one a line, and at the end prints what it has read.
-//   read FILE | update FILE | count PATTERN | remove FILE | run COMMAND | wait FILE
+//   read FILE | update FILE | lock FILE | count PATTERN | remove FILE | run COMMAND | wait FILE
 #include <fcntl.h>
 #include <glob.h>
 #include <stdio.h>
@@ -15,6 +15,7 @@ int main(void) {
     glob_t found = {0};
     if (!strcmp(verb, "read") && (file = fopen(rest, "r"))) take(file), fclose(file);
     if (!strcmp(verb, "update") && (file = fopen(rest, "r+"))) take(file), fclose(file);
+    if (!strcmp(verb, "lock")) lockf(creat(rest, 0600), F_LOCK, 0);
     if (!strcmp(verb, "run")) take(file = popen(rest, "r")), pclose(file);
     if (!strcmp(verb, "remove")) unlink(rest);
     if (!strcmp(verb, "count")) glob(rest, 0, 0, &found), sprintf(answer, "%zu", found.gl_pathc);

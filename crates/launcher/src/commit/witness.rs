@@ -9,12 +9,13 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Once};
-use std::thread;
+use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use parking_lot::Mutex;
 use tessellate_origin::Trust;
 use tessellate_store::{Client, Routine, seal};
+use tessellate_sys::ours;
 use tessellate_types::Epoch;
 
 use crate::record::{BEAT, Deposed, JobRecord, Keeper};
@@ -35,7 +36,8 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
              one back, or use `tessellate resume --from-copies` with a new directory"
         )));
     }
-    let noted = StateFiles::of_user().map_or(0, |files| files.revision(record.job));
+    let places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
+    let noted = places.map(|files| files.revision(record.job)).max().unwrap_or(0);
     if record.revision < noted && !keeper.trusts_copy {
         return Err(Outdated(anyhow!(
             "the job's directory is older than the job's last run, as if from a backup: put the \
@@ -58,7 +60,6 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
 /// this launcher reports anything.
 pub fn trust_in_directory(keeper: &Keeper) -> Trust {
     let record = keeper.record();
-    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
     let is_witness = |files: StateFiles| {
         files.revision(record.job) > 0
             && device(files.directory()) != keeper.job_dir.as_deref().and_then(device)
@@ -94,6 +95,9 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     let Some(job_dir) = keeper.job_dir.clone() else { return };
     let holds_stores = record.recipe.checkpoint_every.is_some()
         && record.stores.iter().any(|name| pool::is_local(name));
+    if holds_stores {
+        let _ = note_on_machine(&record, &job_dir, settled);
+    }
     let written = match record.exit_status {
         Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job, true)),
         None => {
@@ -115,6 +119,33 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
             ))
         });
     }
+}
+
+/// Only if nothing else would outlast a rollback of the job's file system.
+fn note_on_machine(record: &JobRecord, job_dir: &Path, settled: Option<u64>) -> io::Result<()> {
+    let (files, own) = (StateFiles::of_machine()?, device(job_dir));
+    let is_apart = |files: &StateFiles| device(files.directory()) != own;
+    match settled {
+        _ if record.exit_status.is_some() => files.retire(record.job, true),
+        Some(revision)
+            if is_apart(&files) && !StateFiles::of_user().is_ok_and(|it| is_apart(&it)) =>
+        {
+            ours::make_directory(files.directory())?;
+            ours::check_owner(files.directory())?;
+            files.write(&Entry {
+                job: record.job,
+                revision,
+                checkpoint: rank(record),
+                job_dir: job_dir.into(),
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// That of the nearest directory, if it is not there yet.
+fn device(path: &Path) -> Option<u64> {
+    path.ancestors().find_map(|it| it.metadata().ok()).map(|it| it.dev())
 }
 
 pub fn rank(record: &JobRecord) -> Rank {

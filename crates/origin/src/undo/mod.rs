@@ -185,7 +185,7 @@ impl Tracker {
     pub fn add_input(&self, file: impl AsFd, name: Option<Location>, usage: Usage) {
         let Some(name) = name.filter(|name| !name.is_kernels()) else { return };
         let mut ledger = self.ledger.lock();
-        let Ok(status) = fstat(file) else { return };
+        let Ok(status) = fstat(&file) else { return };
         let Kind::Regular(inode) = Kind::of(&status) else { return };
         if ledger.known(inode, Some(&name)).is_some_and(|it| it.state.lock().is_written) {
             return;
@@ -193,12 +193,14 @@ impl Tracker {
         let Ledger { inputs, touched, child_ran, has_posix_locks, busy, .. } = &mut *ledger;
         let new = inputs.add((&name, &status), usage, Doings { touched, child_ran: *child_ran });
         // By the next checkpoint an edit may have come, and have left the size and time as they were.
-        if let Some(mut input) = new.filter(|_| self.fence.is_durable && !*has_posix_locks) {
+        if let Some(mut input) = new.filter(|_| self.fence.is_durable) {
             let busy = busy.clone();
-            let leave = busy.begin(inode);
+            let leave = (!*has_posix_locks).then(|| busy.begin(inode));
             drop(ledger);
-            input.add_hash(&name);
-            drop(leave);
+            match leave {
+                Some(_leave) => drop(input.add_hash(&name)),
+                None => input.hash_through(file),
+            }
             self.ledger.lock().inputs.learn(&name, &input);
         }
     }

@@ -9,4 +9,7 @@ begin 'read reads'
 [ -z "${CONTROL:-}" ] || checkpoint
 echo new >reads; touch -r then reads; stop; again
 [ "$outcome" = 0:old ] && bug "status 0, with the old answer"
+echo old >reads; touch -r then reads
+begin 'lock guard' 'read reads'; echo new >reads; touch -r then reads; stop; again
+[ "$outcome" = 0:old ] && bug "status 0, with the old answer of a program that holds a lock"
 holds "the old answer was not given"

@@ -2,12 +2,12 @@
 # Promise: the brief, promise 5: "It never mixes pre- and post-crash" state
 # Shows: rolled-back-file-system-repeats-lines, with a program that never adds to a file: it takes the first number for which there is no file yet. The forgotten
 #   run's file is still there, so the job makes a second, and exits 0.
-# Cause: crates/origin/src/undo/absences.rs sees only files that are opened to be added to. A new name cannot be told from one that the user made during the stop.
 # Control: it holds with CONTROL=1, where the file system is not rolled back.
 # Limit: 120
 needs_root; needs mkfs.ext4 unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
 build append
+mount -t tmpfs own /var/tmp || unsure "cannot mount a tmpfs"
 mkdir "$dir/home" "$dir/steps"
 truncate -s 128M "$dir/disk" && mkfs.ext4 -q "$dir/disk" || unsure "cannot make a file system"
 attach() { mount -o loop "$dir/disk" "$dir/home" || unsure "cannot mount a loop device"; }

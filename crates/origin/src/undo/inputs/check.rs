@@ -45,7 +45,14 @@ pub struct Circumstances<'a> {
 impl Inputs {
     /// Returns the names that have appeared, and that the job may have been waiting for.
     pub fn check(&self, now: &Circumstances) -> Result<BTreeSet<Location>> {
-        self.check_last_versions(now)?;
+        if let Err(error) = self.check_last_versions(now) {
+            let resumption = Circumstances { occasion: Occasion::Resumption, log: None, ..*now };
+            ensure!(
+                now.occasion != Occasion::Rerun || self.check_last_versions(&resumption).is_err(),
+                "{error}; {REMEDY}"
+            );
+            return Err(error);
+        }
         if now.occasion < Occasion::Requeue {
             return Ok(BTreeSet::new());
         }

@@ -3,8 +3,10 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 
 use rustix::fs::{Stat, fstat, stat};
+use rustix::io::{pread, retry_on_intr};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Inode, is_settled};
@@ -102,6 +104,17 @@ impl Input {
         }
     }
 
+    /// Through a descriptor that is open already, so that no lock is released.
+    pub fn hash_through(&mut self, file: impl AsFd) {
+        let Ok(status) = fstat(&file) else { return };
+        if self.version.wants_hash()
+            && let Ok(hash) = hash(&file)
+            && fstat(&file).is_ok_and(|it| self.is(&it))
+        {
+            (self.version.hash, self.version.is_provisional) = (Some(hash), !is_settled(&status));
+        }
+    }
+
     /// Does nothing if the stamp has changed since. If only the content has, returns how it was.
     pub fn add_hash(&mut self, location: &Location) -> Option<Version> {
         let before = self.version;
@@ -150,6 +163,13 @@ impl Version {
     }
 }
 
-fn hash(file: &File) -> io::Result<[u8; 32]> {
-    Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
+/// It leaves the offset alone.
+fn hash(file: impl AsFd) -> io::Result<[u8; 32]> {
+    let (mut hasher, mut bytes) = (blake3::Hasher::new(), vec![0; 64 << 10]);
+    loop {
+        match retry_on_intr(|| pread(&file, &mut bytes[..], hasher.count()))? {
+            0 => return Ok(hasher.finalize().into()),
+            count => hasher.update(&bytes[..count]),
+        };
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::file::Complaint;
-use crate::undo::saved::Location;
+use crate::undo::{Location, is_left_by_restore};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {
@@ -126,9 +126,9 @@ fn names_in(directory: &Location) -> BTreeSet<OsString> {
     entries.map(|entry| entry.file_name()).filter(|it| is_shown(it)).collect()
 }
 
-/// We, NFS and editors make hidden names.
+/// We, NFS and editors make hidden names. Nor does the program see what a restore leaves.
 fn is_shown(name: &OsStr) -> bool {
-    !name.as_encoded_bytes().starts_with(b".")
+    !name.as_encoded_bytes().starts_with(b".") && !is_left_by_restore(name.as_encoded_bytes())
 }
 
 fn is_there(name: &Location) -> bool {
