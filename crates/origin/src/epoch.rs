@@ -207,6 +207,7 @@ impl Origin {
             return Err(NotNow("a process that a child has started is running".into()));
         }
         job.files.children_have_ended();
+        job.files.disks.names.lock().prune();
         let (outputs, inputs) = host.cut_streams()?;
         let feeds = job.files.feeds.cut()?;
         let (descriptors, open) = job.files.capture()?;

@@ -76,7 +76,7 @@ impl Origin {
             files.disks.sync_own().context(SYNCING)?;
             outputs.extend(names.describe(&outputs)?);
         }
-        Ok(Outputs::new(outputs))
+        Ok(Outputs::new(outputs, names.is_incomplete))
     }
 
     /// Whether a successor may be putting the job's files back.

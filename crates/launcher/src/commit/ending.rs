@@ -60,7 +60,12 @@ pub fn conclude_for_another(
 
 /// Whoever saw the last launcher fail may have deleted or emptied them since.
 pub fn check_outputs(outputs: &Outputs, status: u8) -> Result<()> {
-    outputs.check().with_context(|| format!("the job has already finished, with status {status}"))
+    let finished = format!("the job has already finished, with status {status}");
+    ensure!(
+        status != 0 || !outputs.is_incomplete(),
+        "{finished}, but not all of its files can be checked: see that they are still there"
+    );
+    outputs.check().context(finished)
 }
 
 /// In an epoch of its own, with no workers, so that a node that was just lost is no obstacle.

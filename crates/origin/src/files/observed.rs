@@ -11,6 +11,7 @@ use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::inputs::{mark, named_directories, note_input};
 use crate::epoch::Rollback;
+use crate::output::Disks;
 use crate::undo::{Finding, Location, Usage, links_along};
 use crate::{Job, start_thread};
 
@@ -25,7 +26,9 @@ impl Job {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
     /// its command again, so no other pays for that.
     pub(crate) fn observe(self: &Arc<Job>, pid: i32) {
-        let Some(Rollback { tracker, .. }) = &self.files.rollback else { return };
+        let Some(Rollback { tracker, .. }) = &self.files.rollback else {
+            return self.files.disks.lose_sight();
+        };
         if !tracker.fence.is_durable {
             return tracker.ledger.lock().inputs.lose_sight("no child is followed".into());
         }
@@ -38,12 +41,16 @@ impl Job {
         tracker.ledger.lock().inputs.child_begins();
         start_thread("origin-observer", move || {
             let lose_sight = |why: &String| {
+                tracker.disks.lose_sight();
                 tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
             };
             let observer = Observer::new(pid, may_matter).inspect_err(lose_sight);
             drop(attached);
             let mut searches = ModuleSearches::new();
+            let mut replaced = None;
             let see = |sighting| {
+                // Even after the program's end, which waits for such a child.
+                note_output(&tracker.disks, &sighting, &mut replaced);
                 let Some(job) = job.upgrade() else { return };
                 let is_retired = job.is_retired.read();
                 if let Some(rollback) = job.files.rollback.as_ref().filter(|_| !*is_retired) {
@@ -57,6 +64,19 @@ impl Job {
         });
         let _ = is_attached.recv();
     }
+}
+
+/// A rename is seen as two names that are `replaced` in a row.
+fn note_output(disks: &Disks, sighting: &Sighting, replaced: &mut Option<Location>) {
+    let (path, before) = (Path::new(&sighting.path), replaced.take());
+    let name = match sighting.usage {
+        Use::Write => end_of(path),
+        Use::Make => name_of(path).filter(|it| it.symlink_metadata().is_err()),
+        Use::Replace => name_of(path).inspect(|it| *replaced = Some(it.clone())),
+        _ => None,
+    };
+    let from = before.filter(|it| replaced.is_some() && it.is_dir());
+    name.inspect(|name| disks.child_will_change(name, from.as_ref()));
 }
 
 impl Rollback {

@@ -15,9 +15,13 @@ const BLOCK: u64 = 1 << 20;
 /// The job's record must stay small.
 const MOST_RECORDED_BYTES: usize = 256 << 10;
 
-/// Those that the job was given open come first, and then the largest.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Outputs(Vec<Output>);
+pub struct Outputs {
+    /// Those that the job was given open come first, and then the largest.
+    listed: Vec<Output>,
+    /// The job may have left others.
+    is_incomplete: bool,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Output {
@@ -50,9 +54,9 @@ impl Output {
 }
 
 impl Outputs {
-    pub(crate) fn new(mut outputs: Vec<Output>) -> Outputs {
-        outputs.sort_by_key(|it| (!it.is_given, std::cmp::Reverse(it.len)));
-        Outputs(outputs)
+    pub(crate) fn new(mut listed: Vec<Output>, is_incomplete: bool) -> Outputs {
+        listed.sort_by_key(|it| (!it.is_given, std::cmp::Reverse(it.len)));
+        Outputs { listed, is_incomplete }
     }
 
     /// As many as a record has room for.
@@ -62,12 +66,17 @@ impl Outputs {
             bytes += output.name.as_os_str().len() + size_of::<Output>();
             bytes <= MOST_RECORDED_BYTES
         };
-        Outputs(self.0.iter().take_while(fits).cloned().collect())
+        let listed = Vec::from_iter(self.listed.iter().take_while(fits).cloned());
+        Outputs { is_incomplete: self.is_incomplete || listed.len() < self.listed.len(), listed }
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
     }
 
     pub fn check(&self) -> Result<()> {
-        tessellate_sys::revalidate_paths(self.0.iter().map(|output| &*output.name));
-        self.0.iter().try_for_each(Output::check)
+        tessellate_sys::revalidate_paths(self.listed.iter().map(|output| &*output.name));
+        self.listed.iter().try_for_each(Output::check)
     }
 }
 

@@ -146,6 +146,22 @@ impl Disks {
         }
     }
 
+    /// It waits meanwhile, and may yet fail. It may be renaming a directory `from` that.
+    pub fn child_will_change(&self, name: &Location, from: Option<&Location>) {
+        if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
+            self.note_path(directory);
+            self.expect_writes();
+            let mut names = self.names.lock();
+            from.inspect(|from| names.add_alias(from, name));
+            names.add(name.clone());
+        }
+    }
+
+    /// A child may write files that we do not hear of.
+    pub fn lose_sight(&self) {
+        self.names.lock().is_incomplete = true;
+    }
+
     pub fn note_dirty_pages(&self) {
         // A checkpoint that was given up may have synced since the child began.
         self.doubt.lock().get_or_insert_with(Doubt::new).may_have_dirtied = true;

@@ -16,30 +16,43 @@ use crate::disk;
 use crate::files::reopen_as_owner;
 use crate::undo::Location;
 
-/// Some may lead nowhere by now.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Names(BTreeSet<Location>);
+pub struct Names {
+    /// Some may lead nowhere by now.
+    all: BTreeSet<Location>,
+    /// A child has run that we could not follow.
+    pub is_incomplete: bool,
+    len_after_pruning: usize,
+}
 
 impl Names {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.all.len()
     }
 
     pub fn add(&mut self, name: Location) {
         if !name.is_kernels() {
-            self.0.insert(name);
+            self.all.insert(name);
         }
     }
 
     pub fn remove(&mut self, name: &Location) {
-        self.0.remove(name);
+        self.all.remove(name);
+    }
+
+    /// A child does not say which of its files it has deleted. None may be running.
+    pub fn prune(&mut self) {
+        if self.all.len() > 2 * self.len_after_pruning {
+            self.all.retain(|name| !matches!(name.find(), Ok(None)));
+            self.len_after_pruning = self.all.len();
+        }
     }
 
     /// For a rename or a link. The old names stay.
     pub fn add_alias(&mut self, from: &Location, to: &Location) {
-        let old = self.0.get(from).into_iter().chain(self.0.range(from.below()));
+        let old = self.all.get(from).into_iter().chain(self.all.range(from.below()));
         let new = Vec::from_iter(old.map(|name| name.moved(from, to)));
-        self.0.extend(new);
+        self.all.extend(new);
     }
 
     /// Fails if a write to any has. If their file systems `are_synced`, it only asks.
@@ -70,7 +83,7 @@ impl Names {
     }
 
     fn visit(&self, mut visit: impl FnMut(&Location, &File) -> io::Result<()>) -> Result<()> {
-        for name in &self.0 {
+        for name in &self.all {
             let visited = match open(name) {
                 Ok(Some(file)) => visit(name, &file),
                 Ok(None) | Err(Errno::ACCESS | Errno::PERM | Errno::STALE) => Ok(()),

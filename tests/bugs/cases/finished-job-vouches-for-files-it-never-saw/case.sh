@@ -2,8 +2,6 @@
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: The job has finished, but its caller missed that and deletes the output. `resume` should halt. It exits 0 if only a child wrote the file, or if the job took no checkpoints.
 #   So it does if the middle of a file has been overwritten.
-# Cause: crates/origin/src/outputs.rs lists only the files that the tracker saw the program write, each by its length and its two ends. Nothing sees a child's calls,
-#   a job without checkpoints has no tracker, and a hash of everything would have each job read its whole output again.
 # Seen: 3 of 3. Control: a file that the program wrote is missed, as `launcher-lost-at-the-end-exits-0-without-output` shows.
 # Limit: 90
 build writer
