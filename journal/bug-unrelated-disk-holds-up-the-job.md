@@ -9,4 +9,5 @@ error or 15 s of standstill (two minutes where writes cannot be counted, as on b
 
 **Test.** `tests/bugs/cases/unrelated-disk-holds-up-the-job`.
 
-**Cost.** What a child wrote to such a disk, and to no other that we know of, may not outlast a loss of power.
+**Cost.** What a child wrote to such a disk might be lost. So the disk is now [searched first](bug-childs-output-on-a-failed-disk-is-confirmed.md).
+That leaves a child which could not be followed, and a stuck disk whose search is stuck too.
