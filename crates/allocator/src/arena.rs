@@ -3,18 +3,35 @@
 use core::cell::Cell;
 
 use crate::classes::{CLASSES, Class, LARGEST_SMALL};
-use crate::layout::{HeapId, Label, Link, Run, Segment, Tier, Use};
+use crate::layout::{Entry, HeapId, Label, Link, Run, Segment, Tier, Use};
 use crate::runs::Runs;
-use crate::{PAGE, limits, system};
+use crate::{PAGE, limits, mixed, system};
 
-/// Room in earlier threads' slabs is left unused until slabs have this much room, and an eighth of their size.
+/// Room in earlier threads' slabs, and in those of other sizes, is left unused until slabs have this
+/// much room, and an eighth of their size.
 const TOLERATED_ROOM: usize = 2 << 20;
 
+/// Slabs with room.
+struct Lists {
+    dense: Link,
+    /// Those that have fallen to half full.
+    sparse: Link,
+}
+
+impl Lists {
+    /// The one to fill next.
+    fn first(&'static self) -> Option<&'static Run> {
+        self.dense.get().or_else(|| self.sparse.get().inspect(|slab| slab.move_to(&self.dense)))
+    }
+}
+
 struct Slabs {
-    /// Those with room, which the heap's present thread opened.
-    open: Link,
-    /// Those with room, which hold earlier threads' blocks.
-    inherited: Link,
+    /// Those which the heap's present thread opened.
+    open: Lists,
+    /// Those which hold earlier threads' blocks.
+    inherited: Lists,
+    /// Mixed ones, which may have a gap for this class, and are not tried for a larger one.
+    mixed: Link,
 }
 
 pub struct Arena {
@@ -39,10 +56,11 @@ impl Arena {
 
     /// Returns the next thread's generation.
     pub fn on_exit(&'static self) -> u8 {
-        for slabs in &self.slabs {
-            while let Some(slab) = slabs.open.get() {
-                slab.unlink();
-                slab.push_on(&slabs.inherited);
+        for Slabs { open, inherited, .. } in &self.slabs {
+            for (from, to) in [(&open.dense, &inherited.dense), (&open.sparse, &inherited.sparse)] {
+                while let Some(slab) = from.get() {
+                    slab.move_to(to);
+                }
             }
         }
         self.generation.update(|generation| generation.wrapping_add(2));
@@ -50,28 +68,57 @@ impl Arena {
     }
 
     pub fn has_room_for(&self, class: Class) -> bool {
-        self.slabs[class.index()].open.get().is_some()
+        let open = &self.slabs[class.index()].open;
+        open.dense.get().or(open.sparse.get()).is_some()
     }
 
     /// Gives out blocks from one slab, in ascending order, and returns how many.
     pub fn take_small(&'static self, class: Class, into: &[Cell<usize>]) -> usize {
-        let Some(slab) = self.slab_for(class) else { return 0 };
-        let (start, size, mut count) = (slab.start(), class.size(), 0);
-        for (word, vacant) in slab.vacant.iter().enumerate() {
-            let mut bits = vacant.get();
-            while bits != 0 && count < into.len() {
-                into[count].set(start + (word * 64 + bits.trailing_zeros() as usize) * size);
-                bits &= bits - 1;
-                count += 1;
-            }
-            vacant.set(bits);
-        }
+        let slabs = &self.slabs[class.index()];
+        let fill = |slab| (slab, take_vacant(slab, class, into));
+        let reuse = || slabs.inherited.first().map(fill).or_else(|| self.take_mixed(class, into));
+        let taken = (slabs.open.first().map(fill))
+            .or_else(|| self.is_wasteful().then(reuse).flatten())
+            .or_else(|| self.open_slab(class).map(fill));
+        let Some((slab, count)) = taken else { return 0 };
         slab.given.update(|given| given + count as u16);
-        self.given_bytes.update(|bytes| bytes + count * size);
-        if slab.vacant.iter().all(|bits| bits.get() == 0) {
-            slab.unlink();
-        }
+        self.given_bytes.update(|bytes| bytes + count * class.size());
         count
+    }
+
+    /// From the gaps in slabs of other sizes.
+    fn take_mixed(
+        &'static self,
+        class: Class,
+        into: &[Cell<usize>],
+    ) -> Option<(&'static Run, usize)> {
+        let tier = Tier::of(class.size());
+        let peers = || Class::all().filter(|it| Tier::of(it.size()) == tier);
+        let slabs = |class: Class| &self.slabs[class.index()];
+        let sparse = |it| slabs(it).inherited.sparse.get().or(slabs(it).open.sparse.get());
+        loop {
+            let roomy = peers().filter(|it| it.0 >= class.0).find_map(|it| slabs(it).mixed.get());
+            let slab = roomy.or_else(|| {
+                let slab = peers().find_map(sparse)?;
+                mixed::convert(slab);
+                slab.move_to(self.roomiest(tier));
+                Some(slab)
+            })?;
+            let count = mixed::take(slab, class, into);
+            if count < into.len() {
+                slab.unlink();
+                let smaller = peers().find(|it| it.0 + 1 == class.0);
+                smaller.inspect(|&it| slab.push_on(&slabs(it).mixed));
+            }
+            if count > 0 {
+                return Some((slab, count));
+            }
+        }
+    }
+
+    /// The list for a mixed slab whose gaps have not been looked at.
+    fn roomiest(&'static self, tier: Tier) -> &'static Link {
+        &self.slabs[Class::of(tier.largest()).expect("slabs have small blocks").index()].mixed
     }
 
     /// A small block with pages to itself, unless too many have those.
@@ -116,27 +163,21 @@ impl Arena {
         let Some(segment) = Segment::of(block) else { invalid() };
         let entry = segment.entry_at(block);
         let run = segment.descriptor(entry.descriptor);
-        match run.usage.get() {
+        let (size, list) = match run.usage.get() {
             Use::Block if run.start() == block => {
                 let size = run.pages() * PAGE;
                 self.runs.give_back(run, Use::Dirty);
                 return size;
             }
-            Use::Slab | Use::Apart => {}
+            Use::Slab | Use::Apart => (entry.class.size(), self.vacate(run, entry, block)),
+            Use::Mixed => {
+                let Some(size) = mixed::free(run, block) else { invalid() };
+                (size, Some(self.roomiest(Tier::of(size))))
+            }
             _ => invalid(),
-        }
-        let (shape, offset) = (entry.class.shape(), block.wrapping_sub(run.start()));
-        let index = offset.wrapping_mul(shape.reciprocal as usize) >> 32;
-        let Some(vacant) = run.vacant.get(index / 64) else { invalid() };
-        if index * usize::from(shape.size) != offset || vacant.get() >> (index % 64) & 1 != 0 {
-            invalid();
-        }
-        vacant.update(|bits| bits | 1 << (index % 64));
+        };
         run.given.update(|given| given - 1);
-        self.given_bytes.update(|bytes| bytes - usize::from(shape.size));
-
-        let slabs = &self.slabs[entry.class.index()];
-        let is_own = entry.generation == self.generation.get();
+        self.given_bytes.update(|bytes| bytes - size);
         if run.given.get() == 0 {
             if run.usage.get() == Use::Apart {
                 self.apart_pages.update(|pages| pages - run.pages());
@@ -144,10 +185,32 @@ impl Arena {
             run.unlink();
             self.slab_bytes.update(|bytes| bytes - run.pages() * PAGE);
             self.runs.give_back(run, Use::Dirty);
-        } else if run.from.get().is_none() {
-            run.push_on(if is_own { &slabs.open } else { &slabs.inherited });
+        } else if let Some(list) = list {
+            run.move_to(list);
         }
-        shape.size.into()
+        size
+    }
+
+    /// Returns the list that the slab must move to, if any.
+    #[inline]
+    fn vacate(&'static self, slab: &Run, entry: Entry, block: usize) -> Option<&'static Link> {
+        let (shape, offset) = (entry.class.shape(), block.wrapping_sub(slab.start()));
+        let (size, index) =
+            (usize::from(shape.size), offset.wrapping_mul(shape.reciprocal as usize) >> 32);
+        let Some(vacant) = slab.vacant.get(index / 64) else { invalid() };
+        if index * size != offset || vacant.get() >> (index % 64) & 1 != 0 {
+            invalid();
+        }
+        vacant.update(|bits| bits | 1 << (index % 64));
+
+        let slabs = &self.slabs[entry.class.index()];
+        let is_own = entry.generation == self.generation.get();
+        let lists = if is_own { &slabs.open } else { &slabs.inherited };
+        let (given, half) = (usize::from(slab.given.get()) * size, slab.pages() * PAGE / 2);
+        match (half + 1..=half + size).contains(&given) {
+            true => Some(&lists.sparse),
+            false => slab.from.get().is_none().then_some(&lists.dense),
+        }
     }
 
     /// The bytes of its pages in use, and of those the bytes that are not given out.
@@ -155,22 +218,18 @@ impl Arena {
         (self.runs.used_pages.get() * PAGE, self.slab_bytes.get() - self.given_bytes.get())
     }
 
-    fn slab_for(&'static self, class: Class) -> Option<&'static Run> {
-        let slabs = &self.slabs[class.index()];
-        let is_wasteful = || {
-            self.usage().1
-                > TOLERATED_ROOM + self.slab_bytes.get() / 8 + self.apart_pages.get() * PAGE
-        };
-        let reused = slabs.open.get().or_else(|| slabs.inherited.get().filter(|_| is_wasteful()));
-        reused.or_else(|| {
-            let slab = self.open(class, class.shape().slab_pages.into(), Use::Slab)?;
-            let blocks = slab.pages() * PAGE / class.size();
-            for (word, vacant) in slab.vacant.iter().enumerate() {
-                vacant.set(!u64::MAX.unbounded_shl(blocks.saturating_sub(word * 64) as u32));
-            }
-            slab.push_on(&slabs.open);
-            Some(slab)
-        })
+    fn is_wasteful(&self) -> bool {
+        self.usage().1 > TOLERATED_ROOM + self.slab_bytes.get() / 8 + self.apart_pages.get() * PAGE
+    }
+
+    fn open_slab(&'static self, class: Class) -> Option<&'static Run> {
+        let slab = self.open(class, class.shape().slab_pages.into(), Use::Slab)?;
+        let blocks = slab.pages() * PAGE / class.size();
+        for (word, vacant) in slab.vacant.iter().enumerate() {
+            vacant.set(!u64::MAX.unbounded_shl(blocks.saturating_sub(word * 64) as u32));
+        }
+        slab.push_on(&self.slabs[class.index()].open.dense);
+        Some(slab)
     }
 
     fn open(&'static self, class: Class, pages: usize, usage: Use) -> Option<&'static Run> {
@@ -182,6 +241,24 @@ impl Arena {
         self.slab_bytes.update(|bytes| bytes + pages * PAGE);
         Some(slab)
     }
+}
+
+/// From a slab of that class. Returns how many.
+fn take_vacant(slab: &Run, class: Class, into: &[Cell<usize>]) -> usize {
+    let (start, size, mut count) = (slab.start(), class.size(), 0);
+    for (word, vacant) in slab.vacant.iter().enumerate() {
+        let mut bits = vacant.get();
+        while bits != 0 && count < into.len() {
+            into[count].set(start + (word * 64 + bits.trailing_zeros() as usize) * size);
+            bits &= bits - 1;
+            count += 1;
+        }
+        vacant.set(bits);
+    }
+    if slab.vacant.iter().all(|bits| bits.get() == 0) {
+        slab.unlink();
+    }
+    count
 }
 
 pub fn invalid() -> ! {

@@ -8,7 +8,7 @@ use crate::huge::Huge;
 use crate::layout::{LARGEST_RUN, Segment, Tier};
 use crate::sites::Site;
 use crate::thread::{self, Access};
-use crate::{PAGE, system};
+use crate::{PAGE, mixed, system};
 
 pub const NATURAL_ALIGNMENT: usize = 16;
 
@@ -96,6 +96,7 @@ pub unsafe fn size(block: usize) -> usize {
     let Some(segment) = Segment::of(block) else { return unsafe { Huge::of(block).size() } };
     match segment.entry_at(block).class {
         Class(0) => segment.run_at(block).pages() * PAGE,
+        Class::MIXED => mixed::size(segment, block),
         class => class.size(),
     }
 }

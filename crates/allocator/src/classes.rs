@@ -7,7 +7,7 @@ pub const MOST_IN_SLAB: usize = 256;
 pub const MOST_CACHED: usize = 31;
 /// Class 0 is not used.
 pub const CLASSES: usize = 79;
-const UNIT: usize = 16;
+pub const UNIT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Class(pub u8);
@@ -29,6 +29,9 @@ pub const fn with_slack(size: usize) -> usize {
 }
 
 impl Class {
+    /// What the page table says of a slab with many sizes. It has no shape.
+    pub const MIXED: Class = Class(u8::MAX);
+
     /// The smallest that has `size` bytes.
     #[inline]
     pub fn of(size: usize) -> Option<Class> {

@@ -4,7 +4,7 @@
 //! ```text
 //! the mapping  | pools, relays | heap 1 | heap 2 | ... 4 TiB | further segments ... 4 TiB |
 //! a heap       | a segment for each tier |
-//! a segment    | label, inbox | heap | page table | descriptors | pages ... 64 MiB |
+//! a segment    | label, inbox | heap | page table | descriptors | marks | pages ... 64 MiB |
 //! ```
 //!
 //! The owner and tier of a heap's first segments follow from the address. Further ones have a label,
@@ -14,10 +14,10 @@
 use core::cell::Cell;
 use core::mem::offset_of;
 use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use core::sync::atomic::{AtomicU16, AtomicU32, AtomicUsize};
+use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use crate::PAGE;
-use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB};
+use crate::classes::{Class, LARGEST_SMALL, MOST_IN_SLAB, UNIT};
 use crate::pool::Pool;
 use crate::system::{self, Commit};
 
@@ -40,8 +40,10 @@ pub const HEAP_AT: usize = EXTENT;
 pub const HEAP_ROOM: usize = 2 * EXTENT;
 const TABLE_AT: usize = HEAP_AT + HEAP_ROOM;
 const DESCRIPTORS_AT: usize = TABLE_AT + SEGMENT_PAGES * size_of::<AtomicU32>();
+const MARKS_AT: usize = DESCRIPTORS_AT + SEGMENT_PAGES * size_of::<Run>();
+const MARKS: usize = SEGMENT / UNIT / 64;
 pub const FIRST_PAGE: usize =
-    (DESCRIPTORS_AT + SEGMENT_PAGES * size_of::<Run>()).next_multiple_of(EXTENT) / PAGE;
+    (MARKS_AT + MARKS * size_of::<Marks>()).next_multiple_of(EXTENT) / PAGE;
 
 /// Whether `start..end` lies in one run that is in use, going by the two bytes that `read` finds at
 /// an address. It needs no lock, since a run's descriptor stays as it is while it has a block out.
@@ -246,6 +248,13 @@ impl Segment {
         &all[usize::from(index)]
     }
 
+    /// Those for the unit whose address is `unit * UNIT`.
+    pub fn marks(self, unit: usize) -> &'static Marks {
+        // SAFETY: as for the table.
+        let all: &[Marks; MARKS] = unsafe { &*((self.0 + MARKS_AT) as *const _) };
+        &all[unit / 64 % MARKS]
+    }
+
     #[inline]
     pub fn entry(self, page: usize) -> Entry {
         let [low, high, class, generation] = self.table()[page].load(Relaxed).to_le_bytes();
@@ -285,6 +294,14 @@ pub enum Use {
     Slab,
     /// A slab that gives out only one of its blocks.
     Apart,
+    /// A slab with blocks of many sizes.
+    Mixed,
+}
+
+/// A bit for each of 64 units: see [`crate::mixed`].
+pub struct Marks {
+    pub used: AtomicU64,
+    pub last: AtomicU64,
 }
 
 pub type Link = Cell<Option<&'static Run>>;
@@ -336,6 +353,11 @@ impl Run {
         self.next.set(list.replace(Some(self)));
         self.from.set(Some(list));
         self.next.get().inspect(|next| next.from.set(Some(&self.next)));
+    }
+
+    pub fn move_to(&'static self, list: &'static Link) {
+        self.unlink();
+        self.push_on(list);
     }
 
     /// Does nothing if it is in no list.

@@ -7,6 +7,7 @@
 //! - A thread that frees another's blocks notes them in its own pages, and hands them over in
 //!   batches ([`remote`]).
 //! - Small blocks are cut from slabs ([`arena`]). A new thread is not given the spare room in an old one's slabs.
+//! - Once much room is unused, sparse slabs take blocks of other sizes ([`mixed`]).
 //! - What a parent makes for its workers gets a page for each block ([`sites`]).
 //! - Slabs and larger blocks are runs of pages ([`runs`]), and the largest are mappings ([`huge`]).
 //!
@@ -26,6 +27,7 @@ pub mod interface;
 mod layout;
 mod limits;
 mod lock;
+mod mixed;
 mod pool;
 mod remote;
 mod runs;
