@@ -64,10 +64,15 @@ fn blocks_come_back_from_hundreds_of_threads() {
 
 #[test]
 fn large_heaps_are_within_15_percent_of_glibcs() {
-    for pattern in ["large_heap", "sleeping_owner", "growing_vectors"] {
+    for pattern in ["large_heap", "sleeping_owner", "growing_vectors", "phases"] {
         let (ours, glibc) = (peak_mib(pattern, true), peak_mib(pattern, false));
         assert!(ours < 1.15 * glibc, "{pattern}: {ours} MiB against {glibc}");
     }
+}
+
+#[test]
+fn blocks_in_the_gaps_between_other_sizes_keep_their_content() {
+    peak_mib("sifting", true);
 }
 
 #[test]

@@ -201,6 +201,57 @@ static void *keep_a_block(void *unused) {
 
 static void successive_threads(void) { FOR(i, 50) together(1, keep_a_block); }
 
+// Every byte that a block may use has the mark of its slot.
+static char *fill(char *block, long slot) { return memset(block, slot | 1, malloc_usable_size(block)); }
+
+static void check_fill(char *block, size_t size, char mark) { FOR(at, size) CHECK(block[at] == mark); }
+
+static char *_Atomic survivors[20000];
+
+// Makes many blocks of about one size. A few survive it, in the place of other threads' and other sizes.
+static void *sift(void *index) {
+    static atomic_uint seeds;
+    unsigned seed = seeds++;
+    FOR(phase, 12) {
+        size_t least = 1 + rand_r(&seed) % (32 << rand_r(&seed) % 11), count = 8 * MIB / (least + 64);
+        char **made = malloc(count * sizeof *made);
+        FOR(i, count) {
+            size_t size = least + rand_r(&seed) % 40, alignment = i % 64 ? 16 : 16 << rand_r(&seed) % 9;
+            made[i] = i % 2 ? calloc(size, 1) : memalign(alignment, size);
+            CHECK((uintptr_t)made[i] % alignment == 0 && malloc_usable_size(made[i]) >= size);
+            if (i % 2) check_fill(made[i], size, 0);
+            fill(made[i], i);
+        }
+        FOR(i, count) {
+            char *block = made[i];
+            check_fill(block, malloc_usable_size(block), i | 1);
+            if (rand_r(&seed) % 10 == 0) {
+                long slot = rand_r(&seed) % 20000;
+                if (!(block = atomic_exchange(&survivors[slot], fill(block, slot)))) continue;
+                size_t had = malloc_usable_size(block), size = 1 + rand_r(&seed) % (2 * had);
+                check_fill(block, had, slot | 1);
+                if (i % 2) check_fill(block = realloc(block, size), size < had ? size : had, slot | 1);
+            }
+            free(block);
+        }
+        free(made);
+    }
+    return index;
+}
+
+static void sifting(void) { FOR(round, 3) together(3, sift); }
+
+// Each phase makes 50 MiB of one size, and keeps one block in twenty.
+static void phases(void) {
+    FOR(phase, 10) {
+        size_t size = 40 + 24 * phase, count = 50 * MIB / size;
+        void **made = malloc(count * sizeof *made);
+        FOR(i, count) made[i] = touched(size);
+        FOR(i, count) if (random() % 20) free(made[i]);
+        free(made);
+    }
+}
+
 static void double_free(void) {
     void *volatile block = malloc(100);
     free(block), free(block);
@@ -220,6 +271,8 @@ int main(int argc, char **argv) {
     PATTERN(forking);
     PATTERN(remote_frees);
     PATTERN(successive_threads);
+    PATTERN(sifting);
+    PATTERN(phases);
     PATTERN(double_free);
     struct rusage usage;
     CHECK(!argc && !getrusage(RUSAGE_SELF, &usage));
