@@ -189,6 +189,12 @@ impl Origin {
         Ok(origin)
     }
 
+    /// Returns once the disks that a [cut](Origin::cut) needs have answered. It changes nothing, so
+    /// threads may be let go meanwhile, as they may not during the cut.
+    pub fn await_disks(&self) {
+        self.0.files.await_disks();
+    }
+
     /// Every guest thread must be stopped, with no call in flight, and the loans must have been
     /// [recalled](Origin::recall_loans). It copies no file's content.
     pub fn cut(&self) -> Result<Cut, NotNow> {

@@ -123,6 +123,21 @@ impl Tracker {
         })
     }
 
+    /// Looks where a cut will, at one name in each directory. It holds no lock meanwhile.
+    pub fn await_disks(&self, open: impl Iterator<Item = Location>) {
+        let doubtful = self.ledger.lock().doubtful_names();
+        let mut seen = BTreeSet::new();
+        for name in doubtful.into_iter().chain(open) {
+            if seen.insert(name.parent().map(Location::from)) {
+                let _ = name.examine();
+            }
+        }
+        let _ = self.fence.scratch_file();
+        if self.fence.is_durable {
+            list_home();
+        }
+    }
+
     pub fn save_everything_again(&self) {
         for file in self.ledger.lock().files.values().filter_map(Weak::upgrade) {
             file.state.lock().forget_base();
@@ -166,14 +181,17 @@ impl Tracker {
 }
 
 impl Ledger {
-    /// Looks at whatever may have changed, and keeps only the files that the names lead to.
-    fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
+    fn doubtful_names(&self) -> BTreeSet<Location> {
         let is_settled = |key| self.named.get(key).is_some_and(|it| it.state.lock().is_settled());
         let unsettled = self.names.iter().filter(|(_, entry)| {
             self.child_ran || matches!(entry, Entry::File(key) if !is_settled(key))
         });
-        let mut doubtful = self.touched.clone();
-        doubtful.extend(unsettled.map(|(name, _)| name.clone()));
+        self.touched.iter().chain(unsettled.map(|(name, _)| name)).cloned().collect()
+    }
+
+    /// Looks at whatever may have changed, and keeps only the files that the names lead to.
+    fn refresh_names<'a>(&mut self, open: impl Iterator<Item = &'a Location>) -> Result<()> {
+        let mut doubtful = self.doubtful_names();
         doubtful.extend(open.cloned());
         // Their times have changed.
         doubtful.extend(parents(&self.touched).filter(|it| self.names.contains_key(it)));

@@ -84,7 +84,7 @@ impl Rounds {
     }
 
     /// Brings the job to rest. Unless it is to stop for good, it does not stand still for long behind
-    /// one thread's call, or behind what that has yet to write.
+    /// one thread's call, or what that has yet to write, or a file's server.
     fn stop(&mut self, wish: &Wish) -> Result<()> {
         let patience = (!matches!(wish, Wish::Stop)).then_some(self.call_patience);
         let began = Instant::now();
@@ -103,7 +103,8 @@ impl Rounds {
         self.job.tell_each(self.job.nodes().map(|node| Step::Settle { arrivals: arrivals(node) }));
         self.gather(settled)?;
 
-        let recall = || self.job.origin().recall_loans();
+        let origin = self.job.origin();
+        let recall = || origin.recall_loans().inspect(|()| origin.await_disks());
         let (recalled, has_let_go) = for_at_most(&self.job, patience, recall);
         recalled.map_err(|_| Over)?;
         if has_let_go {

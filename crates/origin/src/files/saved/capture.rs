@@ -52,6 +52,19 @@ struct Capture<'a> {
 }
 
 impl Files {
+    /// Returns once the disks that a cut will look at have answered. Errors are left for the cut to find.
+    pub fn await_disks(&self) {
+        let Some(Rollback { tracker, .. }) = &self.rollback else { return };
+        let mut census = Census::default();
+        let live = self.tables.read().clone();
+        live.values().for_each(|table| drop(census.table(&table.lock())));
+        self.mapped.all().0.into_iter().for_each(|(_, it)| _ = census.index(&it.reader));
+        census.files.iter().for_each(|file| _ = examine(file));
+        let written = census.files.iter().filter(|it| it.file_type.is_file());
+        let written = written.filter(|it| tracker.ledger.lock().files.contains_key(&it.inode));
+        tracker.await_disks(written.filter_map(Location::of));
+    }
+
     pub fn capture(&self) -> Result<(SavedDescriptors, OpenFiles)> {
         let is_idle = self.reads.lock().is_empty() && self.writes.lock().is_empty();
         ensure!(is_idle, "a long read or write is under way");
