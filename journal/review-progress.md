@@ -8,7 +8,7 @@
 - A frozen disk under files that the program has written and left alone holds no thread.
 
 **What broke.** [One stuck call held every thread](bug-stuck-call-holds-every-thread.md), [a stop waited for ever](bug-stop-waits-for-a-stuck-disk.md), and the wait
-for half an interval [could prevent every checkpoint](bug-frequent-failures-prevent-checkpoints.md). `stuck-file-server-holds-every-thread` is open.
+for half an interval [could prevent every checkpoint](bug-frequent-failures-prevent-checkpoints.md). [A stuck file server](bug-stuck-file-server-holds-every-thread.md) held them too.
 
 **Changed tests.** None. `recovery-limit-is-reset-by-an-empty-checkpoint` allows eight recoveries, and a node of last resort is left out after six.
 

@@ -39,3 +39,37 @@ True: such a job could never commit. It is now [refused at the start](bug-localh
 ## One node's disk is full and another node is lost
 
 True: the full store could not be fenced, so a job of three halted. It now [goes on](bug-full-disk-and-lost-node-halt-the-job.md), and has a case.
+
+## A copy into a split page that makes no progress
+
+It cannot happen now, on any CPU. Copies [go a page at a time](bug-torn-word-beside-split-page.md), so none runs from a whole page into a split one.
+
+## Strict overcommit
+
+It is [fixed with `ulimit -d`](bug-data-limit-panics-workers.md): each worker tries such a mapping as it starts, whatever may refuse it. Only that limit was run, since the other is a setting of the whole host.
+
+## A list of touched extents that outgrows a frame
+
+It cannot happen now: [a message may be of any size](bug-gathering-a-wide-heap-panics.md).
+
+## A leak after a join
+
+True. With `--split-at-random`, two workers grew by 16 MiB over 51,000 pages that were then unmapped. It is open, as `joined-pages-leave-records-behind`.
+
+## `malloc_trim` and a heap that has not begun
+
+True, and [fixed](bug-trim-meets-a-heap-not-begun.md).
+
+## The overflow uid
+
+True, and [fixed](bug-unmapped-user-passes-for-ours.md).
+
+## A cluster that is over 98% full
+
+True, but loading is not the cause. On four nodes of 64 MiB, a heap of 246 MiB was stopped and resumed. One of 249 MiB halted after a resume, and so did a run of about that size with no stop.
+It is open, as `nearly-full-cluster-halts`. After a resume on other nodes, the message still gives the first cluster's size.
+
+## Three of twelve nodes cut off together
+
+Not reproduced. Twelve daemons ran a thread each, and three of them, in a network namespace of their own, lost all packets after a checkpoint. Threads ran again
+after 10 to 11 s, for nodes 3, 6 and 9, for 0, 4 and 8, and for 1, 5 and 11. The heap was small, and the cause of the 25 s is not known.

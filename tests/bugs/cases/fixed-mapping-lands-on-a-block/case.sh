@@ -2,8 +2,12 @@
 # Promise: docs/promises.md, promise 1: "Every load returns the latest store to that address"
 # Shows: a program maps a page with MAP_FIXED at an address of its own choice. Natively nothing is there. Here it is inside a block that `malloc`
 #   gave, whose content is lost, and the status is 0. A halt that names --no-allocator is a legitimate fix.
-# Cause: `heaps::guard` lets a program map over its own blocks, and cannot tell whether it meant to. Fix: keep the heaps where Linux puts
-#   mappings of its own choice, so that no program can count on those addresses.
+# Cause: `heaps::guard` lets a program map over its own blocks, and cannot tell whether it meant to.
+# Tried: no guard can tell. A program that maps at `block + 4096`, and one that maps at the same number by its own choice, make the same calls
+#   from the same state. Natively the first sees the new page through `block`, and the second does not. `fixed-mapping-lands-on-free-pages` demands the first.
+#   To halt both only moves the bug: with --no-allocator the block is at 0x200000281000, and that address gives "1 wrong" too. So it does natively
+#   under `setarch -R`. Linux is saved only by chance, and by placing blocks above 64 TiB, where our workers are themselves.
+#   A random start for the heaps would make this case hold nearly always, and leave the wrong answer to chance.
 # Seen: at 13fc655, and since. Control: natively.
 build hit
 at=$("$ts" run --nodes 1 -- "$dir/hit") || unsure "the program did not run"

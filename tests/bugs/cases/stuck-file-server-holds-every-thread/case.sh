@@ -2,8 +2,6 @@
 # Promise: docs/promises.md, `NoHang`: "The job goes on or halts". A stuck disk may hold up checkpoints, but not the threads.
 # Shows: a program has written a file, keeps it open and leaves it alone. The file's server stops answering. Natively the program goes on.
 #   Here the next checkpoint holds every thread for as long as the server is away.
-# Cause: `Origin::cut` looks up each open file's name and state while the threads are stopped. It ends a generation of the undo log, with no
-#   call in flight, so they cannot be let go in the midst of it. Fix: gather all that first, on a thread that can be left behind.
 # Seen: 2 of 2. Control: the program runs until the checkpoint is asked for (part of this case).
 needs_root; needs bindfs unshare mountpoint
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

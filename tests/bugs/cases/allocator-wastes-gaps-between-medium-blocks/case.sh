@@ -1,0 +1,10 @@
+# Class: broken promise
+# Promise: docs/relinking.md: "A large heap takes up to 15% more memory than with glibc"
+# Shows: as `allocator-strands-memory-in-slabs`, with records of 1 to 4 KiB. The peak is about 27% above glibc's.
+# Cause: a gap ends where its slab does, and a slab has room for only a few such blocks, so part of each gap is left over. That adds to the rounding of sizes.
+# Tried: mixed slabs, which mended the rest. Fix: join mixed slabs that are neighbours.
+# Seen: every time. Control: the run with --no-allocator.
+build phases
+glibc=$("$ts" run --nodes 1 --no-allocator -- "$dir/phases") && ours=$("$ts" run --nodes 1 -- "$dir/phases") || unsure "the program did not run"
+[ $((ours * 100)) -le $((glibc * 115)) ] || bug "the peak is $ours MiB, against $glibc with glibc"
+holds "the peak is $ours MiB, against $glibc with glibc"
