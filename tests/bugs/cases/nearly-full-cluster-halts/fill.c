@@ -1,8 +1,8 @@
 // fill MIB: fills so much memory.
 #include <stdlib.h>
-#include <string.h>
 
 int main(int count, char **words) {
-    char *volatile heap = malloc(atol(words[1]) << 20);
-    memset(heap, 1, atol(words[1]) << 20);
+    long len = atol(words[1]) << 20;
+    volatile char *heap = malloc(len);
+    for (long at = 0; at < len; at += 4096) heap[at] = 1;
 }
