@@ -2,16 +2,15 @@
 
 mod string;
 
-use tessellate_linux::Machine;
 use tessellate_linux::calls::DirectAccess;
 use tessellate_linux::files::review_direct;
+use tessellate_linux::{Machine, Thread};
 use tessellate_sys::{Addition, Detached, PageFault, Trap};
 use tessellate_types::{Access, Addr, PAGE_SIZE, Registers, Span, VectorState};
 
-use super::Guest;
 use crate::faults::Refusal;
 use crate::faults::direct::{Declined, access_word, check_allowed, note_copied, place_in_file};
-use tessellate_linux::Thread;
+use crate::guest::Guest;
 
 const LONGEST_INSTRUCTION: usize = 15;
 
