@@ -23,3 +23,7 @@ The fix of leaked heaps made [`malloc` fail in a child](bug-malloc-fails-as-a-ch
 - A small mapping [on a segment's free pages](bug-fixed-mapping-lands-on-free-pages.md) still gave a wrong answer, and one just below the heaps turned the check off.
   `fixed-mapping-lands-on-a-block` is open.
 - The fix for a child's `malloc` was read again, and its case held three times over.
+
+**A third round**, against [slabs of mixed sizes](bug-allocator-strands-memory-in-slabs.md). The code was read for blocks that sit in a cache while their slab is
+converted, for alignment, and for `malloc_usable_size` from another thread meanwhile. Twelve threads then sifted blocks of 8 to 9,000 bytes, passed some on, trimmed
+and forked, and checked every byte and size: on one node, and on two with checkpoints. Nothing broke.
