@@ -18,7 +18,7 @@ mod survey;
 mod unlogged;
 mod wanted;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -68,6 +68,7 @@ pub struct Plan<'a> {
     is_alone: bool,
     survivors: BTreeMap<Key, Survivor>,
     descriptors: OnceCell<sharers::Descriptors>,
+    late_warnings: RefCell<Vec<String>>,
 }
 
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
@@ -81,6 +82,8 @@ pub struct Restored {
     moved: Option<BTreeSet<i32>>,
     /// Files that it was given and has not written since, with the lengths that they had.
     left_alone: BTreeMap<Key, u64>,
+    /// About the file that is our standard error. Given sooner, they would go back with it.
+    late_warnings: Vec<String>,
 }
 
 impl<'a> Plan<'a> {
@@ -209,6 +212,7 @@ impl<'a> Plan<'a> {
             is_alone: false,
             survivors: BTreeMap::new(),
             descriptors: OnceCell::new(),
+            late_warnings: RefCell::default(),
         })
     }
 
@@ -373,8 +377,8 @@ impl<'a> Plan<'a> {
         let moved = self.has_log.then(|| self.offsets.keys().copied().collect());
         let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
         let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
-        let others = others.collect();
-        Ok(Restored { tracker, files, others, translation: None, moved, left_alone })
+        let (others, late_warnings) = (others.collect(), self.late_warnings.take());
+        Ok(Restored { tracker, files, others, translation: None, moved, left_alone, late_warnings })
     }
 }
 
@@ -425,6 +429,7 @@ impl Restored {
     }
 
     pub fn finish(mut self) -> Result<()> {
+        self.late_warnings.iter().for_each(|text| self.tracker.events.warn(text));
         self.tracker.fence.check()?;
         for (_, way, attributes) in std::mem::take(&mut self.files).into_values() {
             let found = way.open()?;

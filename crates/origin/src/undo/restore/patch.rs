@@ -14,6 +14,7 @@ use tessellate_sys::lease::Lease;
 
 use super::{Plan, Wanted};
 use crate::image::Source;
+use crate::terminal::inode_of;
 use crate::undo::appends::Tail;
 use crate::undo::file::{BLOCK, block_len, each_block_with_data, read_block};
 use crate::undo::kept::{self, Form, Hashes};
@@ -201,11 +202,15 @@ impl Plan<'_> {
         let kept = keep(first).or_else(|error| second.map_or(Err(error), keep));
         let (aside, open) =
             kept.context("others have appended to it, and that cannot be set aside")?;
-        events.warn(&format!(
+        let warning = format!(
             "others may have appended to {}, so the end that it loses is kept in {}",
             name.display(),
             aside.display()
-        ));
+        );
+        match wanted.is_shared() && inode_of(file) == inode_of(io::stderr()) {
+            true => self.late_warnings.borrow_mut().push(warning),
+            false => events.warn(&warning),
+        }
         Ok(Some(open))
     }
 
