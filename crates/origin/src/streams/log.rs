@@ -46,6 +46,10 @@ impl LogPlace {
         for start in (first..end).step_by(PIECE as usize) {
             let piece = spool.read(start, PIECE.min(end - start))?;
             match find(&log, offset, &piece)? {
+                // So few bytes may as well be a part of somebody else's line.
+                Some(found) if found > offset && piece.len() < PIECE as usize => {
+                    return Err(io::Error::other("it is not clear who wrote that"));
+                }
                 Some(found) => offset = found + piece.len() as u64,
                 None => return Ok(start + part_of(&log, offset, &piece)?),
             }
