@@ -32,7 +32,10 @@ impl Munge {
     pub fn of_slurm() -> Option<Munge> {
         let path = env::var_os("SLURM_CONF").unwrap_or(USUAL_CONFIGURATION.into());
         let configuration = fs::read_to_string(path).unwrap_or_default();
-        Munge::at(socket_in(&configuration).unwrap_or(USUAL_SOCKET).as_ref()).ok()
+        // With another scheme, MUNGE may run here and not on the nodes.
+        let is_used = setting(&configuration, "AuthType").is_none_or(|it| it.ends_with("munge"));
+        let socket = is_used.then(|| socket_in(&configuration).unwrap_or(USUAL_SOCKET))?;
+        Munge::at(socket.as_ref()).ok()
     }
 
     pub fn at(socket: &Path) -> Result<Munge> {
@@ -88,10 +91,14 @@ fn run(program: &str, socket: &Path, input: &str) -> Result<String> {
     Ok(text.into())
 }
 
-fn socket_in(configuration: &str) -> Option<&str> {
+fn setting<'a>(configuration: &'a str, wanted: &str) -> Option<&'a str> {
     let lines = configuration.lines().filter_map(|line| line.split('#').next()?.split_once('='));
-    let mut values = lines.filter(|(name, _)| name.trim().eq_ignore_ascii_case("AuthInfo"));
-    let mut options = values.next_back()?.1.trim().split(',');
+    let mut values = lines.filter(|(name, _)| name.trim().eq_ignore_ascii_case(wanted));
+    values.next_back()?.1.split_whitespace().next().map(|it| it.trim_matches('"'))
+}
+
+fn socket_in(configuration: &str) -> Option<&str> {
+    let mut options = setting(configuration, "AuthInfo")?.split(',');
     options.find_map(|it| it.strip_prefix("socket=").or(it.starts_with('/').then_some(it)))
 }
 
