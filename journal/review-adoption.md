@@ -19,3 +19,9 @@ A job's `sendfile` with a signal, a time-out, a socket that does not block and a
 **Broke.** Four came with the fixes. `failed-adoption-hides-a-reset` and `sendfile-to-a-reset-peer-raises-sigpipe` have been mended.
 `failed-adoption-makes-write-deaf-to-signal` and `cancel-after-failed-adoption-skips-destructors` are open. The fixes stay, since each of these needs a second event, and the short count needed none.
 `adopt-cuts-pread-of-random-bytes-short` is at 13fc655 too.
+
+## The wait in `poll`
+
+**Held.** Python in a large write, through three refusals in a row, with ignored signals and with a stop in between.
+
+**Broke, and open.** `failed-adoption-cuts-write-to-closed-number` is new. The wait stays, since a signal or a reset is more common than a descriptor closed under a call.

@@ -29,3 +29,8 @@ for half an interval [could prevent every checkpoint](bug-frequent-failures-prev
 
 It makes 10,000 to 30,000 misses, mostly one after another. The median one takes 0.1 ms, but up to 6 ms when each wakeup queues for a core, and a longer run
 is given more random moves. Starved, it took over 16 s without translation and random splits too, and 12 s without moves.
+
+## Pollers that never wait
+
+**Held.** Nodes of one and two cores with 4 to 300 threads, which store, discard, remap and unmap while the disk crawls or sticks for 14 s. No node was lost, and every word was right.
+What is put off cannot be forgotten, since the listener polls every 50 ms. The change to the splitting policy was read, and its tests run.

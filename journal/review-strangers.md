@@ -11,3 +11,7 @@ log and the stores would have to be used by descriptor.
 
 **The fix for sticky directories.** Another user's FIFOs, links and directory were put in place of the status, the socket and the record's address. `status` and `resume`
 believed none and waited for none. Such a name does keep `resume` from starting.
+
+## MUNGE
+
+**Broke, and fixed.** [It was required even if Slurm does without it](bug-unused-munge-stops-slurm-jobs.md).

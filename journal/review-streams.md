@@ -32,3 +32,14 @@ The fix for a dead reader also [emptied a shared named pipe](bug-stop-empties-a-
 **Broke, and open.** The halt at a terminal's stand-in misses a program that opens `/dev/stdin`: `resume-ends-a-reopened-terminals-input`. It is old, and no fix has been tried.
 
 **Held.** A dead reader's pipe with another's line before or after the job's bytes, when the reader took none, some or all: the parts join, or `resume` asks for the count.
+
+## Shared outputs, logs and terminals
+
+**Broke, and fixed.** [A short release was found in another's line](bug-others-line-passes-for-a-release.md), which was new. With `2>&1`, [the warning of lines set aside was cut off](bug-set-aside-warning-goes-back-with-the-log.md).
+
+**Held.** `>log 2>&1` is as it is natively, but for our messages, after a lost worker or launcher, with threads, children, `pwrite`, `ftruncate` and `fallocate`.
+`make`, `cc`, `git`, Python and Perl run at the terminal's stand-in, and four kinds of reader halt. Reruns and resumes after `| head`.
+
+**By reading.** Two jobs that write the very same bytes to one log cannot be told apart. After `| head`, the advice to run the same command now means to start afresh.
+
+**Changed tests.** The four changed cases fail without their fixes. Three check more than before, and the fourth only has a log of its own.
