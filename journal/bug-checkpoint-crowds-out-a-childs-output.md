@@ -11,3 +11,4 @@ A trial write in the undo directory tells of a quota. All this comes before the 
 **Test.** `tests/bugs/cases/checkpoint-crowds-out-a-childs-output`.
 
 **Cost.** A job can halt though its child wrote elsewhere, if such a disk has under 1 MiB left, or under 160 MiB and less than the child has written to anything.
+That is so only if a child has written something there, or [was not followed](bug-child-halts-for-a-disk-it-never-uses.md).

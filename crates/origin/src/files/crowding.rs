@@ -1,5 +1,5 @@
 //! As `room`, for children. Their writes go straight to the kernel, so we never see one fail. We
-//! watch the disks instead, and halt if one that we take room on may have filled.
+//! watch the disks instead, and halt if one may have filled that both we and a child take room on.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{fstat, fstatvfs};
 
 use super::Files;
+use super::observed::may_matter;
 use crate::disk::is_full;
 use crate::{Job, start_thread};
 
@@ -138,6 +139,10 @@ impl Files {
             let write = || tracker.fence.scratch_file()?.write_all(&[0]);
             let is_refused = || write().is_err_and(|it| it.raw_os_error().is_some_and(is_full));
             let is_full = || free <= SLACK || path == tracker.fence.directory() && is_refused();
+            let is_followed = tracker.fence.is_durable && may_matter(&path);
+            if is_followed && !self.disks.may_be_childs(&directory) {
+                continue;
+            }
             if gauge.may_have_filled(written.unwrap_or(0)) || written.is_some() && is_full() {
                 tracker.halt(format!(
                     "a child may have found no room on the file system of {}, beside what the job \

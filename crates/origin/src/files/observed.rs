@@ -170,7 +170,7 @@ fn is_module_path(directory: &Path, program: &Path) -> bool {
         && fs::read_dir(directory).into_iter().flatten().flatten().any(is_module)
 }
 
-fn may_matter(path: &Path) -> bool {
+pub(super) fn may_matter(path: &Path) -> bool {
     path.starts_with("/dev/shm")
         || path.components().any(|it| it == Component::ParentDir)
         || !OF_THE_MACHINE.split(' ').any(|it| path.starts_with(it))

@@ -30,10 +30,7 @@ impl Files {
             let slots = table.iter().filter(|(fd, _)| fd.0 != libc::STDERR_FILENO);
             files.extend(slots.map(|(_, slot)| slot.file.clone()));
         }
-        files.retain(|file| {
-            matches!(file.kind, Kind::Regular(_))
-                && fcntl_getfl(file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE))
-        });
+        files.retain(|file| is_writer(file));
         files
     }
 
@@ -97,6 +94,8 @@ impl Files {
             let directories = BTreeSet::from_iter(directories.chain([Path::new("")]));
             directories.into_iter().for_each(|it| self.disks.note_path(&cwd.join(it)));
         }
+        let given = child.descriptors.iter().map(|(_, file)| file).filter(|it| is_writer(it));
+        given.for_each(|file| self.disks.child_may_write(file));
         self.note_places();
         self.disks.expect_writes();
     }
@@ -114,4 +113,9 @@ impl Files {
             self.tracker().inspect(|tracker| tracker.note_places());
         }
     }
+}
+
+fn is_writer(file: &Description) -> bool {
+    matches!(file.kind, Kind::Regular(_))
+        && fcntl_getfl(file).is_ok_and(|flags| flags.intersects(OFlags::ACCMODE))
 }

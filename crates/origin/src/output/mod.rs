@@ -14,6 +14,7 @@ mod other;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,7 +23,8 @@ use anyhow::Result;
 pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
-use rustix::fs::{StatVfsMountFlags, fstatvfs, syncfs};
+use rustix::fs::{StatVfsMountFlags, fstat, fstatvfs, syncfs};
+use tessellate_sys::Disk;
 
 use self::other::Outset;
 use crate::disk::{self, open_directory};
@@ -56,6 +58,8 @@ pub struct Disks {
     /// One on each local disk where the program has written, opened before it did. A closed file
     /// forgets a failed write once anybody has been told of it, or when it leaves the cache.
     own: Mutex<BTreeMap<u64, Option<File>>>,
+    /// Where a child has been seen to write, or was given a file to.
+    childrens: Mutex<BTreeMap<u64, Disk>>,
     /// `None` unless something has been written behind our back since the last sync.
     doubt: Mutex<Option<Doubt>>,
     /// Held throughout a sync, since one that was given up may still be under way.
@@ -74,8 +78,9 @@ struct Doubt {
 
 impl Disks {
     pub fn new() -> Arc<Disks> {
-        let (names, places, own, doubt, lost) = Default::default();
-        Arc::new(Disks { names, places, own, doubt, lost, older: other::mounted_devices() })
+        let (names, places, own, childrens, doubt, lost) = Default::default();
+        let older = other::mounted_devices();
+        Arc::new(Disks { names, places, own, childrens, doubt, lost, older })
     }
 
     pub fn note_file(&self, device: u64, name: &Location) {
@@ -151,10 +156,29 @@ impl Disks {
         if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
             self.note_path(directory);
             self.expect_writes();
+            // For a file without a name, `name` is its directory.
+            if let Some(found) = name.ancestors().find_map(|it| Location::from(it).find().ok()?) {
+                self.child_may_write(found);
+            }
             let mut names = self.names.lock();
             from.inspect(|from| names.add_alias(from, name));
             names.add(name.clone());
         }
+    }
+
+    pub fn child_may_write(&self, file: impl AsFd) {
+        let Ok(status) = fstat(&file) else { return self.lose_sight() };
+        if !self.childrens.lock().contains_key(&status.st_dev) {
+            let Ok(disk) = Disk::of(&file) else { return self.lose_sight() };
+            self.childrens.lock().insert(status.st_dev, disk);
+        }
+    }
+
+    /// Whether a child that we follow may have needed room there.
+    pub fn may_be_childs(&self, directory: &File) -> bool {
+        let Ok(disk) = Disk::of(directory) else { return true };
+        let is_unseen = self.names.lock().is_incomplete;
+        is_unseen || self.childrens.lock().values().any(|it| it.may_share_room(&disk))
     }
 
     /// A child may write files that we do not hear of.

@@ -107,6 +107,7 @@ pub fn program_of(thread: i32) -> Option<Sighting> {
 fn uses_of_open(flags: i32) -> &'static [Use] {
     let has = |wanted| flags & wanted == wanted;
     match flags & libc::O_ACCMODE {
+        _ if has(libc::O_TMPFILE) => &[Use::Seek, Use::Write],
         _ if has(libc::O_PATH) || has(libc::O_DIRECTORY) => &[Use::Seek],
         _ if has(libc::O_CREAT | libc::O_EXCL) => &[Use::Make],
         libc::O_WRONLY => &[Use::Write],
