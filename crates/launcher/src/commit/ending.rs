@@ -51,21 +51,32 @@ pub fn conclude_for_another(
     Ending { status, tail, outputs }: Ending,
     Opened { scribe, catalog, .. }: Opened,
 ) -> Result<u8> {
-    check_outputs(&outputs, status).map_err(Unrestorable)?;
+    outputs.check().context(finished(status)).map_err(Unrestorable)?;
     let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
     tail.release(host, scribe.client.epoch, &mut source).context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
-    close(keeper, pool, is_recorded).map(|()| status)
+    close(keeper, pool, is_recorded)?;
+    // Only now, since nothing could remedy it, and the held output would be lost.
+    check_complete(&outputs, status).map(|()| status)
 }
 
 /// Whoever saw the last launcher fail may have deleted or emptied them since.
 pub fn check_outputs(outputs: &Outputs, status: u8) -> Result<()> {
-    let finished = format!("the job has already finished, with status {status}");
+    outputs.check().context(finished(status))?;
+    check_complete(outputs, status)
+}
+
+fn check_complete(outputs: &Outputs, status: u8) -> Result<()> {
     ensure!(
         status != 0 || !outputs.is_incomplete(),
-        "{finished}, but not all of its files can be checked: see that they are still there"
+        "{}, but not all of its files can be checked: see that they are still there",
+        finished(status)
     );
-    outputs.check().context(finished)
+    Ok(())
+}
+
+fn finished(status: u8) -> String {
+    format!("the job has already finished, with status {status}")
 }
 
 /// In an epoch of its own, with no workers, so that a node that was just lost is no obstacle.
