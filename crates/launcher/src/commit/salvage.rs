@@ -124,10 +124,19 @@ fn only_job(pool: &Pool) -> Result<JobId> {
     let entries = StateFiles::of_user().map(|files| files.unfinished()).unwrap_or_default();
     let has_record = |job| entries.iter().any(|it| it.job == job && record::is_in(&it.job_dir));
     let lost = held(true).into_iter().filter(|&job| last_noted(job).is_some() && !has_record(job));
-    let choices = [held(false), lost.collect(), held(true)];
+    let in_stores = held(false);
+    let choices = [in_stores.clone(), lost.collect(), held(true)];
     let jobs = choices.into_iter().find(|jobs| !jobs.is_empty()).unwrap_or_default();
     match (jobs.first(), answers.into_iter().find_map(Result::err)) {
-        (Some(&job), _) if jobs.len() == 1 => Ok(job),
+        (Some(&job), _) if jobs.len() == 1 => {
+            ensure!(
+                in_stores.contains(&job) || !has_record(job),
+                "the only job on these nodes still has its directory: if you mean that one, add \
+                 --job {:016x}",
+                job.0
+            );
+            Ok(job)
+        }
         (None, Some(error)) => Err(error.into()),
         (None, None) => bail!("the nodes hold no checkpoint of an unfinished job"),
         (Some(_), _) => {

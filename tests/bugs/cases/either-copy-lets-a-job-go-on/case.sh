@@ -28,7 +28,7 @@ rm -r "$dir"/job/node-*
 on a resume "$dir/job"; goes_on "the loss of the stores in its directory"; stop
 on b resume "$dir/job"; goes_on "a move to other nodes"
 step 2
-on a resume "$dir/new" --from-copies
+on a resume "$dir/new" --from-copies --job "$(status "s['job']")"
 refused "its former nodes went back past a confirmed checkpoint"
 rm -rf {/var,}/tmp/tessellate-$UID-$me@b*
 on b resume "$dir/job"; goes_on "the loss of the nodes' disks"
