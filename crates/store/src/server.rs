@@ -114,7 +114,11 @@ impl Store {
             Request::List(job) => session.send(&self.list(job)),
             Request::Jobs => session.send(&self.directory.marked_jobs().map_err(Cause::from)),
             Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
-            Request::Mark(job, mark) => session.send(&shelf(job).mark(mark)),
+            Request::Mark(job, mark) => {
+                // A cleaner of /tmp may have taken it, and the mark counts only under that identity.
+                let _ = self.directory.keep_identity(&self.identity);
+                session.send(&shelf(job).mark(mark))
+            }
             Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),

@@ -47,20 +47,29 @@ impl Directory {
         ours::make_directory(&directory.0)?;
         ours::check(&directory.0.join(IDENTITY))?;
         ours::make_directory(&directory.0.join(DRAFTS))?;
-        for draft in fs::read_dir(directory.0.join(DRAFTS))? {
+        directory.remove_dead_drafts()?;
+        directory.sync().map(|()| directory)
+    }
+
+    fn remove_dead_drafts(&self) -> io::Result<()> {
+        for draft in fs::read_dir(self.0.join(DRAFTS))? {
             let path = draft?.path();
             // NFS locks only a file that is open for writing.
-            if File::options().write(true).open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+            if let Ok(file) = File::options().write(true).open(&path)
+                && file.try_lock().is_ok()
+            {
                 // Its maker may just have removed it.
                 let _ = fs::remove_file(path);
             }
         }
-        directory.sync().map(|()| directory)
+        Ok(())
     }
 
     /// All that it holds. It may just have been copied back from a backup, and we will vouch for it.
     fn sync(&self) -> io::Result<()> {
-        let shelves = self.jobs()?.map(|job| self.job(job).path);
+        // Every job that has ended leaves its ledger, so there is no end to those.
+        let is_open = |shelf: &JobShelf| !shelf.ledger().is_ok_and(|it| it.closed);
+        let shelves = self.jobs()?.map(|job| self.job(job)).filter(is_open).map(|it| it.path);
         for directory in shelves.chain([self.0.clone()]) {
             let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
             let files = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
@@ -79,17 +88,23 @@ impl Directory {
 
     /// Makes one up if there is none.
     pub fn identity(&self) -> io::Result<String> {
+        self.keep_identity(&fs::read_to_string("/proc/sys/kernel/random/uuid")?)?;
+        // One that is damaged is as good as another: the store then counts as a new one.
+        Ok(String::from_utf8_lossy(&fs::read(self.0.join(IDENTITY))?).trim().into())
+    }
+
+    /// Writes it, unless there is one.
+    pub fn keep_identity(&self, identity: &str) -> io::Result<()> {
         let path = self.0.join(IDENTITY);
         if !path.try_exists()? {
             let mut draft = self.draft()?;
-            draft.write_all(fs::read_to_string("/proc/sys/kernel/random/uuid")?.as_bytes())?;
+            draft.write_all(identity.as_bytes())?;
             draft.as_file().sync_all()?;
             // Another daemon may have got there first.
             let _ = draft.persist_noclobber(&path);
             File::open(&self.0)?.sync_all()?;
         }
-        // One that is damaged is as good as another: the store then counts as a new one.
-        Ok(String::from_utf8_lossy(&fs::read(path)?).trim().into())
+        Ok(())
     }
 
     /// Only for the sake of another daemon that may be started here.
@@ -104,9 +119,14 @@ impl Directory {
     pub fn draft(&self) -> io::Result<NamedTempFile> {
         // The disk may have been emptied under us.
         self.make(&self.0.join(DRAFTS))?;
-        let draft = NamedTempFile::new_in(self.0.join(DRAFTS))?;
-        draft.as_file().lock()?;
-        Ok(draft)
+        loop {
+            let draft = NamedTempFile::new_in(self.0.join(DRAFTS))?;
+            draft.as_file().lock()?;
+            // Until it was locked, a daemon that starts here could take it for a dead one's.
+            if draft.path().try_exists()? {
+                return Ok(draft);
+            }
+        }
     }
 
     /// For a directory in this one.
@@ -156,5 +176,25 @@ pub fn uncache_behind(mut file: &File) {
     if let Some(read) = file.stream_position().ok().and_then(NonZeroU64::new) {
         // It is only advice.
         let _ = fadvise(file, 0, Some(read), Advice::DontNeed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Directory;
+
+    /// All of a user's jobs on a machine share one store, and each has a daemon of its own.
+    #[test]
+    fn a_daemon_that_starts_takes_no_draft_of_a_live_one() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::prepare(&scratch.path().join("store")).unwrap();
+        std::thread::scope(|scope| {
+            let maker = scope.spawn(|| {
+                (0..5000).for_each(|_| directory.draft().unwrap().close().unwrap());
+            });
+            while !maker.is_finished() {
+                directory.remove_dead_drafts().unwrap();
+            }
+        });
     }
 }
