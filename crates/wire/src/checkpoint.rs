@@ -45,7 +45,7 @@ pub enum Step {
     /// committed in this epoch: if it is also the last that was cut, only changes are saved.
     Cut {
         replica: String,
-        /// The node beside that store.
+        /// The node beside that store. With a mirror, it may be this very one.
         partner: NodeId,
         base: Option<Checkpoint>,
         /// Say so whenever saving has stood still for this long.

@@ -96,7 +96,9 @@ impl Checkpointer {
             }
             Step::Cut { replica, partner, base, patience } => {
                 // Otherwise a split between two idle nodes would fail every checkpoint for ever.
-                link.mesh.probe(partner);
+                if partner != link.id {
+                    link.mesh.probe(partner);
+                }
                 self.cut(replica, base, patience);
             }
             Step::Resume => {

@@ -1,10 +1,10 @@
 # Class: broken promise
 # Promise: docs/launching.md, "Where checkpoints go".
 # Shows: Over ssh, nodes whose /tmp and /var/tmp are in memory, or too small for the memory that is asked for, have no place for the second copy. The job must be refused
-#   before it starts, with both remedies, and must take checkpoints with either. If only one node lacks a disk, another keeps its copy.
+#   before it starts, with both remedies, and must take checkpoints with either. If only one node lacks a disk, another keeps its copy, and its own.
 #   Whoever takes the usual names there first must not stop it.
 # Limit: 120
-needs unshare
+needs unshare python3
 unshare -rm true || unsure "needs user namespaces"
 cat >"$dir/ssh" <<END
 #!/bin/bash
@@ -29,6 +29,8 @@ refused() {
 commits() {
   "${run[@]}" "$@" -- "$dir/waiter" "$dir/go" & job=$!
   within 30 checkpoint || bug "no checkpoint with $*"
+  sleep "${quiet:-0}"; checkpoint || bug "a later checkpoint failed with $*"
+  [ "$(status "s['recoveries']")" = 0 ] || bug "a healthy node was lost with $*"
   touch "$dir/go"; ends 30 $job && [ $status = 0 ] || bug "it did not finish"
   rm -r "$dir/go" "$dir/job"
 }
@@ -37,7 +39,7 @@ hosts bare1 bare2
 refused
 commits --job-dir-is-replicated
 mkdir "$dir/scratch"; commits --store "$dir/scratch"
-hosts bare1 other; commits
+hosts bare1 other; quiet=5 commits # A node that is wrongly accused is lost only after some seconds.
 touch {/var,}/tmp/tessellate-$UID-$me@taken{1,2}
 hosts taken1 taken2; commits
 hosts one other; refused --memory-per-node 1000T
