@@ -249,7 +249,7 @@ fn refuses_old_directory(nodes: &str, (before, after): (u32, u32), complaint: &s
     back_up(&bank);
     (0..after).for_each(|_| bank.order("checkpoint"));
     if after == 0 {
-        sleep(Duration::from_secs(5));
+        await_witnesses(&bank);
     }
     bank.kill_launcher();
     swap_with_backup(&bank);
@@ -267,6 +267,15 @@ fn back_up(bank: &Bank) {
     // A file may go before it is copied.
     let backup = format!("{}.backup", bank.job_dir);
     Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
+}
+
+/// Each report renews the seal first. The next may be of an old revision, and the one after it is
+/// over when a third begins.
+fn await_witnesses(bank: &Bank) {
+    for _ in 0..3 {
+        let seal = bank.read("job/seal");
+        eventually("a report to the witnesses", || (bank.read("job/seal") != seal).then_some(()));
+    }
 }
 
 fn swap_with_backup(bank: &Bank) {
@@ -303,7 +312,7 @@ fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
     let record = format!("--record {}", etcd.url("job"));
     let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));
     back_up(&bank);
-    sleep(Duration::from_secs(5));
+    await_witnesses(&bank);
     bank.kill_launcher();
     swap_with_backup(&bank);
     for _old_and_then_missing in 0..2 {
