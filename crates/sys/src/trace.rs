@@ -52,11 +52,18 @@ pub enum Call {
 /// `None` once there is no tracee. `__WCLONE` takes in every tracee, and leaves out the children
 /// that a shell had before it became us, which may be waiting for our end.
 pub fn next_stop() -> io::Result<Option<(Tracee, Stop)>> {
+    match await_stop() {
+        Err(error) if error.kind() == io::ErrorKind::Interrupted => next_stop(),
+        next => next,
+    }
+}
+
+/// The same, but a signal's handler makes it fail.
+pub(crate) fn await_stop() -> io::Result<Option<(Tracee, Stop)>> {
     let mut status = 0;
     // SAFETY: the pointer is to a live number.
     let id = match checked(unsafe { libc::waitpid(-1, &mut status, libc::__WCLONE) }) {
         Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(None),
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => return next_stop(),
         id => id?,
     };
     let stop = match (status >> 16, libc::WSTOPSIG(status)) {
@@ -107,7 +114,16 @@ impl Tracee {
     /// The same, for [`Tracee::resume_until_call`]. It stops first, and it outlives us.
     pub fn seize_calls(process: i32) -> io::Result<()> {
         Tracee(process).request(libc::PTRACE_SEIZE, FOLLOW | libc::PTRACE_O_TRACESYSGOOD)?;
-        Tracee(process).request(libc::PTRACE_INTERRUPT, 0)
+        Tracee(process).interrupt()
+    }
+
+    pub fn interrupt(self) -> io::Result<()> {
+        self.request(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    /// For one that has stopped. Zero is no signal.
+    pub fn detach(self, signal: i32) -> io::Result<()> {
+        self.request(libc::PTRACE_DETACH, signal)
     }
 
     pub fn resume_until_call(self, signal: i32) -> io::Result<()> {

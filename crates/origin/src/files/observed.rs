@@ -57,10 +57,11 @@ impl Job {
                     rollback.child_will(sighting, &mut searches);
                 }
             };
-            if let Ok(observer) = observer {
+            if let Ok(observer) = &observer {
                 let _ = observer.watch(see).inspect_err(lose_sight);
             }
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
+            let _ = observer.map(Observer::let_go);
         });
         let _ = is_attached.recv();
     }

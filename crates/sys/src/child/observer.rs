@@ -1,23 +1,26 @@
 //! Sees which files a child and its descendants use, by following their calls with `ptrace`.
 //!
 //! A seccomp filter would be quicker. But it stops `sudo` for good, cannot be taken off a child that
-//! outlives us, and lets a signal fail any `open`. A tracer only has to end, and all is as it was.
+//! outlives us, and lets a signal fail any `open`. A tracer can let go, and all is as it was.
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::parent_id;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::path_calls::{Sighting, program_of, sightings};
+use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
 use super::placeholder::set_death_signal;
 use super::reserved::{receive, send};
 use super::shield::Shields;
 use super::{fork_helper, kill, reap};
-use crate::trace::{Stop, Tracee, next_stop};
+use crate::checked;
+use crate::signals::replace_mask;
+use crate::trace::{Stop, Tracee, await_stop};
 
 /// A helper, since a tracer's threads would also hear of each stop when they wait for the child.
-/// It ends with the thread that made it.
+/// It ends soon after our process.
 pub struct Observer {
     pid: i32,
     socket: UnixStream,
@@ -37,8 +40,8 @@ const FORBIDDEN: &str = "could not be traced";
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
     pub fn new(child: i32, matters: fn(&Path) -> bool) -> Result<Observer, String> {
-        let life = |socket| follow(&socket, child, matters);
-        let (pid, socket) = fork_helper(life).map_err(|_| FORBIDDEN)?;
+        let forked = fork_helper(|socket| life(&socket, child, matters));
+        let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
         match receive(&observer.socket) {
             Ok(Report::Attached) => Ok(observer),
@@ -57,8 +60,8 @@ impl Observer {
         tracer.and_then(|it| field(it, "PPid:")) == Some(std::process::id())
     }
 
-    /// Each call waits until `see` has returned. After an error, the children go on unseen once this
-    /// is dropped.
+    /// Each call waits until `see` has returned. After an error, the children go on unseen once
+    /// [`Observer::let_go`] is called.
     pub fn watch(&self, mut see: impl FnMut(Sighting)) -> Result<(), String> {
         loop {
             match receive(&self.socket) {
@@ -70,6 +73,11 @@ impl Observer {
             let _ = (&self.socket).write_all(&[0]);
         }
     }
+
+    /// Returns when each child is as if it had never been followed.
+    pub fn let_go(mut self) {
+        let _ = self.socket.write_all(&[0]).and_then(|()| self.socket.read_to_end(&mut Vec::new()));
+    }
 }
 
 impl Drop for Observer {
@@ -80,12 +88,43 @@ impl Drop for Observer {
     }
 }
 
-fn follow(mut socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io::Result<()> {
-    set_death_signal(libc::SIGKILL)?;
+fn life(socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io::Result<()> {
+    let launcher = Launcher::heed()?;
     Tracee::seize_calls(child)?;
     send(socket, &Report::Attached)?;
     let mut shields = Shields::default();
-    while let Some((tracee, stop)) = next_stop()? {
+    let is_urgent = follow(socket, matters, &launcher, &mut shields).unwrap_or(true);
+    // If we ended now, these threads and all that they start would keep our masks for good.
+    while shields.threads().next().is_some() {
+        if is_urgent || launcher.has_ended() {
+            shields.threads().for_each(|it| drop(it.interrupt()));
+        }
+        let (tracee, stop) = match await_stop() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            next => next?.ok_or(io::ErrorKind::NotFound)?,
+        };
+        match stop {
+            Stop::Executed | Stop::Ended(_) => shields.forget(tracee),
+            _ => shields.lower(tracee),
+        }
+        let _ = tracee.detach(if let Stop::Signalled(signal) = stop { signal } else { 0 });
+    }
+    Ok(())
+}
+
+/// Returns whether the children must be let go without waiting for the ends of their calls.
+fn follow(
+    mut socket: &UnixStream,
+    matters: fn(&Path) -> bool,
+    launcher: &Launcher,
+    shields: &mut Shields,
+) -> io::Result<bool> {
+    while !launcher.has_ended() {
+        let (tracee, stop) = match await_stop() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            Ok(None) => return send(socket, &Report::AllEnded).map(|()| true),
+            next => next?.ok_or(io::ErrorKind::NotFound)?,
+        };
         let mut seen = Ok(Vec::new());
         match stop {
             Stop::AtCall => match tracee.call() {
@@ -108,6 +147,12 @@ fn follow(mut socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io
             send(socket, &report)?;
             socket.read_exact(&mut [0])?;
         }
+        match report {
+            // It may want any of the others at once, and would cut their calls short itself.
+            Report::LostSight(why) if why == DEBUGGER => return Ok(true),
+            Report::LostSight(_) => return Ok(tracee.detach(0).is_err()),
+            _ => {}
+        }
         // It may have been killed meanwhile.
         let _ = match stop {
             Stop::Ended(_) => Ok(()),
@@ -116,5 +161,31 @@ fn follow(mut socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io
             _ => tracee.resume_until_call(0),
         };
     }
-    send(socket, &Report::AllEnded)
+    Ok(true)
+}
+
+/// The helper's parent, by its pid.
+struct Launcher(u32);
+
+impl Launcher {
+    /// Its end will interrupt our waits: every second, since the first signal may come between two.
+    fn heed() -> io::Result<Launcher> {
+        extern "C" fn ring_again(_: i32) {
+            // SAFETY: it takes only a number.
+            unsafe { libc::alarm(1) };
+        }
+        let launcher = Launcher(parent_id());
+        // SAFETY: zeroes are a valid action, and the handler makes only a call that is safe there.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = ring_again as *const () as usize;
+            checked(libc::sigaction(libc::SIGALRM, &action, std::ptr::null_mut()))?;
+        }
+        replace_mask(!(1 << (libc::SIGALRM - 1)));
+        set_death_signal(libc::SIGALRM).map(|()| launcher)
+    }
+
+    fn has_ended(&self) -> bool {
+        parent_id() != self.0
+    }
 }

@@ -35,6 +35,7 @@ pub enum Use {
     Replace,
 }
 
+pub const DEBUGGER: &str = "was a debugger, or like one";
 const UNREADABLE: &str = "did not let itself be looked at";
 const CWD: u64 = libc::AT_FDCWD as u64;
 const PAGE: u64 = 4096;
@@ -77,9 +78,9 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
             return Err("had a view of the files of its own");
         }
         SYS_io_uring_setup | SYS_open_by_handle_at => return Err("could open files unseen"),
-        SYS_ptrace | SYS_userfaultfd => return Err("was a debugger, or like one"),
-        SYS_clone if is_untraced(a) => return Err("was a debugger, or like one"),
-        SYS_clone3 if is_untraced(word(a)?) => return Err("was a debugger, or like one"),
+        SYS_ptrace | SYS_userfaultfd => return Err(DEBUGGER),
+        SYS_clone if is_untraced(a) => return Err(DEBUGGER),
+        SYS_clone3 if is_untraced(word(a)?) => return Err(DEBUGGER),
         _ => return Ok(Vec::new()),
     };
     let mut all = Vec::new();

@@ -51,6 +51,11 @@ impl Shields {
         }
     }
 
+    /// Those that have one up.
+    pub fn threads(&self) -> impl Iterator<Item = Tracee> {
+        self.masks.keys().copied()
+    }
+
     /// It has ended, or has a new program.
     pub fn forget(&mut self, thread: Tracee) {
         self.masks.remove(&thread);
