@@ -29,3 +29,21 @@ is the program, or leaves it in the background. The fix for staged files was rea
 
 **Broke, and open.** Each of those four fixes has a sibling that still gives the old answer, as 13fc655 does: `piped-loop-over-a-librarys-variable-shares-one-job`, `rerun-ignores-files-below-a-wildcard`,
 `rerun-takes-input-beside-another-for-a-log` and `rerun-takes-quoted-sign-for-a-redirection`. No fix has been tried.
+
+## Following children
+
+**Held**, against native runs: pipelines, `make -j`, Python's `subprocess` and `multiprocessing`, job control, deaths by ten signals, `execve` from a thread, `su`, `strace`, `gdb`, ASan, and hundreds of short children.
+Resubmissions and requeues went on after `make`, `git`, temporary files and inputs that were staged again.
+
+**Broke, and fixed.** `child-that-is-let-go-keeps-signals-blocked`.
+
+**Broke, and open.** `pythons-second-listing-stops-rerun`.
+
+**Differences that stay.** `/proc` shows a stopped child as `t`, and shows its ignored signals as blocked while it reads. A child that makes only tiny calls, as `dd bs=1` does, took 80 times as long on a loaded machine.
+A file of which a child only took the size, or that it renamed before it read it, is no input, as before.
+
+**Tests that failed now and then.** `large-piped-input-has-no-checkpoint` asked for its second checkpoint before the killed node was missed. On one core it did so in most runs, and in none since it waits for the recovery.
+Three tests of an old directory slept 5 s so that the witnesses would hear of a newer one. They now wait for three reports to begin, and expect the same messages.
+
+**Changed cases.** `rerun-ignores-edit-that-keeps-size-and-time` has only gained a check. `rolled-back-file-system-leaves-new-names` has gained only a private `/var/tmp`, and its variant for another machine is open.
+`rolled-back-file-system-repeats-lines` deletes the new witness, so it still tests the old defence.
