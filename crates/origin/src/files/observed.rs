@@ -172,7 +172,7 @@ fn is_module_path(directory: &Path, program: &Path) -> bool {
 }
 
 pub(super) fn may_matter(path: &Path) -> bool {
-    path.starts_with("/dev/shm")
+    ["/dev/shm", "/run/media"].iter().any(|it| path.starts_with(it))
         || path.components().any(|it| it == Component::ParentDir)
         || !OF_THE_MACHINE.split(' ').any(|it| path.starts_with(it))
 }
