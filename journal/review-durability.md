@@ -23,3 +23,17 @@ Broke, and open: `childs-output-on-a-failed-disk-is-confirmed`, `late-write-erro
 The first is the price of the fix for an unrelated disk. That fix stays, since without it one bad disk halts or hangs every job on the machine that runs a child.
 
 Variants of the two fixes broke too, and are open: `output-after-a-removed-directory-is-confirmed` and `others-sync-hides-a-write-error-without-checkpoints`. Both are at 13fc655 too.
+
+## The fixes for children's writes and finished jobs
+
+Tried: a child's output that is a FIFO, sparse at 1 TiB, unreadable, in a locked directory, too deep to name, linked, renamed, unpacked or compressed, with `make` and Python, also as a plain user;
+a nearly full disk under the job's directory; another's failed write before the job; 1.5 GB of others' unwritten pages at the exit, which cost under 0.2 s here; a kill while the last output is released.
+
+Broke, and fixed: [a disk that no child uses](bug-child-halts-for-a-disk-it-never-uses.md) and [held output that never came](bug-unfollowed-child-strands-held-output.md), which were new,
+and [output on a removable disk](bug-childs-output-on-a-removable-disk-is-unseen.md).
+
+Broke, and open: `old-write-error-halts-a-job`, which is new. Its fixes stay, since a needless halt after a disk's error is better than status 0 over lost output.
+
+Left as it is: `resume` checks no directories or symbolic links, and a file that a child only opened to write is read whole at the exit.
+
+The nine older cases lost only their lines on the cause. The six new ones wait for events, but for one whose limit can only make it hold. Each disk that a test breaks or freezes is in a mount namespace of its own, so no other job meets it.
