@@ -112,6 +112,8 @@ impl Request<'_> {
 
     pub fn list_copies(&self, which: Copies) -> Outcome {
         let mapped = &self.files.mapped;
+        // A review that has not seen the caller's child must end first.
+        let _settling = (which == Copies::Small).then(|| mapped.settling.lock());
         let copies = mapped.all().0.into_iter();
         let mut copies =
             Vec::from_iter(copies.filter(|(id, it)| it.was_shared && !mapped.is_direct(*id)));

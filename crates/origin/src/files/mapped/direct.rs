@@ -28,6 +28,8 @@ const LARGEST_IN_DEMAND: u64 = 16 << 20;
 /// After so many accesses it is asked whether the file may be copied, and then ever less often.
 const FIRST_REVIEW: u64 = 1024;
 const LONGEST_REVIEW_GAP: u64 = 64 << 10;
+/// So many accesses have taken ten seconds at least.
+const COSTLY: u64 = 500_000;
 
 #[derive(Default)]
 pub struct Direct {
@@ -35,6 +37,8 @@ pub struct Direct {
     /// The words on which the job's threads wait.
     waiters: Arc<Mutex<Vec<u64>>>,
     accesses: u64,
+    /// Repeated loads of one word, which are not among those.
+    polls: u64,
     reviewed_at: u64,
     last_load: Option<u64>,
 }
@@ -58,6 +62,7 @@ impl Direct {
     fn count(&mut self, load: Option<u64>) -> bool {
         let is_polling = std::mem::replace(&mut self.last_load, load) == load && load.is_some();
         self.accesses += u64::from(!is_polling);
+        self.polls += u64::from(is_polling);
         self.accesses >= self.reviewed_at + self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP)
     }
 }
@@ -76,6 +81,11 @@ impl MappedFiles {
         if let Some(direct) = direct {
             self.direct.lock().entry(id).or_insert(direct);
         }
+    }
+
+    fn is_for_locking(&self, id: FileId, len: u64) -> bool {
+        len == size_of::<libc::sem_t>() as u64
+            || len <= LARGEST_IN_DEMAND && self.get(id).is_some_and(|it| it.has_lock_bytes)
     }
 
     pub fn note_lock_bytes(&self, file: &Description) {
@@ -106,7 +116,11 @@ impl Request<'_> {
         }
         let is_due = direct.count(matches!(access, Load(_)).then_some(offset));
         let (view, waiters) = (direct.view(&writer, offset)?, direct.waiters.clone());
+        let is_costly = direct.accesses + direct.polls == COSTLY;
         drop(all);
+        if is_costly {
+            self.warn_of_cost(id, &writer);
+        }
 
         let number = |number: u64| number.to_le_bytes().to_vec();
         let mut found = 0;
@@ -176,21 +190,19 @@ impl Request<'_> {
             Some(direct) => direct.reviewed_at = direct.accesses,
             None => return Ok(FileReply::IsDirect(false)),
         }
-        let Some(Mapped { reader, has_lock_bytes, .. }) = mapped.get(id) else {
+        let Some(Mapped { reader, .. }) = mapped.get(id) else {
             return Ok(FileReply::IsDirect(false));
         };
         let len = reader.len()?;
-        let is_semaphore = len == size_of::<libc::sem_t>() as u64;
-        let is_starting_child = self.job.table.lock().plays_a_child();
-        let may_be_wanted = has_lock_bytes && len <= LARGEST_IN_DEMAND
-            || is_semaphore
-            || len <= LARGEST && (is_starting_child || self.job.has_descendant());
-        if may_be_wanted && !must_copy
-            || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode)
-        {
+        let may_stay = || !must_copy && self.may_be_wanted(id, len);
+        if may_stay() || len <= LARGEST_IN_DEMAND && self.files.sharers.has_any(reader.inode) {
             return Ok(FileReply::IsDirect(true));
         }
+        // That search was slow. A child that begins after this second look will find a copy.
         let _settling = mapped.settling.lock();
+        if may_stay() {
+            return Ok(FileReply::IsDirect(true));
+        }
         let direct = mapped.direct.lock().remove(&id);
         // A futex's waiters may always be woken early. They wait again where the copy is.
         while let Some(Direct { view: Some(view), waiters, .. }) = &direct
@@ -200,6 +212,24 @@ impl Request<'_> {
             thread::sleep(Duration::from_micros(100));
         }
         Ok(FileReply::IsDirect(false))
+    }
+
+    /// By a process that does not have it mapped yet.
+    fn may_be_wanted(&self, id: FileId, len: u64) -> bool {
+        let is_starting_child = self.job.table.lock().plays_a_child();
+        self.files.mapped.is_for_locking(id, len)
+            || len <= LARGEST && (is_starting_child || self.job.has_descendant())
+    }
+
+    /// Or the job would only seem to hang.
+    fn warn_of_cost(&self, id: FileId, file: &Description) {
+        if file.len().is_ok_and(|len| !self.files.mapped.is_for_locking(id, len)) {
+            self.job.events.warn(&format!(
+                "each access to the mapped file {} is slow, since another program may be using \
+                 it. If none is, make the file and its mapping larger than 256 KiB",
+                file.path().unwrap_or_default().escape_ascii()
+            ));
+        }
     }
 }
 
