@@ -49,3 +49,18 @@ to that page. LMDB was not run.
 
 **Held.** 6,000 random writes, appends, stores, truncations and punched holes on a file whose mapping is longer than it, against a model. News by `F_GETLK`.
 SIGTERM while an orphan that has stored is in `system`, stopped, opening a named pipe, forking, or waiting for a child of `vfork`: the job ends at once with 143, and the store is in the file.
+
+## Direct mappings
+
+**Broke, and mended.** `mapping-is-copied-as-child-starts`. The older cases had come to test direct mappings only: `copied-mappings-lose-stores` runs them on copies.
+
+**Slow, and kept.** 100 million accesses to a 64 KiB file took 0.2 s. They would now take over half an hour if any child is running, or if they all load one word.
+A copy would miss another program's stores there, so a warning now names the file and the remedy. SQLite's WAL mode and Python's `spawn` pools are slow but right.
+
+**Held.** Some 300 probes against Linux: integer, atomic, vector, x87 and string instructions, aligned or not and across either edge; system calls with buffers there;
+`mprotect`, `mremap`, `ftruncate`, `fork`; every kind of mutex; a stack in the file. Counters, a semaphore, a growing mapping and SQLite after a killed node or launcher;
+counters and SQLite after a stop. Forty changes between direct and copy under four threads. LMDB was not run.
+
+**Differs, and left.** A masked vector access that runs past the end of the file may store its first part, or load with no `SIGBUS`. A `write` to a pipe from such a buffer is short, for `EFAULT`.
+
+**Changed tests.** The two cases of `warned.c` map 1 MiB, since a small file rightly gets no warning. The origin's tests only gained fields. No check is weaker.

@@ -12,3 +12,10 @@ which was then made to happen on purpose. Both cases that boot a kernel now pass
 
 **Checked again.** `no_timer_check` skips only the kernel's trial of its timer as it boots. Neither case's workload, limits or verdict changed with it.
 `merged-pages-lose-stores` then held in every one of eight runs on a busy host.
+
+## Pinned threads and the vsyscall page
+
+**Held.** Unlocked counts by threads pinned by attribute, by inheritance and by another thread, on one node and two. Up to 1,024 threads pinned modulo the cores, with
+barriers and spin waits. OpenMP with `OMP_PROC_BIND`. The vsyscall page, also in a forked child. Started programs do not inherit the filter.
+
+**Cost.** On a loaded machine, many threads pinned to few cores took about twice as long.
