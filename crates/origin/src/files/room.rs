@@ -59,6 +59,10 @@ impl Room {
         self.0.lock().has_committed = true;
     }
 
+    fn note_return(&self) {
+        self.0.lock().returned_at = Some(Instant::now());
+    }
+
     pub fn note_store_disks(&self, disks: &BTreeSet<Disk>) {
         self.0.lock().store_disks.extend(disks.iter().cloned());
     }
@@ -95,11 +99,24 @@ impl Files {
         if !matches!(file.kind, Kind::Regular(_)) {
             return change();
         }
-        let outcome = self.room.wait_for(change);
+        let outcome = self.wait_for_room(change);
         if lacks_room(&outcome) {
             self.halt_if_crowded(file);
         }
         outcome
+    }
+
+    /// As [`Room::wait_for`], but the spare undo log gives way first.
+    fn wait_for_room<T>(&self, mut call: impl FnMut() -> Outcome<T>) -> Outcome<T> {
+        self.room.wait_for(|| {
+            let outcome = call();
+            if let Some(tracker) = self.tracker().filter(|_| lacks_room(&outcome)) {
+                // Held until the return is noted, for other calls that have just failed.
+                let mut spare = tracker.fence.spare.lock();
+                spare.give_way().then(|| self.room.note_return());
+            }
+            outcome
+        })
     }
 
     /// Whether we may be why a write was cut short. Past a limit on its size, another would raise a signal.
@@ -125,6 +142,7 @@ impl Files {
         let has_undo =
             Disk::of(&file).is_ok_and(|it| home.is_ok_and(|home| home.may_share_room(&it)));
         has_committed && (has_undo || self.holds_store(&file))
+            || Disk::of(&file).is_ok_and(|it| tracker.fence.spare.lock().takes_room_on(&it))
             || has_undo
                 && (host.streams.takes_room()
                     || self.feeds.take_room()
@@ -143,7 +161,7 @@ impl Request<'_> {
         if !matches!(call, FileCall::Open { .. } | FileCall::Change(_)) {
             return self.serve(call);
         }
-        let outcome = self.files.room.wait_for(|| self.serve(call));
+        let outcome = self.files.wait_for_room(|| self.serve(call));
         if lacks_room(&outcome) {
             self.find_crowding(call);
         }

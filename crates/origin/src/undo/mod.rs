@@ -321,6 +321,7 @@ impl Tracker {
                 ledger.log.add(Record::Child(program));
             }
             ledger.log.flush()?;
+            self.fence.spare.lock().give_way_to_child();
             if !needless_links.is_empty() {
                 // The names that a restore gave them must last without ours.
                 self.fence.sync_directories(&ledger.unsynced)?;

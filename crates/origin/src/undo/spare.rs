@@ -14,7 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use tessellate_sys::ours;
+use rustix::fs::statvfs;
+use tessellate_sys::{Disk, ours};
 
 use super::fence::{Fence, remove_if_there};
 use super::kept;
@@ -26,12 +27,16 @@ const START: &str = "start";
 /// In bytes of old data, since a home directory's quota is small.
 const ROOM: u64 = 64 << 20;
 const LEAST_COST: u64 = 64 << 10;
+/// With fewer bytes free, a child might need the spare's room.
+const PLENTY: u64 = 1 << 30;
 /// Of what a job has left that was neither resumed nor removed.
 const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Default)]
 pub struct Spare {
     directory: Option<PathBuf>,
+    /// Where it takes room, once it does.
+    disk: Option<Disk>,
     /// The last generation that changed something older.
     needed_in: Option<Mark>,
     /// How much of each log is here. It is empty until we have begun.
@@ -64,6 +69,28 @@ impl Spare {
         }
     }
 
+    pub fn takes_room_on(&self, disk: &Disk) -> bool {
+        self.disk.as_ref().is_some_and(|it| it.may_share_room(disk))
+    }
+
+    /// The program comes first. The job does without a spare until its next commit.
+    /// Returns whether there was one.
+    pub fn give_way(&mut self) -> bool {
+        let was_there = self.disk.take().is_some();
+        if was_there {
+            self.has_failed = true;
+            self.remove();
+        }
+        was_there
+    }
+
+    /// Its writes cannot be made again once there is room.
+    pub fn give_way_to_child(&mut self) {
+        if self.disk.is_some() && self.directory.as_deref().and_then(free_room) < Some(PLENTY) {
+            self.give_way();
+        }
+    }
+
     fn catch_up(&mut self, fence: &Fence, to: &Path, now: Mark, kept: Vec<PathBuf>) -> Result<()> {
         let mut start = None;
         if self.logs.is_empty() {
@@ -75,6 +102,7 @@ impl Spare {
             }
             self.remove();
             ours::make_directory(to)?;
+            self.disk = Some(Disk::of(File::open(to)?)?);
             to.parent().into_iter().for_each(sweep);
             to.ancestors().skip(1).take(2).try_for_each(sync_directory)?;
             start = Some(floor);
@@ -84,8 +112,10 @@ impl Spare {
             let name = to.join(from.file_name().unwrap_or_default());
             self.kept.remove(&name);
             remove_if_there(&name)?;
-            let (cost, used) = (fs::metadata(&from)?.len().max(LEAST_COST), self.kept.values());
-            if cost + used.map(|it| it.0).sum::<u64>() <= ROOM && copy(&from, &name).is_ok() {
+            let cost = fs::metadata(&from)?.len().max(LEAST_COST);
+            let room = free_room(to).map_or(ROOM, |free| ROOM.min(free / 4));
+            let used: u64 = self.kept.values().map(|it| it.0).sum();
+            if cost + used <= room && copy(&from, &name).is_ok() {
                 self.kept.insert(name, (cost, now));
                 has_new_names = true;
             }
@@ -157,6 +187,12 @@ impl Spare {
         fence.sync_directory()?;
         Ok(records)
     }
+}
+
+/// `None` if the file system does not say.
+fn free_room(directory: &Path) -> Option<u64> {
+    let disk = statvfs(directory).ok().filter(|it| it.f_blocks > 0)?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// The name leads to all of it, or to nothing.
