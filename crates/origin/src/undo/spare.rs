@@ -13,7 +13,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::fs::statvfs;
 use tessellate_sys::{Disk, ours};
 
@@ -166,6 +166,11 @@ impl Spare {
         let Some(directory) = self.directory.as_ref().filter(|it| it.join(START).exists()) else {
             return Ok(Vec::new());
         };
+        let remedy = || format!("remove {} to go on without that spare log", directory.display());
+        Spare::read(directory, fence, mark).with_context(remedy)
+    }
+
+    fn read(directory: &Path, fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
         ours::check(directory)?;
         if unframe::<Mark>(&fs::read(directory.join(START))?).is_none_or(|it| it.0 > mark) {
             return Ok(Vec::new());
