@@ -29,3 +29,17 @@ The fixes for what is set aside were only read, and their cases run.
 **Broke, and open.** An older file is kept only if there is a checkpoint to compare its birth with: `rollback-to-the-start-deletes-older-file`. No fix has been tried.
 
 **A cost.** If a child linked an older file into the new directory, the rollback takes that link for another's, and sets it aside with a warning. Nothing is lost.
+
+## The spare log, and the fixes that came with it
+
+**Tried, and held.** A Python program that appends to, replaces, moves, unlinks and changes the mode of older files, updates an SQLite database and removes a tree, as a user who is not root.
+Its files were as natively with the log lost once, twice, after a resume, and before the changes were made again. The spare is private, and goes at the end and with `remove`.
+A home that is read-only or absent costs a warning.
+
+**Broke, and fixed.** [The spare took the room of the program's output](bug-spare-log-crowds-out-output.md), and [a damaged one gave no remedy](bug-damaged-spare-log-halts-without-a-remedy.md).
+
+**Only read.** A home that does not answer holds up the job's changes to files while there is a spare. Each job has its own 64 MiB, so many can fill a quota between them.
+A takeover kills only a process that holds the lock on an earlier launcher's sign of life, but it takes the numbers in `/proc` to be of its own PID namespace.
+
+**Changed tests.** The 14 cases that were fixed or added fail without their fixes. `checkpoint-holds-later-writes-to-deleted-file` and `lost-log-invites-deleting-moved-data` still fail with the runtime that had those bugs.
+The first now holds the checkpoint up where it raced with it. The second removes the spare too, so it takes the same path as before. The other three only gained checks.
