@@ -14,7 +14,7 @@ use super::path_calls::{DEBUGGER, Sighting, program_of, sightings};
 use super::placeholder::set_death_signal;
 use super::reserved::{receive, send};
 use super::shield::Shields;
-use super::{fork_helper, kill, reap};
+use super::{fork_helper, kill, reap, set_group};
 use crate::checked;
 use crate::signals::replace_mask;
 use crate::trace::{Stop, Tracee, await_stop};
@@ -89,6 +89,8 @@ impl Drop for Observer {
 }
 
 fn life(socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io::Result<()> {
+    // If we were stopped with the launcher's group, we could not end when it is killed.
+    set_group(0, 0)?;
     let launcher = Launcher::heed()?;
     Tracee::seize_calls(child)?;
     send(socket, &Report::Attached)?;

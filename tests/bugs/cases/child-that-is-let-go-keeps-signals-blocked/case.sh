@@ -11,4 +11,10 @@ mkfifo "$dir/gate"
 "$ts" run -n 2 --job-dir "$dir/job" -- "$dir/calls" "$dir/calls daemon $dir/gate >$dir/said 2>&1" || bug "the daemon's job failed"
 echo 1<>"$dir/gate"; within 30 test -s "$dir/said" || bug "the daemon did not go on"
 [ "$(cat "$dir/said")" = 0 ] || bug "the daemon has SIGCHLD blocked"
+
+# Nor may the observer stay if the job is stopped as a group, and then its launcher is killed.
+setsid "$ts" run -n 2 --job-dir "$dir/paused" -- "$dir/calls" "grep TracerPid /proc/self/status >$dir/tracer; sleep 100" & job=$!
+within 30 test -s "$dir/tracer" || unsure "the child did not start"
+kill -STOP -- -$job; kill -9 $job
+within 30 gone "$(cut -f2 "$dir/tracer")" || bug "the observer outlived its launcher"
 holds "its mask is its own"
