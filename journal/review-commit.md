@@ -19,3 +19,19 @@ Broke, and fixed: a resume does not, so [one that was killed forgot the lease](b
 Changed test: `only_the_owner_can_read_anything` counts 11 paths and not 10. The new one is the daemon's note, and its mode is checked like the others', so the test is as strict.
 
 `killed-resume-forgets-a-live-lease` kills its first resume after 6 s. It still fails at 13fc655, where the program ended 6.1 s into the lease.
+
+## Mirrors
+
+Held: moves to wholly and partly other nodes and back, with disks wiped in between; the loss of a node with its disk and then of the directory, and the reverse; a directory deleted under a running job;
+full, small and failed mirror disks; names and links planted by another user; `remove` after two moves. The ssh and Slurm tests pass with 1 GiB under `/tmp` and `/var/tmp`, and leave 33 MiB.
+
+Broke, and fixed: [a node that used its own mirror was lost](bug-own-mirror-loses-a-healthy-node.md), [`--from-copies` took over another job](bug-from-copies-takes-over-another-job.md),
+[a cleaned mirror was of no use](bug-cleaned-mirror-holds-no-usable-copy.md), and, since jobs share a mirror, [one's start could spoil another's write](bug-starting-daemon-deletes-a-live-draft.md)
+and [each ended job slowed every start](bug-ended-jobs-hold-up-each-daemons-start.md).
+
+Changed tests: `only_the_owner_can_read_anything` counts the spare ledger too, and checks its mode. `from-copies-trusts-a-rolled-back-disk` runs as before unless `KEEPS_STATE` is set.
+The changes to the fault campaign, the recovery model's verdicts, the instruction fuzzer and the judge only add limits or drop excuses. The fuzzer's seeds are fixed.
+`pause-during-recovery-stalls-a-minute` took 13 s in all, and 17 s with two copies and eight busy loops on one core.
+
+The recovery model keeps a lost directory's launchers out of the next one. That is true of a new path, which is what the documents ask for. Without it, `mirrors-left-behind` finds a checkpoint with too few copies:
+the directory is emptied in place while two old launchers and a salvage all run. That checkpoint was never confirmed. It was not tried on real nodes.
