@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 const USUAL_CONFIGURATION: &str = "/etc/slurm/slurm.conf";
 const USUAL_SOCKET: &str = "/run/munge/munge.socket.2";
+const MOST_INCLUDES: u32 = 8;
 
 #[derive(Clone)]
 pub struct Munge {
@@ -31,7 +32,7 @@ impl Munge {
     /// `None` if Slurm does without it here. Nobody on the network has a say in that.
     pub fn of_slurm() -> Option<Munge> {
         let path = env::var_os("SLURM_CONF").unwrap_or(USUAL_CONFIGURATION.into());
-        let configuration = fs::read_to_string(path).unwrap_or_default();
+        let configuration = with_includes(path.as_ref(), MOST_INCLUDES);
         // With another scheme, MUNGE may run here and not on the nodes.
         let is_used = setting(&configuration, "AuthType").is_none_or(|it| it.ends_with("munge"));
         let socket = is_used.then(|| socket_in(&configuration).unwrap_or(USUAL_SOCKET))?;
@@ -89,6 +90,22 @@ fn run(program: &str, socket: &Path, input: &str) -> Result<String> {
         complaint.trim()
     );
     Ok(text.into())
+}
+
+/// `depth` ends a file that includes itself.
+fn with_includes(path: &Path, depth: u32) -> String {
+    let text = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let cluster = setting(&text, "ClusterName")
+        .map(String::from)
+        .or(env::var("SLURM_CLUSTER_NAME").ok())
+        .unwrap_or_default();
+    let expand = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [word, name, ..] if word.eq_ignore_ascii_case("Include") && depth > 0 => {
+            with_includes(&path.with_file_name(name.replace("%c", &cluster)), depth - 1)
+        }
+        _ => format!("{line}\n"),
+    };
+    text.lines().map(expand).collect()
 }
 
 fn setting<'a>(configuration: &'a str, wanted: &str) -> Option<&'a str> {
