@@ -46,12 +46,10 @@ impl LogPlace {
         for start in (first..end).step_by(PIECE as usize) {
             let piece = spool.read(start, PIECE.min(end - start))?;
             match find(&log, offset, &piece)? {
-                // So few bytes may as well be a part of somebody else's line.
-                Some(found) if found > offset && piece.len() < PIECE as usize => {
-                    return Err(io::Error::other("it is not clear who wrote that"));
-                }
-                Some(found) => offset = found + piece.len() as u64,
-                None => return Ok(start + part_of(&log, offset, &piece)?),
+                Some(found) if piece.len() == PIECE as usize => offset = found + PIECE,
+                None if !may_be_torn(&log, offset, &piece)? => return Ok(start),
+                // Fewer bytes than a whole piece may as well be somebody else's.
+                _ => return Err(io::Error::other("it is not clear who wrote that")),
             }
         }
         Ok(end)
@@ -73,10 +71,9 @@ fn find(log: &File, from: u64, piece: &[u8]) -> io::Result<Option<u64>> {
 }
 
 /// A kill or a crash can end a write between two pages.
-fn part_of(log: &File, offset: u64, piece: &[u8]) -> io::Result<u64> {
+fn may_be_torn(log: &File, offset: u64, piece: &[u8]) -> io::Result<bool> {
     let len = offset.next_multiple_of(PAGE_SIZE) - offset;
-    let is_there = piece.get(..len as usize) == Some(&read(log, offset, len)?[..]);
-    Ok(if is_there { len } else { 0 })
+    Ok(len > 0 && piece.get(..len as usize) == Some(&read(log, offset, len)?[..]))
 }
 
 fn read(log: &File, at: u64, most: u64) -> io::Result<Vec<u8>> {
@@ -92,16 +89,16 @@ fn a_log_says_how_much_of_a_release_it_has() {
     let (header, other) = (&b"header\n"[..], &b"another's line\n"[..]);
     let torn = 2 * 4096 - header.len();
     for (parts, count) in [
-        (vec![], 0),
-        (vec![header, other], 0),
-        (vec![header, other, &text[..4096], other, &text[4096..8192], other], 8192),
-        (vec![header, &text[..torn], other], torn),
-        (vec![header, &text, other], text.len()),
+        (vec![], Some(0)),
+        (vec![header, other], Some(0)),
+        (vec![header, other, &text[..4096], other, &text[4096..8192], other], Some(8192)),
+        (vec![header, &text[..torn], other], None),
+        (vec![header, &text, other], None),
     ] {
         let log = tempfile::NamedTempFile::new().unwrap();
         std::io::Write::write_all(&mut log.as_file(), header).unwrap();
         let place = LogPlace::of(&log.as_file().try_clone().unwrap().into(), 0).unwrap();
         std::fs::write(log.path(), parts.concat()).unwrap();
-        assert_eq!(place.reached(&spool, text.len() as u64).unwrap(), count as u64);
+        assert_eq!(place.reached(&spool, text.len() as u64).ok(), count);
     }
 }
