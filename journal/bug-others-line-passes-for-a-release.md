@@ -4,7 +4,7 @@
 
 **Cause.** [The search of the log](bug-kill-during-release-to-log-stops-requeue.md) took the bytes wherever it found them, however few they were.
 
-**Fix.** A write of less than 4 KiB counts only at the very place where it was to land. If it is found further on, the job halts and asks.
+**Fix.** If a write of less than 4 KiB is found, [even in its place](bug-others-bytes-pass-for-a-release-in-place.md), the job halts and asks.
 
 **Test.** `tests/bugs/cases/others-line-passes-for-a-release`.
 

@@ -1,6 +1,6 @@
 //! What the launcher was given, and keeps from one epoch to the next.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::os::fd::OwnedFd;
@@ -92,6 +92,8 @@ pub struct Shared {
     /// Its name, and a lock that lasts as long as this launcher does.
     sign_of_life: (PathBuf, File),
     earlier_signs: Vec<PathBuf>,
+    /// What restores have had to say about our standard error, by the cut that it went back to.
+    pub(crate) late_warnings: Mutex<BTreeMap<(u32, u32), Vec<String>>>,
     last_tracker: Mutex<Option<Arc<Tracker>>>,
     _temporary: Option<TempDir>,
 }
@@ -166,6 +168,7 @@ impl Host {
             placeholders: Mutex::default(),
             directory,
             first_process,
+            late_warnings: Mutex::default(),
             last_tracker: Mutex::default(),
             sign_of_life: (name, lock),
             earlier_signs,

@@ -2,7 +2,6 @@
 # Promise: docs/security.md: "Under Slurm, the launcher and each daemon prove their user to each other through MUNGE before the key passes"
 # Shows: slurm.conf names MUNGE's socket in a file that it includes, or has a comment in Latin-1. MUNGE is silently not used, and another user's daemon gets the key.
 #   If an included file has `AuthType=auth/slurm`, and MUNGE runs only on the launcher's machine, no node can start. b3363f6 ran that job.
-# Cause: `hosts/src/munge.rs` follows no `Include`, and takes a file that is not UTF-8 for an empty one.
 # Limit: 180
 needs_root; needs setpriv munge unmunge /usr/sbin/munged /usr/sbin/mungekey
 chmod 755 "$dir"; cp "$ts" "$dir/"; ts=$dir/$(basename "$ts")

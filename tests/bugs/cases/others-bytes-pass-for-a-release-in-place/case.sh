@@ -2,8 +2,6 @@
 # Promise: docs/failures.md: "A failure costs time, and never the right answer."
 # Shows: the launcher is killed just before it writes `1` to a log. The requeued script prints a line that starts as the release does, or, where
 #   the log ends just before a page does, as its first byte does. That is taken for the program's, which is never written, and the job exits 0.
-# Cause: `streams/log.rs` trusts a match at the expected place however short it is, both of a whole write and of a torn one (`part_of`).
-#   It came with the search of the log: b3363f6 halts and asks.
 # Limit: 180
 needs strace
 here=$here/../kill-during-release-to-log-stops-requeue build halves

@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/files-and-failures.md: "the end that it loses is set aside, as with `>>`"
 # Shows: `pipeline.sh >log 2>&1`. A rollback moves another step's line out of the log, and says so there. A second one, with no checkpoint between, cuts that warning off.
-# Cause: our own messages go back with the log (`Tail::past_messages`), and nothing gives this one again. b3363f6 does not say it either.
 # Limit: 150
 here=$here/../rollback-cuts-others-lines-in-shared-output build halves
 exec 5>log

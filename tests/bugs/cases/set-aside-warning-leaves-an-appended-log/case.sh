@@ -1,7 +1,6 @@
 # Class: lost data
 # Promise: docs/files-and-failures.md: "what it loses is kept as `tessellate-set-aside-*`, with a warning"
 # Shows: `pipeline.sh >>log 2>&1`. A rollback moves another step's line out of the log, and with it the warning that says where it is.
-# Cause: `spare_others_bytes` puts the warning off only for a file that is not appended to. b3363f6 does the same.
 # Limit: 90
 here=$here/../rollback-cuts-others-lines-in-shared-output build halves
 exec 5>>log

@@ -18,12 +18,13 @@ mod survey;
 mod unlogged;
 mod wanted;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use self::content::{Staged, Way};
 use self::scratch::Scratch;
@@ -68,7 +69,6 @@ pub struct Plan<'a> {
     is_alone: bool,
     survivors: BTreeMap<Key, Survivor>,
     descriptors: OnceCell<sharers::Descriptors>,
-    late_warnings: RefCell<Vec<String>>,
 }
 
 /// Modes are not set yet: the guest may have a file open in a directory that it has since locked.
@@ -100,6 +100,12 @@ impl<'a> Plan<'a> {
         }
         records.extend(log::seal_since(fence, mark)?);
         Plan::of_records(host, fence, image, records)
+    }
+
+    /// Those of earlier returns to the same cut are among them, since this one takes them away too.
+    fn late_warnings(&self) -> MappedMutexGuard<'_, Vec<String>> {
+        let Mark { epoch, cut } = self.image.map_or(Mark::default(), |image| image.mark);
+        MutexGuard::map(self.host.late_warnings.lock(), |all| all.entry((epoch, cut)).or_default())
     }
 
     /// Returns the files to how the job first found them. From then on they are not the job's, and
@@ -212,7 +218,6 @@ impl<'a> Plan<'a> {
             is_alone: false,
             survivors: BTreeMap::new(),
             descriptors: OnceCell::new(),
-            late_warnings: RefCell::default(),
         })
     }
 
@@ -377,7 +382,7 @@ impl<'a> Plan<'a> {
         let moved = self.has_log.then(|| self.offsets.keys().copied().collect());
         let left_alone = self.files.iter().filter(|(_, it)| self.is_left_alone(it));
         let left_alone = left_alone.map(|(&key, it)| (key, it.saved.len)).collect();
-        let (others, late_warnings) = (others.collect(), self.late_warnings.take());
+        let (others, late_warnings) = (others.collect(), self.late_warnings().clone());
         Ok(Restored { tracker, files, others, translation: None, moved, left_alone, late_warnings })
     }
 }

@@ -207,8 +207,8 @@ impl Plan<'_> {
             name.display(),
             aside.display()
         );
-        match wanted.is_shared() && inode_of(file) == inode_of(io::stderr()) {
-            true => self.late_warnings.borrow_mut().push(warning),
+        match inode_of(file) == inode_of(io::stderr()) {
+            true => self.late_warnings().push(warning),
             false => events.warn(&warning),
         }
         Ok(Some(open))
