@@ -129,7 +129,9 @@ impl Files {
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-        fcntl_setpipe_size(&reader, fcntl_getpipe_size(old)?)?;
+        // A feed leaves its pipe half empty, but one read must get all that the old one could hold.
+        let size = fcntl_getpipe_size(old)?;
+        fcntl_setpipe_size(&reader, 4 * size).or_else(|_| fcntl_setpipe_size(&reader, size))?;
         fcntl_setfl(&reader, fcntl_getfl(old)?)?;
 
         let new = Description::new(reader)?;
