@@ -27,3 +27,15 @@ after a signal has interrupted the wait for it, with and without `SA_RESTART`.
 
 **Broke, and open.** [So that a job that has forked can end](bug-vfork-child-holds-up-forking-jobs-end.md), a child of `vfork` is killed even if it would soon have gone on: `exit-kills-child-that-is-being-started`.
 13fc655 kills it too. No fix has been tried.
+
+## Spools, and placeholders that are parents
+
+**Held.** With checkpoints every 200 ms and commands followed by `ptrace`: slow writers, `tail -f`, two pipes under `poll`, `asyncio`, a spooled pipe that is handed to a later command which outlives the program,
+`make -j`, nested subshells, and a pool whose workers stop, continue and kill commands, also as a user who is not root. A command's status, error output and file came once across a recovery and a resume,
+and a forked child saw its commands' stops and statuses after both.
+
+**Broke.** [One read of a finished command's output was short](bug-read-of-a-finished-commands-output-is-short.md), which is fixed. `abandoned-command-runs-to-its-end` is open: it is the price of the spool.
+A disk that others fill while a spooled command runs now halts the job, with the remedy, since the command may have lacked the room that the spool took.
+
+**Changed tests.** The eleven cases that were closed or added for these fixes all fail at b3363f6, and the 27 original cases hold. `child-sees-launchers-high-descriptors` now accepts a halt, but only with status 125,
+the remedy, and no name that led astray. What the halt does not catch is open as `child-makes-name-of-launchers-descriptor`.
