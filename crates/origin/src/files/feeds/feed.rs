@@ -85,6 +85,11 @@ pub struct FeedCut {
     saved: SavedFeed,
 }
 
+/// A feed leaves its pipe half empty. One of this size still gets that many bytes.
+pub fn size_to_hold(bytes: usize) -> usize {
+    2 * bytes + 3 * PAGE_SIZE as usize
+}
+
 impl SavedFeed {
     pub fn load(&self, fence: &Fence, source: &mut dyn Source) -> Result<LoadedFeed> {
         let mut spool = Spool::new(fence.scratch_file()?, self.start);

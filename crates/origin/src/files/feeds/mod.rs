@@ -124,14 +124,15 @@ impl Files {
 
     fn feed(&self, old: &Arc<Description>, most_bytes: u64) -> Result<()> {
         let Rollback { tracker, .. } = self.rollback.as_ref().expect("checkpoints are on");
+        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+        // One read must get all that the old pipe could hold. If it cannot, checkpoints have to wait.
+        if fcntl_setpipe_size(&reader, feed::size_to_hold(fcntl_getpipe_size(old)?)).is_err() {
+            return Ok(());
+        }
         let spool = tracker.fence.scratch_file()?;
         let disk = fstatvfs(&spool)?;
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
-        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-        // A feed leaves its pipe half empty, but one read must get all that the old one could hold.
-        let size = fcntl_getpipe_size(old)?;
-        fcntl_setpipe_size(&reader, 4 * size).or_else(|_| fcntl_setpipe_size(&reader, size))?;
         fcntl_setfl(&reader, fcntl_getfl(old)?)?;
 
         let new = Description::new(reader)?;
