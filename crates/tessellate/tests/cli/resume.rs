@@ -6,7 +6,7 @@ use std::mem::replace;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
@@ -270,12 +270,19 @@ fn back_up(bank: &Bank) {
 }
 
 /// Each report renews the seal first. The next may be of an old revision, and the one after it is
-/// over when a third begins.
+/// over when a third begins. They must come within 5 s of each other, but a busy disk may delay some.
 fn await_witnesses(bank: &Bank) {
-    for _ in 0..3 {
+    let next_report = || {
         let seal = bank.read("job/seal");
         eventually("a report to the witnesses", || (bank.read("job/seal") != seal).then_some(()));
-    }
+        Instant::now()
+    };
+    next_report();
+    let mut last = next_report();
+    eventually("a report within 5 s of the last", || {
+        let before = replace(&mut last, next_report());
+        (last - before < Duration::from_secs(5)).then_some(())
+    });
 }
 
 fn swap_with_backup(bank: &Bank) {
