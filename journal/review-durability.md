@@ -37,3 +37,14 @@ Broke, and open: `old-write-error-halts-a-job`, which is new. Its fixes stay, si
 Left as it is: `resume` checks no directories or symbolic links, and a file that a child only opened to write is read whole at the exit.
 
 The nine older cases lost only their lines on the cause. The six new ones wait for events, but for one whose limit can only make it hold. Each disk that a test breaks or freezes is in a mount namespace of its own, so no other job meets it.
+
+## The reviewers' own fixes
+
+Read, and their cases run: the three above, the observer's letting go, the second look at a direct mapping and the order of its locks, the probe of disks before a cut, MUNGE's included settings, and the logs' releases and warnings.
+Tried: ten ways for a child to reach a full disk; nameless files; `su`, `strace` and `SIGSTOP` beside a pipeline that waits.
+
+Broke, and fixed: [a write by a path that is not followed](bug-child-is-crowded-out-behind-an-unfollowed-path.md), which was new.
+
+Left as it is: after a set-user-id program has run, a process that was already waiting in a call such as `read` stays traced until that ends, so no debugger can attach to it meanwhile.
+
+The three tests of an old directory had lost their bound of 5 s on the reports to the witnesses. They now also need two reports to come that close together.

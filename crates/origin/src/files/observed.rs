@@ -44,11 +44,14 @@ impl Job {
                 tracker.disks.lose_sight();
                 tracker.ledger.lock().inputs.lose_sight(format!("one of its children {why}"))
             };
-            let observer = Observer::new(pid, may_matter).inspect_err(lose_sight);
+            let observer = Observer::new(pid, is_of_interest).inspect_err(lose_sight);
             drop(attached);
             let mut searches = ModuleSearches::new();
             let mut replaced = None;
-            let see = |sighting| {
+            let see = |sighting: Sighting| {
+                if !may_matter(sighting.path.as_ref()) {
+                    return tracker.disks.child_may_write_anywhere();
+                }
                 // Even after the program's end, which waits for such a child.
                 note_output(&tracker.disks, &sighting, &mut replaced);
                 let Some(job) = job.upgrade() else { return };
@@ -65,6 +68,12 @@ impl Job {
         });
         let _ = is_attached.recv();
     }
+}
+
+/// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.
+fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
+    let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
+    may_matter(path.as_ref()) || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 
 /// A rename is seen as two names that are `replaced` in a row.

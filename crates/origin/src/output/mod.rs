@@ -18,6 +18,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 pub use listed::{Output, Outputs};
@@ -60,6 +61,8 @@ pub struct Disks {
     own: Mutex<BTreeMap<u64, Option<File>>>,
     /// Where a child has been seen to write, or was given a file to.
     childrens: Mutex<BTreeMap<u64, Disk>>,
+    /// A child has written by a path that we do not follow.
+    has_strayed: AtomicBool,
     /// `None` unless something has been written behind our back since the last sync.
     doubt: Mutex<Option<Doubt>>,
     /// Held throughout a sync, since one that was given up may still be under way.
@@ -78,9 +81,9 @@ struct Doubt {
 
 impl Disks {
     pub fn new() -> Arc<Disks> {
-        let (names, places, own, childrens, doubt, lost) = Default::default();
+        let (names, places, own, childrens, has_strayed, doubt, lost) = Default::default();
         let older = other::mounted_devices();
-        Arc::new(Disks { names, places, own, childrens, doubt, lost, older })
+        Arc::new(Disks { names, places, own, childrens, has_strayed, doubt, lost, older })
     }
 
     pub fn note_file(&self, device: u64, name: &Location) {
@@ -174,10 +177,14 @@ impl Disks {
         }
     }
 
+    pub fn child_may_write_anywhere(&self) {
+        self.has_strayed.store(true, Ordering::SeqCst);
+    }
+
     /// Whether a child that we follow may have needed room there.
     pub fn may_be_childs(&self, directory: &File) -> bool {
         let Ok(disk) = Disk::of(directory) else { return true };
-        let is_unseen = self.names.lock().is_incomplete;
+        let is_unseen = self.names.lock().is_incomplete || self.has_strayed.load(Ordering::SeqCst);
         is_unseen || self.childrens.lock().values().any(|it| it.may_share_room(&disk))
     }
 

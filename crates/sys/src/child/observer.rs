@@ -6,7 +6,6 @@
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
-use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +38,7 @@ const FORBIDDEN: &str = "could not be traced";
 
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
-    pub fn new(child: i32, matters: fn(&Path) -> bool) -> Result<Observer, String> {
+    pub fn new(child: i32, matters: fn(&Sighting) -> bool) -> Result<Observer, String> {
         let forked = fork_helper(|socket| life(&socket, child, matters));
         let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
@@ -88,7 +87,7 @@ impl Drop for Observer {
     }
 }
 
-fn life(socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io::Result<()> {
+fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool) -> io::Result<()> {
     // If we were stopped with the launcher's group, we could not end when it is killed.
     set_group(0, 0)?;
     let launcher = Launcher::heed()?;
@@ -117,7 +116,7 @@ fn life(socket: &UnixStream, child: i32, matters: fn(&Path) -> bool) -> io::Resu
 /// Returns whether the children must be let go without waiting for the ends of their calls.
 fn follow(
     mut socket: &UnixStream,
-    matters: fn(&Path) -> bool,
+    matters: fn(&Sighting) -> bool,
     launcher: &Launcher,
     shields: &mut Shields,
 ) -> io::Result<bool> {
@@ -143,7 +142,7 @@ fn follow(
             Stop::Ended(_) => shields.forget(tracee),
             _ => {}
         }
-        let seen = seen.map(|all| all.into_iter().filter(|it| matters(it.path.as_ref())).collect());
+        let seen = seen.map(|all| all.into_iter().filter(matters).collect());
         let report = seen.map_or_else(|why| Report::LostSight(why.into()), Report::Seen);
         if !matches!(&report, Report::Seen(all) if all.is_empty()) {
             send(socket, &report)?;
