@@ -11,10 +11,21 @@
 
 The first two are within their ranges, and are short runs. A stop now waits until the output is on disk. A resume no longer makes a second copy of the file.
 
+The same again, for 13fc655 against f305136, which has about 70 more fixes. All but the stop are within their ranges or nearly so.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.36 (4.22–4.43) | 4.49 (4.20–4.73) |
+| racon | 7.02 (6.79–7.09) | 7.22 (6.74–8.18) |
+| Writing 512 MiB, and stopping | 1.60 (1.29–2.47) | 2.32 (2.06–2.48) |
+| That, then `resume` and 512 MiB more | 4.03 (3.50–5.62) | 3.75 (3.30–4.46) |
+
 Other costs, measured on a loaded host:
 
 - When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](bug-refused-connection-is-taken-for-death.md).
 - 500 MB of piped input took 3.1 s, against 2.2 s (one run each).
 - Python's `subprocess.run` took about 24 ms, against 19.
+- A child that is followed pays about 25 µs for each system call, so `dd bs=1` took 80 times as long.
+- Each access to a small shared mapping takes some 20 µs while another process may want the file. SQLite in WAL mode took 2.5 to 60 times as long, and a hot loop over such a mapping takes thousands of times as long.
 
 Each `bug-NAME.md` has what its fix changed in formats and behaviour, and [the changelog](../CHANGELOG.md) sums that up.
