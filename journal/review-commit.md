@@ -35,3 +35,13 @@ The changes to the fault campaign, the recovery model's verdicts, the instructio
 
 The recovery model keeps a lost directory's launchers out of the next one. That is true of a new path, which is what the documents ask for. Without it, `mirrors-left-behind` finds a checkpoint with too few copies:
 the directory is emptied in place while two old launchers and a salvage all run. That checkpoint was never confirmed. It was not tried on real nodes.
+
+## The fixes to mirrors and to the spool's pipe
+
+Held, for root and for another user: their cases. For the other user also: mirrors wiped whole under a running job, twenty other jobs that start on the mirrors of one that commits every 50 ms,
+and Python reading `gzip -dc` through a stop and a resume.
+
+Broke, and fixed: [one read of a resized pipe was still short](bug-read-of-a-resized-pipe-is-short.md). Broke, and open: `cleaned-mirror-is-renamed-by-another-job`.
+
+Changed tests: `no-disk-for-the-second-copy` only gained checks. `either-copy-lets-a-job-go-on` names its job, and is still refused for its older checkpoint.
+The first of these and the three new cases for mirrors each fail with the fixes taken out.

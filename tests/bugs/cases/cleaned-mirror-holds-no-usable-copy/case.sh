@@ -13,6 +13,7 @@ nodes=(--ssh "$dir/ssh" --hostfile "$dir/hosts")
 touch "$dir/steps/1"
 within 40 grep -q "step 1" out && within 30 checkpoint || unsure "no checkpoint"
 rm -rf {/var,}/tmp/tessellate-$UID-$me@*/identity
+! declare -F meanwhile >/dev/null || meanwhile
 checkpoint || unsure "no second checkpoint"
 kill -TERM $job; ends 30 $job && [ $status = 143 ] || unsure "it did not stop"
 confirmed=$(cat out)
