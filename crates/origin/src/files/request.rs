@@ -162,8 +162,8 @@ impl Request<'_> {
             Remapped(ref gone) => {
                 Ok(FileReply::Number(mapped.on_remapped(self.caller.thread, gone).into()))
             }
-            WillCopy(file) => {
-                mapped.will_copy(file);
+            NoteCopied(file) => {
+                mapped.note_copied(file);
                 Ok(DONE)
             }
             ReadMapped { file, is_shared: true, .. } if mapped.is_direct(file) => {
