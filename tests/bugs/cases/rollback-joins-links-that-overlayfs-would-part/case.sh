@@ -2,8 +2,11 @@
 # Promise: docs/failures.md: "A failure costs time, and never the right answer"
 # Shows: overlayfs treats two hard links of its lower layer as two files, once either is changed. The job renames one over the other. A rollback brings both back as true
 #   hard links, so the rename then does nothing.
-# Cause: both names show one inode, and nothing tells whether that is of the lower layer. No call can put a name back there.
-# Tried: no fix. A restore would have to make a copy for each name, once it has seen the inode change.
+# Cause: both names show one inode, so the ledger takes them for one file. No call can put a name back in the lower layer.
+# Tried: opening both names for writing before a rename is logged, so that overlayfs parts them first. This case then holds, but that was not kept: it changes
+#   files before the log has them, even if the rename fails, and the `close` would release the job's `fcntl` locks. It also leaves out `unlink`, and files that
+#   the ledger knows already. The ledger needs a key for each such name, so that a restore builds a copy for each. `inotify_add_watch` tells them from true
+#   links with no change: it gave two watches for two lower names with index=off, and one for upper links and with index=on.
 # Limit: 90
 if [ $$ != 1 ]; then
   needs_root; needs unshare
