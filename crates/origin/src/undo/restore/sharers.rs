@@ -4,14 +4,14 @@
 //! replaced, and has nothing left to do but to exit. So if it is on this machine, we end it instead.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::fs::StatxAttributes;
-use rustix::process::{Pid, PidfdFlags, Signal, geteuid, getpid, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 
 use super::survey::regular;
 use super::{Plan, Wanted};
@@ -26,6 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Descriptors(BTreeMap<PathBuf, Vec<Descriptor>>);
 
 struct Descriptor {
+    /// As `/proc` numbers it, which may be of another PID namespace than ours.
     process: Pid,
     link: PathBuf,
 }
@@ -33,10 +34,10 @@ struct Descriptor {
 impl Descriptors {
     /// It follows no link, which could lead to a server that does not answer.
     fn list() -> Descriptors {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
+        let (mut all, own) = (BTreeMap::<_, Vec<_>>::new(), own_number());
         for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
             let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
-            let Some(process) = number.and_then(Pid::from_raw).filter(|it| *it != getpid()) else {
+            let Some(process) = number.and_then(Pid::from_raw).filter(|it| Some(*it) != own) else {
                 continue;
             };
             let links = fs::read_dir(entry.path().join("fd")).into_iter().flatten().flatten();
@@ -73,6 +74,10 @@ impl Descriptor {
     }
 }
 
+fn own_number() -> Option<Pid> {
+    Pid::from_raw(fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()?)
+}
+
 impl Plan<'_> {
     /// Ends the earlier launchers, if that is possible and some file must keep its inode.
     pub(super) fn clear_way_to_shared_files(&mut self, events: &dyn Events) -> Result<()> {
@@ -102,7 +107,7 @@ impl Plan<'_> {
     /// Whether a process on this machine has it open to write, other than launchers and their nodes.
     pub(super) fn has_other_writer(&self, name: &Location) -> bool {
         let mut launchers = Vec::from_iter(self.earlier_launchers().map(|it| it.0.process));
-        launchers.push(getpid());
+        launchers.extend(own_number());
         let is_ours = |it: &Descriptor| {
             launchers.contains(&it.process) || it.parent().is_none_or(|it| launchers.contains(&it))
         };
@@ -123,7 +128,7 @@ impl Plan<'_> {
         let mut has_struck = false;
         for (descriptor, sign) in self.earlier_launchers() {
             // Looked at once more, since its pid could have gone to another until we held it.
-            let held = pidfd_open(descriptor.process, PidfdFlags::empty()).ok();
+            let held = File::open(format!("/proc/{}", descriptor.process)).ok();
             let Some(held) = held.filter(|_| descriptor.writes(&sign)) else { continue };
             self.fence.check()?;
             if pidfd_send_signal(held, Signal::KILL).is_ok() {
