@@ -39,7 +39,14 @@ A home that is read-only or absent costs a warning.
 **Broke, and fixed.** [The spare took the room of the program's output](bug-spare-log-crowds-out-output.md), and [a damaged one gave no remedy](bug-damaged-spare-log-halts-without-a-remedy.md).
 
 **Only read.** A home that does not answer holds up the job's changes to files while there is a spare. Each job has its own 64 MiB, so many can fill a quota between them.
-A takeover kills only a process that holds the lock on an earlier launcher's sign of life, but it takes the numbers in `/proc` to be of its own PID namespace.
+A takeover kills only a process that holds the lock on an earlier launcher's sign of life. It [took the numbers in `/proc` for its own](bug-takeover-kills-a-stranger-under-another-proc.md), which is fixed.
 
 **Changed tests.** The 14 cases that were fixed or added fail without their fixes. `checkpoint-holds-later-writes-to-deleted-file` and `lost-log-invites-deleting-moved-data` still fail with the runtime that had those bugs.
 The first now holds the checkpoint up where it raced with it. The second removes the spare too, so it takes the same path as before. The other three only gained checks.
+
+## The spare that gives way
+
+**Tried, and held.** On a disk of 50 MiB with a spare of 8, 46 MiB of output is whole: by small writes, after `posix_fallocate`, through a shared mapping, after a lost worker, and after a resume.
+A child that began before the spare was made, and fills the disk, halts the job with a remedy. Free room changes what the spare does only below 1 GiB.
+
+**Only read.** A spare from before a rollback does not give way until the job changes something older again, which a rerun nearly always does. The next commit removes it.
