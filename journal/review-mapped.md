@@ -64,3 +64,12 @@ counters and SQLite after a stop. Forty changes between direct and copy under fo
 **Differs, and left.** A masked vector access that runs past the end of the file may store its first part, or load with no `SIGBUS`. A `write` to a pipe from such a buffer is short, for `EFAULT`.
 
 **Changed tests.** The two cases of `warned.c` map 1 MiB, since a small file rightly gets no warning. The origin's tests only gained fields. No check is weaker.
+
+## The last fixes
+
+Read: every way in which a private mapping changes its rights (`mprotect`, `mremap`, `MAP_FIXED`, forked children, the loader, adoption, a restore), the size of a spool's pipe, and children's writes by paths that are not followed.
+
+Broke, and undone: marking a file only when a private mapping loses the right to write. Two threads' calls of `mprotect` could pass each other, and a later write to the file then erased a private store.
+`private-mapping-misses-writes-beside-a-writable-one` is open again, and its case now checks that too.
+
+The tests of an old directory wait for events, and again need two reports within 5 s of each other.

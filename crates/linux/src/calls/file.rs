@@ -205,8 +205,8 @@ pub enum FileCall {
     /// Follows every change to the mappings of files. The caller has made those that it asked to, and
     /// has unmapped some of these files. Gets the `Number` 1 if a sweep is due.
     Remapped(Vec<FileId>),
-    /// A private mapping of the file is about to stop being writable.
-    NoteCopied(FileId),
+    /// A private mapping of the file is about to become writable.
+    WillCopy(FileId),
     /// Gets `Bytes`, which are short at the end of the file. Pages that `will_be_saved` are
     /// remembered, so that the program's changes to them can be told from those of others.
     /// A mapping that `is_shared` may get `IsDirect` instead.
@@ -352,7 +352,7 @@ pub struct Overlap {
     pub bytes: Range<u64>,
     /// Whether the call changes them.
     pub changes: bool,
-    /// A private mapping of the file has stopped being writable, so read-only ones may hold stores.
+    /// A private mapping of the file has been writable, so any of them may hold stores.
     pub was_copied: bool,
     /// Its shared mappings hold nothing.
     pub is_direct: bool,

@@ -65,9 +65,9 @@ fn sweep(machine: &mut dyn Machine, caller: Caller) {
     tell(machine, caller, FileCall::EndSweep(files.collect()));
 }
 
-/// A private mapping of the file is about to stop being writable.
-pub fn note_copied(machine: &mut dyn Machine, caller: Caller, file: FileId) {
-    tell(machine, caller, FileCall::NoteCopied(file));
+/// A private mapping of the file is about to become writable. The caller has its turn.
+pub fn will_copy(machine: &mut dyn Machine, caller: Caller, file: FileId) {
+    tell(machine, caller, FileCall::WillCopy(file));
 }
 
 /// Asks that a direct file be copied from now on. Returns whether it stays direct.

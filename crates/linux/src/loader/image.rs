@@ -46,10 +46,7 @@ impl<'a> Opened<'a> {
         let elf = Elf::parse(&header, &self.read(&header.table)?, self.len)?;
         let interpreter = elf.interpreter.as_ref().map(|at| self.read_string(at)).transpose()?;
         let mapped = files::map(self.machine, self.caller, self.fd, false, true, 0)?;
-        let file = mapped.file.ok_or(Errno::EACCES)?;
-        // The last page of a segment is stored to, even if it is read-only.
-        files::note_copied(self.machine, self.caller, file);
-        Ok(Image { elf, interpreter, file })
+        Ok(Image { elf, interpreter, file: mapped.file.ok_or(Errno::EACCES)? })
     }
 
     fn read(&mut self, range: &Range<u64>) -> Result<Vec<u8>, Errno> {

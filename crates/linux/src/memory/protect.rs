@@ -5,7 +5,7 @@ use tessellate_types::{Addr, Mapping, Prot, Region, Sharing, Span};
 use super::layout::STACK_AREA;
 use super::{Contents, children, pages, shared_files};
 use crate::context::{Context, SysResult};
-use crate::{Errno, Place};
+use crate::{Errno, Place, files};
 
 const PROT_SEM: u64 = 8;
 const GROWS_DOWN: u64 = libc::PROT_GROWSDOWN as u64;
@@ -39,7 +39,6 @@ fn change(cx: &mut Context, contents: &Contents, prot: Prot) -> SysResult {
         }
     } else {
         shared_files::retire(cx, changing);
-        shared_files::keep_private_stores(cx, changing);
     }
     if let Some(last) = changing.last()
         && changing.iter().any(|region| region.mapping.prot != prot)
@@ -58,7 +57,10 @@ fn prepare_for_stores(
     Region { span, mapping }: Region,
     prot: Prot,
 ) -> SysResult<()> {
-    if mapping.shared_file().is_some() && cx.thread.separate_child.is_none() {
+    let Some(file) = mapping.file() else { return Ok(()) };
+    if !mapping.sharing.is_shared() {
+        files::will_copy(cx.machine, cx.thread.caller(), file);
+    } else if cx.thread.separate_child.is_none() {
         // The origin remembers only pages that are read for a writable mapping, so it starts afresh.
         cx.machine.map(Place::Over(span.start), span.len(), Mapping { prot, ..mapping })?;
     }

@@ -43,14 +43,6 @@ pub fn retire_from(cx: &mut Context, regions: &[Region], are_jobs_own: bool) {
     }
 }
 
-/// These regions are about to stop being writable, and must not then be taken to hold no stores.
-pub fn keep_private_stores(cx: &mut Context, regions: &[Region]) {
-    let copies = regions.iter().filter(|region| region.mapping.copies_on_write());
-    for file in copies.filter_map(|region| region.mapping.file()) {
-        files::note_copied(cx.machine, cx.thread.caller(), file);
-    }
-}
-
 fn save(cx: &mut Context, region: Region, is_last: bool) {
     let caller = cx.caller();
     let saved = files::write_back_region(cx.machine, caller, region);

@@ -15,7 +15,7 @@ use super::clone::Request;
 use super::separate;
 use crate::calls::ProcessCall;
 use crate::context::{Context, Stop, SysResult};
-use crate::memory::{keep_private_stores, own_regions};
+use crate::memory::own_regions;
 use crate::restart::Restart;
 use crate::table::{self, Sysno};
 use crate::{Errno, Thread};
@@ -180,12 +180,11 @@ fn change_inherited(cx: &mut Context, span: Span, unmaps: bool) -> SysResult {
     if !is_plain || is_mixed {
         return separate::and_call_again(cx);
     }
-    child.reprotected.extend(&regions);
+    child.reprotected.extend(regions);
     if !unmaps {
         return table::dispatch(cx);
     }
     child.unmapped.push(span);
-    keep_private_stores(cx, &regions);
     cx.machine.protect(span, Prot::NONE).or(Err(Errno::EINVAL))?;
     Ok(0)
 }

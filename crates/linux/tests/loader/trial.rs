@@ -56,7 +56,7 @@ impl Strict<'_> {
         match call {
             FileCall::Open { .. } => self.open += 1,
             FileCall::Close(_) => self.open -= 1,
-            FileCall::Access { .. } | FileCall::Loaded(_) | FileCall::NoteCopied(_) => {}
+            FileCall::Access { .. } | FileCall::Loaded(_) => {}
             FileCall::Status(_) => {
                 let (mode, size) = (libc::S_IFREG, self.file.len() as u64);
                 return FileReply::Status(Box::new(Status { mode, size, ..Status::default() }));

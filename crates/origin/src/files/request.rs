@@ -162,8 +162,8 @@ impl Request<'_> {
             Remapped(ref gone) => {
                 Ok(FileReply::Number(mapped.on_remapped(self.caller.thread, gone).into()))
             }
-            NoteCopied(file) => {
-                mapped.note_copied(file);
+            WillCopy(file) => {
+                mapped.will_copy(file);
                 Ok(DONE)
             }
             ReadMapped { file, is_shared: true, .. } if mapped.is_direct(file) => {

@@ -6,7 +6,7 @@ int main(void) {
   int one = open("one", O_RDWR | O_CREAT | O_TRUNC, 0600), two = open("two", O_RDWR | O_CREAT | O_TRUNC, 0600);
   write(one, "o", 1), write(two, "o", 1);
 
-  mprotect(mmap(0, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE, one, 0), 1, PROT_READ);
+  mmap(0, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE, one, 0);
   volatile char *view = mmap(0, 1, PROT_READ, MAP_PRIVATE, one, 0);
   *view;
   pwrite(one, "n", 1, 0);

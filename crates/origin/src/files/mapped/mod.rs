@@ -75,7 +75,7 @@ pub struct Mapped {
     pub reader: Arc<Description>,
     pub writer: Option<Arc<Description>>,
     pub was_shared: bool,
-    /// A private mapping has stopped being writable, so read-only ones may hold stores.
+    /// A private mapping has been writable, so its pages may hold stores.
     pub was_copied: bool,
     /// The job has locked a part of it, as programs do that expect others to be using the rest.
     pub has_lock_bytes: bool,
@@ -108,7 +108,14 @@ impl MappedFiles {
         let writable = writable && !is_sealed;
         let id = match file.kind {
             Kind::Regular(inode) if file.made_up.is_none() || (is_allocator(file) && !shared) => {
-                Some(self.register(thread, inode, file, shared, writable, len)?)
+                Some(self.register(
+                    thread,
+                    inode,
+                    file,
+                    shared,
+                    if shared { writable } else { write },
+                    len,
+                )?)
             }
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
             _ => return Err(Errno::ENODEV.into()),
@@ -164,6 +171,7 @@ impl MappedFiles {
             self.direct.lock().extend(Direct::of(writer).map(|it| (id, it)));
         }
         mapped.was_shared |= shared;
+        mapped.was_copied |= !shared && writable;
         Ok(id)
     }
 
@@ -182,7 +190,7 @@ impl MappedFiles {
         *unmapped_bytes >= LEAST_SWEPT_BYTES || files.len() >= LEAST_SWEPT.max(2 * *survivors)
     }
 
-    pub fn note_copied(&self, id: FileId) {
+    pub fn will_copy(&self, id: FileId) {
         self.known.write().files.entry(id).and_modify(|file| file.was_copied = true);
     }
 
