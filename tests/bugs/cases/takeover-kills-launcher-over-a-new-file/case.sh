@@ -1,7 +1,6 @@
 # Class: broken promise
 # Promise: docs/failures.md: "A launcher that wakes after that halts, and changes nothing." docs/files-and-failures.md lists when it is killed instead.
 # Shows: the job has made a file with O_APPEND since its checkpoint, which nobody else has open. A takeover kills the paused launcher, so that its status is 137 and not 125. b3363f6 did not.
-# Cause: the plan keeps a new file if it was appended to. `must_keep_inode` then asks `needs_own_inode`, which takes its one link for a name that we do not know.
 # Control: without O_APPEND the old launcher halts.
 # Limit: 150
 build maker

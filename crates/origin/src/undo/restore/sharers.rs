@@ -100,7 +100,7 @@ impl Plan<'_> {
             })
         };
         let is_shared = |name| wanted.is_appended && self.has_other_writer(name);
-        wanted.needs_own_inode()
+        !wanted.is_new() && wanted.needs_own_inode()
             || survivor.name.as_ref().is_some_and(|it| cannot_be_replaced(it) || is_shared(it))
     }
 
