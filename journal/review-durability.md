@@ -38,7 +38,7 @@ Left as it is: `resume` checks no directories or symbolic links, and a file that
 
 The nine older cases lost only their lines on the cause. The six new ones wait for events, but for one whose limit can only make it hold. Each disk that a test breaks or freezes is in a mount namespace of its own, so no other job meets it.
 
-## The reviewers' own fixes
+## The fixes that came of that
 
 Read, and their cases run: the three above, the observer's letting go, the second look at a direct mapping and the order of its locks, the probe of disks before a cut, MUNGE's included settings, and the logs' releases and warnings.
 Tried: ten ways for a child to reach a full disk; nameless files; `su`, `strace` and `SIGSTOP` beside a pipeline that waits.
