@@ -7,7 +7,7 @@ To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](schedul
 [new-pager-on-machines](new-pager-on-machines.md).
 
 Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [its test](../tests/bugs/README.md).
-[cost-of-the-fixes](cost-of-the-fixes.md) has their times, and each `review-GROUP.md` what was tried against them.
+[cost-of-the-fixes](cost-of-the-fixes.md) has their times, and each `review-GROUP.md` what was tried against them. [suspicions](suspicions.md) has what came of the doubts that reading the code had raised.
 
 ## Memory
 
