@@ -28,6 +28,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 4681660 | 112924* | 32 | 148 | None |
 | bed2451 | 492792 | 58 | 313 | 1: L |
 | 91acb7f | 130023 | 13 | 80 | 1: L |
+| cc3de79 | 27067* | 104 | 488 | None |
 
 \* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes. § Short trials only, most with a fault at the end.
 
@@ -37,7 +38,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **D.** `no-hang`: Ctrl-C did nothing, since the check had been started in a script's background, with SIGINT ignored. 13fc655 does the same. The harness now resets it, and that plan passes.
 - **J.** `output-file`: the launcher was killed after the job had finished, and the operator's `resume >out` emptied the output. `resume` rightly gave 125, but the judge took any
   125 that said "finished" or "has ended" for the program's own status. That hid a lost status, and the loss of any file that only the guest checks.
-  It now breaks `finishes`. The judge also skipped the output of a job that ended just before its launcher was to be killed. The runs at b3363f6 and 4681660 pass with that judge too.
+  It now breaks `finishes`. The judge also skipped the output of a job that ended just before its launcher was to be killed. The runs at b3363f6, 4681660 and cc3de79 pass with that judge too.
 - **L.** `one-launcher`: a takeover killed the paused launcher, which was to halt when it woke. The job had only made a file with `O_APPEND` since its checkpoint, and its answer was right.
   The plan of trial 54 broke it again in 8 of 8 runs at 91acb7f, and in none of 8 at b3363f6. That is a regression, from 8f3eda1: `takeover-kills-launcher-over-a-new-file`.
 
@@ -58,6 +59,8 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 7e0f022 | 136836, trial 4 | None |
 | bed2451 | 28860, 24 trials, 108 faults | None |
 | 91acb7f | 18835, 28 trials, 114 faults | None |
+| cc3de79 | 177723, 28 trials, 117 faults | None |
+| cc3de79 | 468103, 12 trials, 47 faults | 1: M (8) |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
@@ -68,6 +71,9 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
   71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
 - **K.** A node was paused just as a recovery began, and threads stood still for 68 s: `pause-during-recovery-stalls-a-minute`. Until then the campaign set no limit after two faults.
+- **M.** A wrong answer: a directory's listing differed after a rollback. A restore keeps any FIFO, or symbolic link with the right target, that it finds at a name.
+  So two that the job has made hard links of each other since its checkpoint stay one file. A small program shows that at cc3de79 and at b3363f6.
+  Three repeats of the trial missed the moment.
 
 ## Three fixes that were checked beside it
 
