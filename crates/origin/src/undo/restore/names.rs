@@ -1,6 +1,6 @@
 //! Making each name lead to what it did, once the directories are back and all content is ready.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::symlink;
 
@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use super::Plan;
 use super::content::{Staged, Way};
 use crate::Events;
-use crate::files::{Kind, magic_link};
+use crate::files::{Inode, Kind, magic_link};
 use crate::undo::saved::{Entry, Key, Location};
 
 impl Plan<'_> {
@@ -22,7 +22,7 @@ impl Plan<'_> {
     ) -> Result<()> {
         self.gather_strays(files)?;
         // Symbolic links and FIFOs can have several names too.
-        let mut first_names = BTreeMap::new();
+        let (mut first_names, mut taken) = (BTreeMap::new(), BTreeSet::new());
         for (location, entry) in &self.names {
             let identity = match entry {
                 Entry::Symlink(target, it) => Some((it.identity.inode, Some(target))),
@@ -32,11 +32,27 @@ impl Plan<'_> {
             let placed = match identity.map(|it| *first_names.entry(it).or_insert(location)) {
                 Some(first) if first != location => Staged::new(Way::Name(first.to_path_buf()))
                     .and_then(|mut it| self.place_file(location, &mut it, events)),
-                _ => self.place(location, entry, files, events),
+                Some(_) => self
+                    .part_from(&taken, location, events)
+                    .and_then(|()| self.place(location, entry, files, events))
+                    .and_then(|()| Ok(location.status()?))
+                    .map(|found| taken.extend(found.as_ref().map(Inode::of))),
+                None => self.place(location, entry, files, events),
             };
             placed.with_context(|| format!("restoring {}", location.display()))?;
         }
         Ok(())
+    }
+
+    /// The job may have made it another name of a file that it was not at the cut.
+    fn part_from(
+        &self,
+        taken: &BTreeSet<Inode>,
+        name: &Location,
+        events: &dyn Events,
+    ) -> Result<()> {
+        let is_taken = name.status()?.is_some_and(|it| taken.contains(&Inode::of(&it)));
+        if is_taken { self.clear(name, events) } else { Ok(()) }
     }
 
     /// A file that the job has moved may be the only copy, and its name is about to be cleared.
