@@ -73,7 +73,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **K.** A node was paused just as a recovery began, and threads stood still for 68 s: `pause-during-recovery-stalls-a-minute`. Until then the campaign set no limit after two faults.
 - **M.** A wrong answer: a directory's listing differed after a rollback. A restore keeps any FIFO, or symbolic link with the right target, that it finds at a name.
   So two that the job has made hard links of each other since its checkpoint stay one file. A small program shows that at cc3de79 and at b3363f6.
-  Three repeats of the trial missed the moment.
+  Three repeats of the trial missed the moment. It has [since been fixed](bug-rollback-keeps-a-later-link-of-a-fifo.md).
 
 ## Three fixes that were checked beside it
 
