@@ -102,3 +102,11 @@ or has a job halt for a processor's missing feature.
 
 On that file system, which is FUSE, a checkpoint fails with "Stale file handle" now and then while the program deletes files. The next one succeeds.
 After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s at 1bc97e5, where they took 0.8 s at 25dc5f2. That leaves 2 of the 10 s that are promised.
+
+## At df50ec6
+
+Seed 582917 had 47 trials and 254 faults, no wrong answer, and one break. In trial 14 (`loans`, three local nodes) a store held 176 MB for 25.5 MB of memory,
+where `disk-bounded` allows 170. It grew during two `chaos` faults, and had 59 MB 1.6 s later. That has been neither repeated nor explained.
+
+Of 2,100 random trees of FIFOs, sockets and links, 108 came back wrong at b3363f6 and 5 here: `rollback-parts-older-links-of-a-fifo`.
+The last fix also brought `rollback-gives-a-served-fifo-to-another-name`.
