@@ -4,8 +4,8 @@
 
 **Cause.** Children were killed at the program's end, before its descriptors were closed.
 
-**Fix.** The descriptors are closed first. The job waits up to 5 s for all descendants, and then leaves them running, as Linux does. A small relay passes on what they still write to held output. [Another](bug-daemon-with-piped-input-keeps-job-from-ending.md) feeds them piped input.
+**Fix.** The descriptors are closed first. The job then [waits for all descendants](bug-started-program-outlives-the-job.md).
 
 **Test.** `tests/bugs/cases/child-killed-at-exit-truncates-output`.
 
-**Cost.** A program that leaves a daemon ends 5 s later. Children no longer have `SIGKILL` as their death signal: a reaper process does that work.
+**Cost.** A program that leaves a daemon ends later. Children no longer have `SIGKILL` as their death signal: a reaper process does that work.

@@ -4,6 +4,6 @@
 
 **Cause.** Only direct children died with the launcher.
 
-**Fix.** A reaper process kills all that have [the job's mark](bug-rollback-leaves-grandchildren-running.md), unless the program has ended by itself.
+**Fix.** A reaper process kills all that have [the job's mark](bug-rollback-leaves-grandchildren-running.md).
 
 **Test.** `tests/bugs/cases/daemon-outlives-killed-launcher`.

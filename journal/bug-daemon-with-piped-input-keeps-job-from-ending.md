@@ -4,6 +4,6 @@
 
 **Cause.** Only the launcher could feed that program's input, so it waited in case that would be read.
 
-**Fix.** A relay process goes on feeding it, and takes from the real pipe only what has been read. The launcher still waits if the input is neither a pipe nor a stream socket, or if part of it is only in the spool after a rollback.
+**Fix.** The wait [has a limit](bug-started-program-outlives-the-job.md), after which the program is killed. Until then it is fed, and only what it has read is taken from the real pipe.
 
 **Test.** `tests/bugs/cases/daemon-with-piped-input-keeps-job-from-ending`.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/forked-child-killed-at-exit`.
 
-**Cost.** A job with an idle forked child ends 5 s later. One with a child that spins for ever does not end, and says why.
+**Cost.** A job with an idle forked child ends 5 s later. One with a child that spins for ever [ends at a limit](bug-spinning-orphan-keeps-job-from-ending.md).

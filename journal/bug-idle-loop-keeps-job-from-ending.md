@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/idle-loop-keeps-job-from-ending`.
 
-**Cost.** A subshell whose command is idle for 30 s after the program's end is killed, with a warning, as in `idle-forked-child-is-killed-at-exit`. The command itself goes on.
+**Cost.** A subshell whose command is idle for 30 s after the program's end is killed, with a warning, as in `idle-forked-child-is-killed-at-exit`.

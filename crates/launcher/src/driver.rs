@@ -80,11 +80,11 @@ impl Driver {
         }
         loop {
             let members = opened.scribe.members.clone();
-            let end = epoch::run(self, opened);
-            if let Ok(End::Exited(status, origin)) = &end
+            let mut end = epoch::run(self, opened);
+            if let Ok(End::Exited(status, origin)) = &mut end
                 && !self.is_in_doubt(*status, origin)
             {
-                self.await_children(*status, origin)?;
+                *status = self.await_children(*status, origin)?;
             }
             let goes_on = match end {
                 Ok(End::Exited(status, origin)) if self.is_in_doubt(status, &origin) => {
@@ -168,16 +168,17 @@ impl Driver {
     }
 
     /// A signal that is meant to end the job ends its children too, and with them its success.
-    fn await_children(&self, status: u8, origin: &Origin) -> Result<()> {
+    fn await_children(&self, status: u8, origin: &Origin) -> Result<u8> {
         let is_told_to_end = signals::is_told_to_end(self.board.clone(), status);
-        if !origin.await_children(is_told_to_end)? {
-            origin.retire();
-            ensure!(
-                status != 0 || self.board.is_stopping(),
-                "a signal ended the program's children before they had finished: run it again"
-            );
+        if let Some(status) = origin.await_children(status, is_told_to_end)? {
+            return Ok(status);
         }
-        Ok(())
+        origin.retire();
+        ensure!(
+            status != 0 || self.board.is_stopping(),
+            "a signal ended the program's children before they had finished: run it again"
+        );
+        Ok(status)
     }
 
     /// Whether the program's end may be the work of a signal from outside, and so must not cost

@@ -26,25 +26,15 @@ pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 
 impl Origin {
     /// For when the program has ended. Its files are closed, and then its children have time to end.
-    /// Returns false if `is_to_stop` has cut that short.
-    pub fn await_children(&self, is_to_stop: impl Fn() -> bool) -> Result<bool> {
+    /// Returns the job's status, or `None` if `is_to_stop` has cut that short.
+    pub fn await_children(&self, status: u8, is_to_stop: impl Fn() -> bool) -> Result<Option<u8>> {
         self.end_calls();
         self.0.files.ask_writers().inspect_err(|_| self.retire())?;
         self.0.files.close_descriptors();
-        Ok(self.0.await_descendants(is_to_stop))
+        Ok(self.0.await_descendants(status, is_to_stop))
     }
 
-    /// For when the job's end is final. Those that are left go on, and so does their output.
-    pub fn let_children_go(&self) -> Result<()> {
-        if self.0.has_descendant() {
-            self.0.events.warn("children that outlive the program are left running");
-            self.0.files.rollback.iter().try_for_each(|it| it.host.streams.leave_relays())?;
-        }
-        self.0.family.disown();
-        Ok(())
-    }
-
-    /// As [`Origin::retire`], but it spares the children.
+    /// As [`Origin::retire`], but what the children wrote still counts.
     fn shut(&self) {
         self.end_calls();
         self.0.files.close_all();

@@ -34,7 +34,6 @@ pub fn conclude(keeper: &Arc<Keeper>, pool: &mut Pool, status: u8, origin: &Orig
         Some(why) if !is_kept => why.status_instead_of(status),
         _ => released.context(UNRELEASED).map(|()| status)?,
     };
-    origin.let_children_go().context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
     if let Some(Err(error)) = is_kept.then(|| origin.commit_exit()) {
         ensure!(is_recorded || !origin.is_fenced_off(), Deposed);

@@ -1,20 +1,26 @@
 //! The real processes that the job has started, and all that they have started in their turn.
 //!
-//! While any lives there is no checkpoint. All are killed before files go back, or if the launcher
-//! dies. After the program's own end they go on, as they do on Linux.
+//! While any lives there is no checkpoint. All are killed before files go back, if the launcher
+//! dies, and before the job gives its status. After the program's end they have time to finish.
 
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
+use rustix::fs::{FileType, Mode, OFlags, fstat, open, stat};
+use rustix::io::ioctl_fionread;
 use tessellate_sys::child::{self, Mark, Reaper};
+use tessellate_types::OWN_FAILURE;
 
-use crate::files::Inode;
+use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
+use crate::files::{Inode, open_flags};
 use crate::{Job, start_thread};
 
-/// How long the job waits for them after the program's end. Some never end.
-const LAST_WAIT: Duration = Duration::from_secs(5);
+/// How long they may be idle after the program's end. Some never end.
+const MOST_IDLE: Duration = Duration::from_secs(20);
+const MOST_IDLE_OWING_WORK: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
 /// The unit of times in `/proc`.
 const TICK: Duration = Duration::from_millis(10);
@@ -57,11 +63,6 @@ impl Family {
         };
         let living = self.mark.living().unwrap_or_default();
         living.into_iter().filter_map(ticks).map(|count: u32| TICK * count).sum()
-    }
-
-    /// From now on they may outlive the launcher.
-    pub fn disown(&self) {
-        self.state.lock().reaper = None;
     }
 
     /// For when a child has ended, before the table hears of it. Until then the table answers for it.
@@ -139,37 +140,63 @@ impl Job {
         table.children.values_mut().for_each(|child| child.real_pid = None);
     }
 
-    /// For when the program has ended, and its files are closed. Returns false if it is cut short.
-    pub(crate) fn await_descendants(&self, is_to_stop: impl Fn() -> bool) -> bool {
+    /// For when the program has ended with `status`, and its files are closed. Returns the job's
+    /// status once they have gone, or `None` if the wait is cut short.
+    pub(crate) fn await_descendants(
+        &self,
+        status: u8,
+        is_to_stop: impl Fn() -> bool,
+    ) -> Option<u8> {
         self.reserved.lock().clear();
-        let began = Instant::now();
+        // The time that was spent on forked children counts.
+        let spent = self.table.lock().vigil.map(|it| it.patience);
+        let mut patience = spent.unwrap_or(Patience::new(status == 0, Duration::ZERO));
+        let (mut last_look, mut is_cut_off) = (Instant::now(), false);
         while self.has_descendant() {
             if is_to_stop() {
-                return false;
+                return None;
             }
-            if began.elapsed() > LAST_WAIT {
+            if last_look.elapsed() >= LOOK {
                 let living = self.family.mark.living().unwrap_or_default();
-                let Some(reader) = living.iter().find(|&&pid| self.is_fed_by_us(pid)) else {
+                let owe_work = living.into_iter().any(|pid| self.owes_work(pid));
+                let most_idle = if owe_work { MOST_IDLE_OWING_WORK } else { MOST_IDLE };
+                let verdict = patience.look(self.family.cpu_time(), most_idle);
+                if verdict != Verdict::Wait {
+                    is_cut_off = status == 0 && (owe_work || verdict == Verdict::OutOfTime);
+                    self.events.warn("children that outlive the program are killed");
                     break;
-                };
-                self.events.warn(&format!(
-                    "the program has ended, but process {reader} may yet read its input: waiting"
-                ));
-                thread::sleep(LAST_WAIT / 5);
+                }
+                self.events.warn(WAITING);
+                last_look = Instant::now();
             }
-            thread::sleep(PAUSE.min(began.elapsed() / 4));
+            thread::sleep(PAUSE.min(last_look.elapsed() / 4));
         }
-        true
+        self.kill_descendants();
+        if is_cut_off {
+            self.events.warn(CUT_OFF);
+        }
+        Some(if is_cut_off { OWN_FAILURE } else { status })
     }
 
-    /// Whether the process would find its input cut short if the launcher left.
-    fn is_fed_by_us(&self, pid: i32) -> bool {
-        let Some(rollback) = &self.files.rollback else { return false };
-        let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        let mut files = links.filter_map(|link| rustix::fs::stat(link.path()).ok());
-        files.any(|it| {
-            rollback.host.streams.needs_launcher(Inode::of(&it))
-                || self.files.feeds.fills(Inode::of(&it))
-        })
+    /// Whether it has input left to read, or a file of its own to fill. The job's own streams do not
+    /// count, since every child inherits them, and nor does a log.
+    fn owes_work(&self, pid: i32) -> bool {
+        let link = |number| format!("/proc/{pid}/fd/{number}");
+        let inode = |number| stat(link(number)).ok().map(|it| Inode::of(&it));
+        let is_own = |number, kind, launchers: BorrowedFd| {
+            let Ok(found) = stat(link(number)) else { return false };
+            let own = Inode::of(&found);
+            FileType::from_raw_mode(found.st_mode) == kind
+                && !fstat(launchers).is_ok_and(|it| Inode::of(&it) == own)
+                && self.files.rollback.iter().all(|it| it.host.streams.number_of(own).is_none())
+        };
+        let unread = || {
+            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            open(link(0), flags, Mode::empty()).and_then(ioctl_fionread).unwrap_or(0)
+        };
+        let is_log =
+            || inode(1) == inode(2) || open_flags(pid, 1).is_ok_and(|it| it & libc::O_APPEND != 0);
+        is_own(0, FileType::Fifo, io::stdin().as_fd()) && unread() > 0
+            || is_own(1, FileType::RegularFile, io::stdout().as_fd()) && !is_log()
     }
 }

@@ -12,6 +12,7 @@ mod host;
 mod names;
 mod orphans;
 mod outside;
+mod patience;
 mod placeholder;
 mod semaphores;
 mod send;

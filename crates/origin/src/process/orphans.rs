@@ -6,26 +6,21 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Ending;
 use tessellate_protocol::loan::Scope;
-use tessellate_types::JobTime;
+use tessellate_types::{JobTime, OWN_FAILURE};
 
 use super::family::Family;
+use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
 use super::table::{Fate, Process, Role, Table};
 use crate::Job;
 
-/// They are killed once they have done next to nothing for this long. A watchdog may never end.
-const QUIET: Duration = Duration::from_secs(5);
-const LEAST_WORK: Duration = Duration::from_millis(250);
-/// How many times as long they have while they wait for commands, such as `sleep` in a loop.
-const QUIETS_WITH_COMMANDS: u32 = 6;
+/// How long they may be idle. It is longer while they wait for commands, such as `sleep` in a loop.
+const MOST_IDLE: Duration = LOOK;
+const MOST_IDLE_WITH_COMMANDS: Duration = Duration::from_secs(30);
 
-/// When they are next looked at, and their CPU time when they last were.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Vigil {
-    until: JobTime,
-    cpu: Duration,
-    /// How often in a row they have been found idle. No checkpoint is taken meanwhile.
-    #[serde(skip)]
-    quiets: u32,
+    next_look: JobTime,
+    pub(super) patience: Patience,
 }
 
 impl Table {
@@ -45,30 +40,43 @@ impl Table {
         of_threads + self.processes.values().map(of_runner).sum()
     }
 
-    /// Ends the job when they have ended or gone quiet. Returns when to look again.
+    /// Ends the job when they have ended, gone idle or run out of time. Returns when to look again.
     pub fn watch_orphans(
         &mut self,
         now: JobTime,
         cpu: Duration,
         family: &Family,
     ) -> Option<JobTime> {
-        let vigil = self.vigil.filter(|_| !self.is_finished)?;
-        let is_any_left = self.processes.len() > 1;
-        if is_any_left && now < vigil.until {
-            return Some(vigil.until);
+        let Vigil { next_look, mut patience } = self.vigil.filter(|_| !self.is_finished)?;
+        if self.processes.len() > 1 {
+            if now < next_look {
+                return Some(next_look);
+            }
+            let mut commands = self.children.values().filter(|it| it.running_pid().is_some());
+            let (cpu, most_idle) = match commands.any(|it| it.parent.is_some()) {
+                true => (self.cpu_time(cpu) + family.cpu_time(), MOST_IDLE_WITH_COMMANDS),
+                false => (self.cpu_time(cpu), MOST_IDLE),
+            };
+            let verdict = patience.look(cpu, most_idle);
+            self.vigil = Some(Vigil { next_look: now + LOOK, patience });
+            match verdict {
+                Verdict::Wait => {
+                    self.warn(WAITING);
+                    return Some(now + LOOK);
+                }
+                Verdict::OutOfTime if self.has_succeeded() => {
+                    self.warn(CUT_OFF);
+                    self.process(self.job).fate = Some(Fate::Ends(Ending::Exited(OWN_FAILURE)));
+                }
+                Verdict::OutOfTime | Verdict::Idle => {}
+            }
         }
-        let mut commands = self.children.values().filter(|child| child.running_pid().is_some());
-        let (cpu, most_quiets) = match commands.any(|it| it.parent.is_some()) {
-            true => (self.cpu_time(cpu) + family.cpu_time(), QUIETS_WITH_COMMANDS),
-            false => (self.cpu_time(cpu), 1),
-        };
-        let quiets = if cpu.abs_diff(vigil.cpu) >= LEAST_WORK { 0 } else { vigil.quiets + 1 };
-        if !is_any_left || quiets >= most_quiets {
-            self.finish_saved();
-            return None;
-        }
-        self.warn("the program has ended, but its forked children are still at work: waiting");
-        Some(self.vigil.insert(Vigil { until: now + QUIET, cpu, quiets }).until)
+        self.finish_saved();
+        None
+    }
+
+    fn has_succeeded(&self) -> bool {
+        matches!(self.processes[&self.job].fate, Some(Fate::Ends(Ending::Exited(0))))
     }
 }
 
@@ -86,8 +94,9 @@ impl Job {
         let _embargo = self.files.loans.embargo(Scope::Everything)?;
         self.files.close_every_descriptor(self.pid);
         self.update(|table| {
-            let (until, cpu) = (self.events.now() + QUIET, table.cpu_time(self.usage().cpu));
-            table.vigil = Some(Vigil { until, cpu, quiets: 0 });
+            let (now, cpu) = (self.events.now(), table.cpu_time(self.usage().cpu));
+            let patience = Patience::new(table.has_succeeded(), cpu);
+            table.vigil = Some(Vigil { next_look: now + LOOK, patience });
             table.semaphores.undo(self.pid);
             table.send_death_signals(self.pid, None);
             table.orphan_children(self.pid);

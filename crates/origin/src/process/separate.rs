@@ -78,7 +78,7 @@ impl Table {
 
     pub fn warn_of_orphans(&mut self) {
         if self.processes.values().any(Process::outlives_job) {
-            self.warn("forked children that outlive the program are not supported, and are killed");
+            self.warn("forked children that outlive the program are killed");
         }
     }
 

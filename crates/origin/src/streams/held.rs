@@ -12,11 +12,10 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::ioctl_fionread;
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
-use tessellate_sys::child::leave_relay;
 use tessellate_types::Block;
 
 use super::progress::Progress;
-use super::release::{Release, Undelivered};
+use super::release::Release;
 use super::spool::Spool;
 use super::{Alarm, PAUSE, becomes_ready, events_now};
 use crate::files::reopen;
@@ -210,20 +209,6 @@ impl HeldOutput {
 
     pub fn commit(self: &Arc<Self>, end: u64) {
         self.release_up_to(&mut self.state.lock(), end);
-    }
-
-    /// Releases what has come since the last commit, and has another process pass on the rest.
-    pub fn leave_relay(self: &Arc<Self>) -> Result<()> {
-        let mut state = self.state.lock();
-        self.drain(&mut state)?;
-        let (inlet, end) = (std::mem::replace(&mut state.inlet, Inlet::None), state.spool.end());
-        self.release_up_to(&mut state, end);
-        drop(state);
-        match (self.await_release(|| false), inlet, &self.real) {
-            (Err(error), ..) if !error.is::<Undelivered>() => Err(error),
-            (Ok(()), Inlet::Open(inlet), Some(real)) => Ok(leave_relay(&inlet, real)?),
-            _ => Ok(()),
-        }
     }
 }
 

@@ -111,18 +111,6 @@ impl Streams {
         self.outputs().iter().for_each(|output| output.let_flow(is_flowing));
     }
 
-    /// For when all has been released, but children that outlive the job may read or write more.
-    pub fn leave_relays(&self) -> Result<()> {
-        self.inputs.lock().values().try_for_each(|input| input.leave_relay())?;
-        self.outputs.lock().values().try_for_each(|output| output.leave_relay())
-    }
-
-    /// Whether there may be more to put in this pipe, which no relay could do.
-    pub fn needs_launcher(&self, pipe: Inode) -> bool {
-        let Some(number) = self.number_of(pipe) else { return false };
-        self.inputs.lock().get(&number).is_some_and(|input| input.needs_launcher())
-    }
-
     pub fn has_input_ended_since(&self, moment: Instant) -> bool {
         self.inputs.lock().values().any(|input| input.has_ended_since(moment))
     }

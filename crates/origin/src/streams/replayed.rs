@@ -4,8 +4,7 @@
 //! left the guest's. Positions count bytes since the job began.
 
 use std::fs::File;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,6 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{PipeFlags, pipe_with};
 use serde::{Deserialize, Serialize};
-use tessellate_sys::child::leave_helper;
 
 use super::spool::Spool;
 use super::tap::{PIECE, SHORTEST_PAUSE, Tap};
@@ -243,31 +241,6 @@ impl ReplayedInput {
         let mut state = self.state.lock();
         let position = self.or_halt(&mut state, |state| self.take_read(state))?;
         Ok(SavedInput { position, is_exhausted: state.has_ended && position == state.spool.end() })
-    }
-
-    /// Whether more may come that no relay could pass on.
-    pub fn needs_launcher(&self) -> bool {
-        let mut state = self.state.lock();
-        state.writer.is_some() && self.tap_for_relay(&mut state).is_none()
-    }
-
-    /// If all that the guest has yet to read is still in the real stream.
-    fn tap_for_relay(&self, state: &mut State) -> Option<&Tap> {
-        let tap = self.tap.as_ref().filter(|tap| !tap.is_blind() && state.failure.is_none())?;
-        self.take_read(state).is_ok_and(|position| position == state.taken).then_some(tap)
-    }
-
-    /// Has another process go on feeding the guest's pipe.
-    pub fn leave_relay(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        let Some(Tap { real, .. }) = self.tap_for_relay(&mut state) else { return Ok(()) };
-        let Some(writer) = state.writer.take() else { return Ok(()) };
-        let unread = state.spool.read(state.taken, state.fed - state.taken)?;
-        state.reader = None;
-        Ok(leave_helper(&[real.as_fd(), writer.as_fd()], || {
-            let fed = Tap::new(real.clone()).and_then(|tap| tap.feed(&writer, unread));
-            fed.map_err(io::Error::other)
-        })?)
     }
 
     pub fn takes_room(&self) -> bool {

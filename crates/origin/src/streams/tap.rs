@@ -9,12 +9,12 @@ use anyhow::{Result, ensure};
 use rustix::buffer::spare_capacity;
 use rustix::event::PollFlags;
 use rustix::fs::{FileType, fstat};
-use rustix::io::{Errno, ioctl_fionread, read, write};
+use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::net::sockopt::socket_type;
 use rustix::net::{RecvFlags, SocketType, recv};
 use rustix::pipe::{PipeFlags, SpliceFlags, pipe_with, splice, tee};
 
-use super::{PAUSE, events_now};
+use super::events_now;
 
 /// What a pipe holds.
 pub const PIECE: u64 = 64 << 10;
@@ -94,28 +94,6 @@ impl Tap {
         let is_same = count != Err(Errno::AGAIN) && count? == seen.len() && bytes == seen;
         ensure!(is_same, "another process is reading it too: give the job an input of its own");
         Ok(())
-    }
-
-    /// Goes on feeding a pipe that was last given `unread`, until either end is closed.
-    pub fn feed(&self, pipe: &OwnedFd, mut unread: Vec<u8>) -> Result<()> {
-        let mut pause = SHORTEST_PAUSE;
-        loop {
-            let is_deserted = events_now(pipe, PollFlags::OUT).contains(PollFlags::ERR);
-            let count = unread.len() - ioctl_fionread(pipe)? as usize;
-            if count > 0 {
-                self.take(unread.drain(..count).as_slice())?;
-                pause = SHORTEST_PAUSE;
-            }
-            if is_deserted {
-                return Ok(());
-            }
-            if unread.is_empty() {
-                let Some(bytes) = self.look(0)? else { return Ok(()) };
-                unread = bytes[..write(pipe, &bytes)?].to_vec();
-            }
-            std::thread::sleep(pause);
-            pause = PAUSE.min(2 * pause);
-        }
     }
 }
 

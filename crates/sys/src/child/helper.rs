@@ -1,17 +1,15 @@
 //! Copies of this process that do one small thing, and hold none of its files.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
 use crate::checked;
 use crate::signals::replace_mask;
 
 /// Returns its pid and our end of a socket to it. It has every signal blocked, and nothing open but
-/// that and `kept`. `life` may take no lock but the C allocator's, which `fork` leaves usable.
-fn fork_keeping(
-    kept: &[BorrowedFd],
+/// that. `life` may take no lock but the C allocator's, which `fork` leaves usable.
+pub fn fork_helper(
     life: impl FnOnce(UnixStream) -> io::Result<()>,
 ) -> io::Result<(i32, UnixStream)> {
     let (mut ours, mut theirs) = UnixStream::pair()?;
@@ -20,7 +18,7 @@ fn fork_keeping(
     // SAFETY: see above.
     let forked = checked(unsafe { libc::fork() });
     if let Ok(0) = forked {
-        let closed = close_all_but(&[kept, &[theirs.as_fd()]].concat());
+        let closed = close_all_but(&[theirs.as_fd()]);
         let _ = closed.and_then(|()| theirs.write_all(&[0])).and_then(|()| life(theirs));
         // SAFETY: `_exit` runs none of the parent's clean-up.
         unsafe { libc::_exit(127) }
@@ -31,41 +29,6 @@ fn fork_keeping(
     // Until it speaks, it keeps all of our descriptors open.
     ours.read_exact(&mut [0]).inspect_err(|_| super::reap(pid))?;
     Ok((pid, ours))
-}
-
-pub fn fork_helper(
-    life: impl FnOnce(UnixStream) -> io::Result<()>,
-) -> io::Result<(i32, UnixStream)> {
-    fork_keeping(&[], life)
-}
-
-/// Leaves a process behind that copies a pipe to `to`, until either is closed at its far end.
-pub fn leave_relay(from: &OwnedFd, to: &OwnedFd) -> io::Result<()> {
-    leave_helper(&[from.as_fd(), to.as_fd()], || {
-        let (mut from, mut to) = (File::from(from.try_clone()?), File::from(to.try_clone()?));
-        let mut bytes = vec![0; libc::PIPE_BUF];
-        loop {
-            await_input([from.as_fd()])?;
-            let mut rest = match from.read(&mut bytes)? {
-                0 => return Ok(()),
-                count => &bytes[..count],
-            };
-            while !rest.is_empty() {
-                await_events([to.as_fd()], libc::POLLOUT)?;
-                rest = &rest[to.write(rest)?..];
-            }
-        }
-    })
-}
-
-/// Leaves a process behind that ignores signals. `life` may take no lock but the C allocator's.
-pub fn leave_helper(kept: &[BorrowedFd], life: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let without_our_handlers = |_| {
-        crate::outsiders::ignore(&Vec::from_iter(1..=64));
-        replace_mask(0);
-        life()
-    };
-    fork_keeping(kept, without_our_handlers).map(drop)
 }
 
 /// Has a helper answer, since a thread that was stuck on a disk would keep our process from ending.
@@ -95,10 +58,7 @@ pub fn close_all_but(kept: &[BorrowedFd]) -> io::Result<()> {
 
 /// Says which can be read.
 pub fn await_input<const N: usize>(files: [BorrowedFd; N]) -> io::Result<[bool; N]> {
-    await_events(files, libc::POLLIN)
-}
-
-fn await_events<const N: usize>(files: [BorrowedFd; N], events: i16) -> io::Result<[bool; N]> {
+    let events = libc::POLLIN;
     let mut watched = files.map(|file| libc::pollfd { fd: file.as_raw_fd(), events, revents: 0 });
     // SAFETY: the array is as long as we say.
     checked(unsafe { libc::poll(watched.as_mut_ptr(), N as _, -1) })?;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 pub use family::{Mark, Reaper};
-pub use helper::{ask_at_a_distance, leave_helper, leave_relay};
+pub use helper::ask_at_a_distance;
 use helper::{await_input, close_all_but, fork_helper};
 pub use line::{Bell, Process};
 pub use observer::Observer;

@@ -198,7 +198,7 @@ fn prepare(settings: &Settings, launcher: i32) -> io::Result<()> {
         set_limit(resource, wanted)
             .or_else(|_| set_limit(resource, wanted.map(|it| it.min(most))))?;
     }
-    // The program may outlive the job. If the launcher dies before that, the reaper sees to it.
+    // If the launcher dies, the reaper stops all programs before it kills any.
     set_death_signal(0)
 }
 

@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -26,12 +25,6 @@ int main(int argc, char **argv) {
   char byte;
   sigset_t mask;
   sigemptyset(&mask), sigprocmask(SIG_SETMASK, &mask, 0), pipe(ends);
-  if (!strcmp(argv[1], "daemon")) {
-    int gate = open(argv[2], O_RDWR), pid = fork();
-    if (pid) return await_reading(pid), 0;
-    read(gate, &byte, 1), sigprocmask(SIG_BLOCK, 0, &mask);
-    return printf("%d\n", sigismember(&mask, SIGCHLD)), 0;
-  }
   if (!fork()) {
     await_reading(getppid());
     if (!strcmp(argv[1], "debugger")) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) != 0);

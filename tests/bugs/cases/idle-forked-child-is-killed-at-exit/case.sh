@@ -1,9 +1,11 @@
 # Class: lost data
 # Promise: as on Linux, where a child outlives its parent
 # Shows: a forked child sleeps through the 5 s after the program's end, and would then have written a file. It is killed with a warning, and the status is 0.
-# Cause: crates/origin/src/process/orphans.rs cannot tell it from a watchdog that will never end, and a forked child cannot outlive the job.
-# Tried: no rule for waiting can hold both this and spinning-orphan-keeps-job-from-ending, and a halt would fail every job with a watchdog. The launcher would
-#   have to give its status and live on, behind a front process that has the program's pid. That was not built.
+#   So is a started program that is idle for 20 s, has no input left to read, and has no file of its own as its standard output.
+# Cause: crates/origin/src/process/patience.rs cannot tell it from a watchdog that will never end, and no child may outlive the job.
+# Tried: no fix is possible. Up to any limit on the wait, this child and a watchdog do the same: nothing. So one rule must serve both, and each breaks a promise.
+#   With no limit the watchdog's job never ends. With status 125 it can never succeed. To let them run on was built, and undone: see
+#   journal/bug-started-program-outlives-the-job.md. A longer limit would pass this case, and fail the next.
 # Limit: 60
 build job
 timeout 40 "$ts" run -n 2 -- "$dir/job"; status=$?

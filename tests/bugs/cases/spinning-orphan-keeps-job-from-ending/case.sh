@@ -1,8 +1,7 @@
 # Class: hang
 # Promise: as on Linux, where a program's end does not wait for its children
 # Shows: the program ends, and leaves a forked child that computes for ever. The job says that it waits, and does not end.
-# Cause: crates/origin/src/process/orphans.rs cannot tell it from one that will write a result, and a forked child cannot outlive the job.
-# Tried: see idle-forked-child-is-killed-at-exit. Any limit on the wait brings back forked-child-killed-at-exit, which loses data and is worse.
+# Seen: at 455349fc.
 # Limit: 60
 timeout 25 "$ts" run -n 1 -- bash -c 'while :; do :; done & exit 3'; status=$?
 [ $status = 3 ] && holds "the job ended"

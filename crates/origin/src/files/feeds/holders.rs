@@ -1,6 +1,7 @@
 //! How the job's real processes have a pipe open.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::{fs, io};
@@ -33,14 +34,18 @@ fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
         let entry = entry?;
         let target = fs::read_link(entry.path())?;
         let Some(number) = pipe_number(target.as_os_str().as_bytes()) else { continue };
-        let info =
-            fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", entry.file_name().display()))?;
-        let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
-        let flags = flags.and_then(|it| i32::from_str_radix(it, 8).ok());
-        let mode = flags.map(|it| it & (libc::O_ACCMODE | libc::O_DIRECT));
-        ends.push((number, mode == Some(libc::O_WRONLY)));
+        let mode =
+            open_flags(pid, entry.file_name().display())? & (libc::O_ACCMODE | libc::O_DIRECT);
+        ends.push((number, mode == libc::O_WRONLY));
     }
     Ok(ends)
+}
+
+/// Of another process's descriptor.
+pub fn open_flags(pid: i32, number: impl Display) -> io::Result<i32> {
+    let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?;
+    let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
+    flags.and_then(|it| i32::from_str_radix(it, 8).ok()).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 fn pipe_number(target: &[u8]) -> Option<u64> {

@@ -21,6 +21,7 @@ use tessellate_sys::child::Mark;
 
 use self::feed::Feed;
 pub use self::feed::{FeedCut, LoadedFeed, SavedFeed};
+pub use self::holders::open_flags;
 use super::description::Former;
 use super::{Description, Files, Inode, examine, reopen};
 use crate::epoch::Rollback;
@@ -52,10 +53,6 @@ impl Feeds {
         if let Some(feed) = file.file_type.is_fifo().then(|| self.find(file.inode)).flatten() {
             feed.pump();
         }
-    }
-
-    pub fn fills(&self, pipe: Inode) -> bool {
-        self.find(pipe).is_some()
     }
 
     pub fn take_room(&self) -> bool {
