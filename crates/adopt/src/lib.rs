@@ -32,6 +32,7 @@ pub use leftover::Fingerprint;
 pub use original::Original;
 pub use pages::{Content, Pages};
 pub use process::Command;
+use procfs::process::Process;
 pub use proxy::{Proxy, serve_as_proxy};
 use tessellate_origin::{AdoptedFiles, AdoptedProcess};
 use tessellate_types::{CpuModel, Region, Span};
@@ -79,10 +80,21 @@ impl Obstacles {
     }
 }
 
+/// Any stop disturbs the calls that it waits in, so what shows without one is refused first.
+fn look_ahead(process: &Process) -> Result<()> {
+    let mut obstacles = Obstacles::default();
+    // It is running, so a thread, a mapping or a descriptor may go while we look.
+    let _ = process::check(process, &mut obstacles);
+    let _ = layout::read(process, &mut obstacles);
+    let _ = descriptors::take(process, &mut obstacles);
+    obstacles.check()
+}
+
 /// Call it before starting any thread, and keep the original on this one.
 pub fn freeze(pid: i32) -> Result<(Original, Snapshot)> {
     let mut obstacles = Obstacles::default();
     let process = process::open(pid)?;
+    look_ahead(&process)?;
     let mut original = Original::freeze(&process)?;
     process::check(&process, &mut obstacles)?;
     let mut layout = layout::read(&process, &mut obstacles)?;

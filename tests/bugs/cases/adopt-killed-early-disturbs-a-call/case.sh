@@ -9,8 +9,10 @@
 # Limit: 120
 needs strace; build job; harm=
 adopt() { strace -o log -e trace=ptrace -e "inject=ptrace:$1" "$ts" adopt $pid -n 2 --job-dir "$dir/job.d"; }
-"$dir/job" > >(within 60 test -e go; cat >/dev/null) & pid=$!
-sleep .5
+# The reader must not be its child, or it would be refused without a stop.
+mkfifo pipe; { within 60 test -e go; cat >/dev/null; } <pipe &
+"$dir/job" >pipe & pid=$!
+within 20 grep -q '^1 ' /proc/$pid/syscall || unsure "it does not wait in write"
 # The third request reads the registers of the thread that has stopped.
 adopt signal=KILL:when=3; touch go
 ends 20 $pid && [ $status = 0 ] || harm+="a write was cut short; "

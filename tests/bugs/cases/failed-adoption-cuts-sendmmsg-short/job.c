@@ -4,10 +4,11 @@
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/eventfd.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 enum { ALL = 64 << 20 };
+static struct itimerval hour = {{0, 0}, {3600, 0}};
 int main(void) {
   static char buffer[1 << 16];
   struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
@@ -24,8 +25,8 @@ int main(void) {
     while (read(in, buffer, sizeof buffer) > 0) {}
     _exit(0);
   }
-  // An eventfd cannot be adopted.
-  wait(0), close(listener), eventfd(0, 0), close(creat("started", 0600));
+  // A timer on CPU time cannot be adopted, and shows only after the stop.
+  wait(0), close(listener), setitimer(ITIMER_VIRTUAL, &hour, 0), close(creat("started", 0600));
   struct mmsghdr message = {{.msg_iov = &(struct iovec){calloc(1, ALL), ALL}, .msg_iovlen = 1}};
   sendmmsg(out, &message, 1, 0);
   long count = message.msg_len;

@@ -7,9 +7,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/eventfd.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 #include <unistd.h>
 enum { WRITE, WRITEV, PWRITEV2, TERMINAL, SEND, SENDMSG, SENDFILE, RECV, RECVMSG, KINDS, ALL = 4 << 20 };
@@ -72,9 +72,10 @@ int main(void) {
   }
   wait(0);
   pthread_t threads[KINDS];
-  int obstacle = eventfd(0, 0);
+  // A timer on CPU time cannot be adopted, and shows only after the stop.
+  setitimer(ITIMER_VIRTUAL, &(struct itimerval){{0, 0}, {3600, 0}}, 0);
   for (long kind = 0; kind < KINDS; kind++) close(ends[kind][0]), pthread_create(&threads[kind], 0, transfer, (void *)kind);
   close(creat("started", 0600));
-  await("go2"), close(obstacle), close(creat("adoptable", 0600));
+  await("go2"), setitimer(ITIMER_VIRTUAL, &(struct itimerval){}, 0), close(creat("adoptable", 0600));
   for (int kind = 0; kind < KINDS; kind++) pthread_join(threads[kind], 0);
 }

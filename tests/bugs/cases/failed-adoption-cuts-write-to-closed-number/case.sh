@@ -4,7 +4,9 @@
 #   Control: with no adoption (part of this case) all of it is written.
 # Cause: the first call held the file. The one for the rest (`sys/src/frozen/rest.rs`) has only the number.
 # Seen: since the fix of `failed-adoption-makes-write-deaf-to-signal`, which has the thread wait in `poll` first.
-# Tried: only on paper. A spare descriptor would hold the file, but the program would see it, and its children would inherit it.
+# Tried: most refusals now come before the stop (`refused-adoption-disturbs-a-call`). For the others no fix is possible. The stop ends the call, and
+#   with it the kernel's hold on the file, and another thread may close the number before any new call begins. Only a spare descriptor could bridge that.
+#   A child would inherit it, and a cancellation or a `siglongjmp` would leave it open, so that the reader would wait for the end for ever.
 # Limit: 90
 build job
 start() { "$dir/job" >out & pid=$!; within 20 grep -q '^1 .* 0x100000 ' /proc/$pid/syscall || unsure "it does not wait in write"; }

@@ -1,7 +1,7 @@
 // Writes to a pipe with one call. Once there is a file `go`, another thread closes that descriptor, and reads it all.
 #include <pthread.h>
 #include <stdio.h>
-#include <sys/eventfd.h>
+#include <sys/time.h>
 #include <unistd.h>
 static char buffer[1 << 20];
 static int ends[2];
@@ -12,10 +12,11 @@ static void *reader(void *unused) {
   while (read(ends[0], part, sizeof part) > 0) {}
   return 0;
 }
+static struct itimerval hour = {{0, 0}, {3600, 0}};
 int main(void) {
   pthread_t other;
-  // An eventfd cannot be adopted.
-  pipe(ends), eventfd(0, 0), pthread_create(&other, 0, reader, 0);
+  // A timer on CPU time cannot be adopted, and shows only after the stop.
+  pipe(ends), setitimer(ITIMER_VIRTUAL, &hour, 0), pthread_create(&other, 0, reader, 0);
   long count = write(ends[1], buffer, sizeof buffer);
   printf("%ld of %zu bytes were written\n", count, sizeof buffer);
   return count != sizeof buffer;

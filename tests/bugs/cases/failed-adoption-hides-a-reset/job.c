@@ -3,9 +3,10 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
-#include <sys/eventfd.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
+static struct itimerval hour = {{0, 0}, {3600, 0}};
 int main(void) {
   static char buffer[4096];
   struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
@@ -22,8 +23,8 @@ int main(void) {
     setsockopt(out, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
     _exit(0);
   }
-  // An eventfd cannot be adopted.
-  wait(0), close(listener), eventfd(0, 0), close(creat("started", 0600));
+  // A timer on CPU time cannot be adopted, and shows only after the stop.
+  wait(0), close(listener), setitimer(ITIMER_VIRTUAL, &hour, 0), close(creat("started", 0600));
   long count;
   while ((count = recv(in, buffer, sizeof buffer, MSG_WAITALL)) > 0) {}
   puts(count == 0 ? "end" : errno == ECONNRESET ? "reset" : "other");

@@ -3,7 +3,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
-#include <sys/eventfd.h>
+#include <sys/time.h>
 #include <unistd.h>
 static void stop(int signal) {}
 static void *sender(void *writer) {
@@ -11,12 +11,13 @@ static void *sender(void *writer) {
   pthread_kill((pthread_t)writer, SIGUSR1);
   return 0;
 }
+static struct itimerval hour = {{0, 0}, {3600, 0}};
 int main(void) {
   static char buffer[1 << 20];
   int ends[2];
   pthread_t other;
-  // An eventfd cannot be adopted.
-  pipe(ends), eventfd(0, 0), signal(SIGUSR1, stop), close(creat("started", 0600));
+  // A timer on CPU time cannot be adopted, and shows only after the stop.
+  pipe(ends), setitimer(ITIMER_VIRTUAL, &hour, 0), signal(SIGUSR1, stop), close(creat("started", 0600));
   pthread_create(&other, 0, sender, (void *)pthread_self());
   write(ends[1], buffer, sizeof buffer);
   puts("stopped");
