@@ -7,7 +7,7 @@ took a stranger's key, and would have run their code.
 
 **Fix.** Each end sends a MUNGE credential for all that has passed, the orders included, and accepts only its own user's (`hosts/src/munge.rs`). The launcher decides
 from its own machine's `slurm.conf` and `munged` whether to ask for that, and tells the daemon on its command line, so the streams cannot turn it off.
-A cluster without MUNGE is as it was: `key-goes-to-whoever-rewrites-slurms-streams` stays open.
+A cluster without MUNGE [has a fix of its own](bug-key-goes-to-whoever-rewrites-slurms-streams.md).
 
 **Cost.** Six short commands for each node at the start.
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
-use std::path::Path;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use tessellate_net::Credentials;
 use crate::agent::Agent;
 use crate::munge::Munge;
 use crate::orders::{Daemon, Orders, Shelf};
+use crate::proof::Proof;
 use crate::tether::{Greeting, Tether};
 use crate::{Access, Host, slurm, ssh};
 
@@ -38,6 +40,7 @@ pub(crate) struct Terms {
     access: Access,
     credentials: Credentials,
     signals: Vec<i32>,
+    places: Vec<OsString>,
 }
 
 pub type Answers = Vec<Result<Daemon, Failure>>;
@@ -45,7 +48,6 @@ pub type Answers = Vec<Result<Daemon, Failure>>;
 /// A crew, in the process that runs `srun` or `ssh`.
 pub(crate) struct Tethers {
     terms: Terms,
-    munge: Option<Munge>,
     on_signal: Arc<dyn Fn(i32) + Send + Sync>,
     tethers: Vec<Tether>,
     chorus: Arc<Mutex<Chorus>>,
@@ -72,9 +74,16 @@ struct Chorus {
 }
 
 impl Crew {
-    /// If the daemons get one of `signals`, it is raised in this process too.
-    pub fn new(access: Access, credentials: Credentials, signals: Vec<i32>) -> Result<Crew> {
-        let terms = Terms { access, credentials, signals };
+    /// If the daemons get one of `signals`, it is raised in this process too. Under a Slurm
+    /// without MUNGE, they must be able to read a file that we leave in one of the `places`.
+    pub fn new(
+        access: Access,
+        credentials: Credentials,
+        signals: Vec<i32>,
+        places: impl IntoIterator<Item = PathBuf>,
+    ) -> Result<Crew> {
+        let places = places.into_iter().map(OsString::from).collect();
+        let terms = Terms { access, credentials, signals, places };
         Ok(Crew(match Agent::connect()? {
             Some(agent) => Keeper::Outside(agent, terms),
             None => Keeper::Here(Tethers::new(terms, Arc::new(|signal| drop(raise(signal))))),
@@ -108,35 +117,48 @@ impl Tethers {
     }
 
     pub fn new(terms: Terms, on_signal: Arc<dyn Fn(i32) + Send + Sync>) -> Tethers {
-        let munge = matches!(terms.access, Access::Srun).then(Munge::of_slurm).flatten();
-        Tethers { terms, munge, on_signal, tethers: Vec::new(), chorus: Arc::default() }
+        Tethers { terms, on_signal, tethers: Vec::new(), chorus: Arc::default() }
     }
 
     pub fn hire(&mut self, posts: &[(Host, Shelf)]) -> Result<Answers> {
+        if posts.is_empty() {
+            return Ok(Vec::new());
+        }
         let shared = posts.iter().find_map(|(_, shelf)| match shelf {
             Shelf::Shared(store) | Shelf::Mirrored(store) => Path::new(store).parent(),
             _ => None,
         });
         let probe = shared.map(locked_probe).transpose()?;
-        let at_once =
-            if matches!(self.terms.access, Access::Srun) { usize::MAX } else { SSH_AT_ONCE };
+        let is_slurm = matches!(self.terms.access, Access::Srun);
+        let (proof, _files) = match is_slurm.then(Munge::of_slurm) {
+            None => (Proof::Needless, Vec::new()),
+            Some(Some(munge)) => (Proof::Munge(munge), Vec::new()),
+            Some(None) => Proof::by_secret(&self.terms.places)?,
+        };
+        let at_once = if is_slurm { usize::MAX } else { SSH_AT_ONCE };
         let mut answers = Vec::new();
         for some in posts.chunks(at_once) {
             let (probe, deadline) =
                 (probe.as_ref().map(NamedTempFile::path), Instant::now() + START_PATIENCE);
-            let greetings = some.iter().map(|(host, shelf)| self.start(host, shelf, probe));
+            let greetings = some.iter().map(|(host, shelf)| self.start(host, shelf, probe, &proof));
             answers.extend(
                 greetings.collect::<Result<Vec<_>>>()?.iter().map(|it| it.await_address(deadline)),
             );
         }
-        if matches!(self.terms.access, Access::Srun) {
+        if is_slurm {
             let new = self.tethers.iter_mut().rev().zip(answers.iter().rev());
             new.filter(|(_, answer)| answer.is_ok()).for_each(|(tether, _)| tether.deafen());
         }
         Ok(answers)
     }
 
-    fn start(&mut self, host: &Host, shelf: &Shelf, probe: Option<&Path>) -> Result<Greeting> {
+    fn start(
+        &mut self,
+        host: &Host,
+        shelf: &Shelf,
+        probe: Option<&Path>,
+        proof: &Proof,
+    ) -> Result<Greeting> {
         let executable = env::current_exe()?;
         let command = match &self.terms.access {
             Access::Srun => slurm::command(host, &executable),
@@ -152,7 +174,7 @@ impl Tethers {
         let (on_signal, credentials) = (self.on_signal.clone(), self.terms.credentials.clone());
         chorus.lock().living.insert(number, host.name.clone());
         let (tether, greeting) =
-            Tether::start(command, &orders, credentials, self.munge.clone(), move |news| {
+            Tether::start(command, &orders, credentials, proof.clone(), move |news| {
                 let agreed = chorus.lock().hear(number, news);
                 agreed.map(&*on_signal);
             })?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, process, thread};
 
@@ -15,8 +15,8 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_store::{Machine, Store};
 use tessellate_sys::{ours, outsiders, thread as cores};
 
-use crate::munge::{Munge, Vouched};
 use crate::orders::{Daemon, Orders, Report, Shelf};
+use crate::proof::{Proof, Vouched};
 use crate::{Host, Interface, mirror};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
@@ -25,10 +25,11 @@ const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share
                              checkpoints on their own disks with --store DIR";
 
 /// For `tessellate hired-node`.
-pub fn serve_hired(munge: Option<&Path>) -> Result<Infallible> {
+pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallible> {
     // Slurm signals every process of a job, and the last checkpoint comes after that.
     outsiders::ignore(&outsiders::SIGNALS);
-    let (orders, credentials, listener, store) = prepare(munge).inspect_err(|error| {
+    let prepared = Proof::from_arguments(munge, secrets).and_then(|proof| prepare(&proof));
+    let (orders, credentials, listener, store) = prepared.inspect_err(|error| {
         tell(Report::Refused(format!("{error:#}")));
     })?;
     let mut signals = Signals::new(&orders.signals)?;
@@ -47,8 +48,8 @@ pub fn serve_hired(munge: Option<&Path>) -> Result<Infallible> {
     tessellate_node::serve(listener, credentials, store)
 }
 
-fn prepare(munge: Option<&Path>) -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
-    let (orders, credentials) = take_orders(munge.map(Munge::at).transpose()?.as_ref())?;
+fn prepare(proof: &Proof) -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {
+    let (orders, credentials) = take_orders(proof)?;
     orders.host.cores.map(confine).transpose().context("cannot choose cores")?;
     orders.probe.as_ref().map(|probe| check_sharing(probe.as_ref())).transpose()?;
     let store = open_store(&orders, &credentials)?;
@@ -60,12 +61,12 @@ fn prepare(munge: Option<&Path>) -> Result<(Orders, Credentials, TcpListener, Op
     Ok((orders, credentials, listener, store))
 }
 
-fn take_orders(munge: Option<&Munge>) -> Result<(Orders, Credentials)> {
+fn take_orders(proof: &Proof) -> Result<(Orders, Credentials)> {
     let orders: Orders = hear()?;
     let (heard, (handover, request)) = (serde_json::to_vec(&orders)?, Handover::ask());
-    tell(Report::WantsKey(Vouched::new(munge, &[&heard], request.clone())?));
+    tell(Report::WantsKey(proof.vouch(&[&heard], request.clone())?));
     let answer: Vouched = hear()?;
-    answer.check(munge, &[&heard, &request])?;
+    proof.check(&[&heard, &request], &answer)?;
     Ok((orders, handover.open(&answer.bytes).context("the key did not arrive")?))
 }
 

@@ -18,6 +18,7 @@ mod interface;
 mod mirror;
 mod munge;
 mod orders;
+mod proof;
 pub mod slurm;
 mod ssh;
 mod tether;

@@ -1,6 +1,4 @@
-//! Proving to the other end of a step's streams that we are the same user, as Slurm itself does.
-//!
-//! Slurm carries those streams as plain TCP, so whoever takes them over could pose as either end.
+//! MUNGE, by which Slurm's own processes prove their user to each other.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -8,7 +6,6 @@ use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 
 const USUAL_CONFIGURATION: &str = "/etc/slurm/slurm.conf";
 const USUAL_SOCKET: &str = "/run/munge/munge.socket.2";
@@ -19,13 +16,6 @@ pub struct Munge {
     pub socket: PathBuf,
     /// As MUNGE shows us, which in a user namespace is not as we see ourselves.
     user: String,
-}
-
-/// A step of the handover. Its proof is for all the steps so far.
-#[derive(Serialize, Deserialize)]
-pub struct Vouched {
-    pub bytes: Vec<u8>,
-    proof: String,
 }
 
 impl Munge {
@@ -43,27 +33,17 @@ impl Munge {
         let (user, _) = open(socket, &run("munge", socket, "")?)?;
         Ok(Munge { socket: socket.into(), user })
     }
-}
 
-impl Vouched {
-    pub fn new(munge: Option<&Munge>, before: &[&[u8]], bytes: Vec<u8>) -> Result<Vouched> {
-        let proof = munge.map(|it| run("munge", &it.socket, &digest(before, &bytes)));
-        Ok(Vouched { proof: proof.transpose()?.unwrap_or_default(), bytes })
+    pub fn sign(&self, text: &str) -> Result<String> {
+        run("munge", &self.socket, text)
     }
 
-    pub fn check(&self, munge: Option<&Munge>, before: &[&[u8]]) -> Result<()> {
-        let Some(munge) = munge else { return Ok(()) };
-        let (user, said) = open(&munge.socket, &self.proof)?;
-        ensure!(user == munge.user, "user {user} is at the other end of Slurm's connection");
-        ensure!(said == digest(before, &self.bytes), "Slurm's connection has been tampered with");
-        Ok(())
+    /// What a credential says, if our user made it.
+    pub fn verify(&self, credential: &str) -> Result<String> {
+        let (user, said) = open(&self.socket, credential)?;
+        ensure!(user == self.user, "user {user} is at the other end of Slurm's connection");
+        Ok(said)
     }
-}
-
-fn digest(before: &[&[u8]], last: &[u8]) -> String {
-    let mut hasher = blake3::Hasher::new_derive_key("tessellate handover");
-    before.iter().chain([&last]).for_each(|it| _ = hasher.update(blake3::hash(it).as_bytes()));
-    hasher.finalize().to_string()
 }
 
 /// Who made a credential, and what it says.

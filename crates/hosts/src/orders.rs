@@ -7,7 +7,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::munge::Vouched;
+use crate::proof::Vouched;
 
 /// Login scripts print things too.
 const MARK: &str = "tessellate-says ";

@@ -13,8 +13,8 @@ use tessellate_net::{Credentials, Handover};
 use tessellate_sys::outsiders;
 use tessellate_sys::trace::Held;
 
-use crate::munge::{Munge, Vouched};
 use crate::orders::{Daemon, Orders, Report};
+use crate::proof::{Proof, Vouched};
 use crate::{Failure, slurm};
 
 const POLL: Duration = Duration::from_millis(2);
@@ -39,11 +39,10 @@ impl Tether {
         mut command: Command,
         orders: &Orders,
         credentials: Credentials,
-        munge: Option<Munge>,
+        proof: Proof,
         hear: impl Fn(Option<i32>) + Send + 'static,
     ) -> Result<(Tether, Greeting)> {
-        command.arg("hired-node").process_group(0);
-        command.args(munge.iter().flat_map(|it| ["--munge".as_ref(), it.socket.as_os_str()]));
+        command.arg("hired-node").args(proof.arguments()).process_group(0);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         outsiders::answer_only_to_parent(&mut command);
         let program = command.get_program().display().to_string();
@@ -66,7 +65,7 @@ impl Tether {
                         let Some(input) = for_key.take().and_then(|it| it.upgrade()) else {
                             continue;
                         };
-                        match seal(&credentials, munge.as_ref(), &said, &request) {
+                        match seal(&credentials, &proof, &said, &request) {
                             Ok(answer) => send(&input, &answer),
                             Err(why) => {
                                 drop(to_answer.send(Err(Failure::Unfit(format!("{why:#}")))))
@@ -123,13 +122,13 @@ impl Drop for Tether {
 
 fn seal(
     credentials: &Credentials,
-    munge: Option<&Munge>,
+    proof: &Proof,
     orders: &[u8],
     request: &Vouched,
 ) -> Result<Vouched> {
-    request.check(munge, &[orders]).context("it is not given the job's key")?;
+    proof.check(&[orders], request).context("it is not given the job's key")?;
     let answer = Handover::answer(&request.bytes, credentials)?;
-    Vouched::new(munge, &[orders, &request.bytes], answer)
+    proof.vouch(&[orders, &request.bytes], answer)
 }
 
 /// If it has failed already, it has said why.

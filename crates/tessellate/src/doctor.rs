@@ -69,7 +69,8 @@ fn examine_hired(venue: &Venue, job_dir: &Path, needs: &mut Needs) -> Result<Cha
         Some(disk) => (host, Shelf::own(disk.as_ref(), host)),
         None => (host, shelf(scratch.path().join(number.to_string()).into())),
     });
-    let mut crew = Crew::new(venue.access.clone(), credentials.clone(), Vec::new())?;
+    let places = std::env::current_dir().into_iter().chain(std::env::home_dir());
+    let mut crew = Crew::new(venue.access.clone(), credentials.clone(), Vec::new(), places)?;
     let answers = crew.hire(&Vec::from_iter(posts))?;
     if venue.has_mirrors() {
         let daemons = Vec::from_iter(answers.iter().flatten());

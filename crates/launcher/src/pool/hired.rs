@@ -5,6 +5,7 @@
 //! second copy is in a *mirror*, on a host's own disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -15,6 +16,7 @@ use tessellate_store::Store;
 
 use super::Name;
 use super::local::{self, is_local};
+use crate::state_files::StateFiles;
 use crate::{Site, tell_user};
 
 const MIRROR_PREFIX: &str = "the disk of ";
@@ -43,7 +45,10 @@ impl Hired {
         site: &Site,
         needs_stores: bool,
     ) -> Result<(Hired, Vec<Name>)> {
-        let mut crew = Crew::new(venue.access.clone(), credentials, site.stop_signals.clone())?;
+        let state = StateFiles::of_user().ok().map(|it| it.directory().to_owned());
+        let places = [site.job_dir.clone().or_else(|| env::current_dir().ok()), state];
+        let (access, signals) = (venue.access.clone(), site.stop_signals.clone());
+        let mut crew = Crew::new(access, credentials, signals, places.into_iter().flatten())?;
         let job_dir = site.job_dir.clone().filter(|_| needs_stores);
         let place = |(number, host): (usize, &Host)| match (&venue.store, &job_dir) {
             (None, Some(job_dir)) => {

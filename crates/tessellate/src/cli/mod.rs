@@ -123,6 +123,9 @@ Its output goes where it did, and whoever is waiting for it gets the job's exit 
         /// The socket through which both ends prove their user
         #[arg(long)]
         munge: Option<PathBuf>,
+        /// Or else a private file, of which they need to share one
+        #[arg(long)]
+        secret: Vec<PathBuf>,
     },
     #[command(hide = true)]
     Sweep { doomed: PathBuf, status: u8 },

@@ -2,9 +2,7 @@
 # Promise: docs/security.md: "Changes, repeats or injects traffic | Frames are authenticated"; "a key is as good as a login"
 # Shows: Slurm carries a step's standard streams as plain TCP. This `srun` stands for someone who takes those connections over as a job
 #   starts, and joins them to a daemon of their own. That is given the job's key, and a part of the program.
-# Cause: this cluster has no MUNGE, and without it the handover (`net/src/secure/handover.rs`) authenticates neither end.
-# Tried: MUNGE, which closes it wherever Slurm uses that (`stranger-poses-on-slurms-streams`). Left to try: a secret in a private file,
-#   which needs a file system that all nodes share.
+#   This cluster has no MUNGE.
 # Limit: 90
 needs_root; needs setpriv
 chmod 755 "$dir"; cp "$ts" "$dir/"; ts=$dir/$(basename "$ts")
