@@ -202,8 +202,6 @@ impl Host {
     }
 
     pub(crate) fn raise_fence(&self, epoch: Epoch) -> Result<Fence> {
-        // Its log says what the next rollback writes, and where.
-        ours::check(&self.directory)?;
         let Settings { directory, spare_directory, .. } = &self.settings;
         Fence::raise(&self.directory, epoch, directory.is_some(), spare_directory.clone())
     }

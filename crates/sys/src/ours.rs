@@ -50,16 +50,29 @@ pub fn make_directory(path: &Path) -> io::Result<()> {
 ///
 /// A sticky directory of ours or root's passes too, so each name that is used in it needs a check.
 pub fn check(path: &Path) -> io::Result<()> {
-    let Some(found) = follow(path)? else { return Ok(()) };
-    let is_sticky = found.facts.is_dir() && found.facts.mode() & S_ISVTX != 0;
-    if !(found.is_ours() || is_sticky && found.facts.uid() == 0) {
-        return Err(found.foreign());
-    }
-    if !is_sticky && found.has_other_writers() {
-        let name = found.path.display();
-        return Err(found.refusal(format_args!("but others can write it: `chmod go-w {name}`")));
-    }
-    Ok(())
+    follow(path)?.map_or(Ok(()), |found| found.check())
+}
+
+/// A directory that has passed [`check`], under a name that nobody else can point elsewhere.
+pub struct Held {
+    pub path: PathBuf,
+    _handle: Option<File>,
+}
+
+/// If others can rename a directory on the way, as in a project's, the name leads through a descriptor.
+pub fn hold(path: &Path) -> io::Result<Held> {
+    let found = follow(&std::path::absolute(path)?)?.ok_or(Errno::NOENT)?;
+    found.check()?;
+    Ok(match found.is_movable {
+        true => Held { path: found.own_name().into(), _handle: Some(found.handle) },
+        false => Held { path: path.into(), _handle: None },
+    })
+}
+
+/// Like [`read`], it checks the very file that is opened.
+pub fn open_to_write(path: &Path) -> io::Result<File> {
+    let found = Found::at(path, OFlags::WRONLY | OFlags::NONBLOCK)?;
+    if found.is_ours() { Ok(found.handle) } else { Err(found.foreign()) }
 }
 
 /// Like [`check`], for what is the program's own, and so may have any mode.
@@ -145,6 +158,8 @@ struct Found {
     path: PathBuf,
     handle: File,
     facts: Metadata,
+    /// Others can rename it, or something on the way to it. Only [`follow`] finds that out.
+    is_movable: bool,
 }
 
 impl Found {
@@ -157,13 +172,14 @@ impl Found {
             handle => handle?,
         });
         let path = parent.map_or(name.into(), |it| it.path.join(name));
-        Ok(Found { path, facts: handle.metadata()?, handle })
+        let is_movable = parent.is_some_and(|it| it.is_movable || it.lets_others_rename());
+        Ok(Found { path, facts: handle.metadata()?, handle, is_movable })
     }
 
     fn at(path: &Path, flags: OFlags) -> io::Result<Found> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let handle = File::from(openat(CWD, path, flags, Mode::empty())?);
-        Ok(Found { path: path.into(), facts: handle.metadata()?, handle })
+        Ok(Found { path: path.into(), facts: handle.metadata()?, handle, is_movable: false })
     }
 
     /// It must be ours, or else belong to the owner of a directory that is not sticky.
@@ -172,6 +188,17 @@ impl Found {
         let is_keeper = |it: Metadata| it.uid() == found.facts.uid() && it.mode() & S_ISVTX == 0;
         let is_good = found.is_ours() || is_keeper(path.with_file_name(".").metadata()?);
         if is_good { Ok(found) } else { Err(found.foreign()) }
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if !(self.is_ours() || self.is_sticky() && self.facts.uid() == 0) {
+            return Err(self.foreign());
+        }
+        if !self.is_sticky() && self.has_other_writers() {
+            let name = self.path.display();
+            return Err(self.refusal(format_args!("but others can write it: `chmod go-w {name}`")));
+        }
+        Ok(())
     }
 
     fn read(mut self) -> io::Result<Vec<u8>> {
@@ -193,6 +220,14 @@ impl Found {
 
     fn own_name(&self) -> String {
         format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&self.handle))
+    }
+
+    fn is_sticky(&self) -> bool {
+        self.facts.is_dir() && self.facts.mode() & S_ISVTX != 0
+    }
+
+    fn lets_others_rename(&self) -> bool {
+        self.facts.uid() != 0 && !self.is_ours() || !self.is_sticky() && self.has_other_writers()
     }
 
     fn is_open_to_all(&self) -> bool {
@@ -257,6 +292,18 @@ mod tests {
         check_owner(&link).unwrap();
         chmod(&path, 0o1777);
         check(&link).unwrap();
+    }
+
+    #[test]
+    fn a_held_directory_stays_the_same_whatever_others_rename() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [top, moved, path] = ["a", "moved", "a/b"].map(|it| scratch.path().join(it));
+        make_directory(&path).unwrap();
+        chmod(scratch.path(), 0o777);
+        let held = hold(&path).unwrap();
+        fs::rename(top, &moved).and_then(|()| make_directory(&path)).unwrap();
+        fs::write(held.path.join("file"), "").unwrap();
+        assert!(moved.join("b/file").exists() && !path.join("file").exists());
     }
 
     #[test]

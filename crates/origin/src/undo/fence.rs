@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use tessellate_sys::ours::{self, Held};
 use tessellate_types::Epoch;
 
 use super::saved::{Location, is_silly_name};
@@ -27,6 +28,8 @@ pub struct Fence {
     pub is_durable: bool,
     pub spare: Mutex<Spare>,
     directory: PathBuf,
+    /// The same. Its log says what the next rollback writes, so nobody else may put another in its place.
+    held: Held,
     gate: PathBuf,
     /// The way to the root through the gate.
     root: PathBuf,
@@ -39,10 +42,12 @@ impl Fence {
         is_durable: bool,
         spare: Option<PathBuf>,
     ) -> Result<Fence> {
-        let gate = directory.join(format!("{PREFIX}{}", epoch.0));
-        let root = gate.join(PathBuf::from_iter(gate.iter().skip(1).map(|_| "..")));
-        let spare = Spare::at(spare).into();
-        let fence = Fence { epoch, is_durable, spare, directory: directory.to_owned(), gate, root };
+        let held =
+            ours::hold(directory).with_context(|| format!("using {}", directory.display()))?;
+        let gate = held.path.join(format!("{PREFIX}{}", epoch.0));
+        let root = gate.join(PathBuf::from_iter(directory.iter().map(|_| "..")));
+        let (directory, spare) = (directory.to_owned(), Spare::at(spare).into());
+        let fence = Fence { epoch, is_durable, spare, directory, held, gate, root };
         match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.with_context(|| format!("making {}", fence.gate.display()))?,
@@ -57,14 +62,14 @@ impl Fence {
     /// Ours is there already, so of two launchers that race, at least one sees the other.
     fn remove_others(&self) -> Result<()> {
         let ensure_unfinished = || {
-            ensure!(!self.directory.join(FINISHED).exists(), "the job has already ended");
+            ensure!(!self.held.path.join(FINISHED).exists(), "the job has already ended");
             Ok(())
         };
         ensure_unfinished()?;
         let epochs: Vec<u32> = self.list(PREFIX)?.iter().flat_map(|it| it.parse()).collect();
         ensure!(epochs.iter().all(|&it| it <= self.epoch.0), "another launcher has taken over");
         for older in epochs.iter().filter(|&&it| it < self.epoch.0) {
-            remove_if_there(&self.directory.join(format!("{PREFIX}{older}")))?;
+            remove_if_there(&self.held.path.join(format!("{PREFIX}{older}")))?;
         }
         ensure_unfinished()
     }
@@ -72,7 +77,13 @@ impl Fence {
     /// If this passes, any successor will see all that we wrote to the directory before it.
     pub fn check(&self) -> Result<()> {
         tessellate_sys::revalidate(&self.directory);
-        fs::symlink_metadata(&self.gate).map(drop).context("another launcher has taken over")
+        fs::symlink_metadata(&self.gate).context("another launcher has taken over")?;
+        // A successor would go by the name, and the way to the root depends on it too.
+        let inode = |path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        let is_in_place =
+            self.held.path == self.directory || inode(&self.held.path) == inode(&self.directory);
+        ensure!(is_in_place, "{} has been moved or replaced", self.directory.display());
+        Ok(())
     }
 
     /// The way to an absolute path.
@@ -94,7 +105,7 @@ impl Fence {
     /// What follows `prefix` in the directory's names, sorted.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
+        for entry in fs::read_dir(&self.held.path)? {
             let name = entry?.file_name();
             names.extend(name.to_string_lossy().strip_prefix(prefix).map(String::from));
         }
@@ -103,11 +114,11 @@ impl Fence {
     }
 
     pub fn scratch_file(&self) -> io::Result<File> {
-        tempfile::tempfile_in(&self.directory)
+        tempfile::tempfile_in(&self.held.path)
     }
 
     pub fn device(&self) -> io::Result<u64> {
-        Ok(fs::metadata(&self.directory)?.dev())
+        Ok(fs::metadata(&self.held.path)?.dev())
     }
 
     pub fn sync(&self, file: &File) -> io::Result<()> {
@@ -115,7 +126,7 @@ impl Fence {
     }
 
     pub fn sync_directory(&self) -> io::Result<()> {
-        if self.is_durable { File::open(&self.directory)?.sync_all() } else { Ok(()) }
+        if self.is_durable { File::open(&self.held.path)?.sync_all() } else { Ok(()) }
     }
 
     /// Those that have gone, or that we may not read, cannot be synced.
@@ -144,7 +155,7 @@ impl Fence {
         self.spare.lock().remove();
         let can_go = |name: &String| name != FINISHED && !is_silly_name(name.as_ref());
         for name in self.list("")?.into_iter().filter(can_go) {
-            remove_if_there(&self.directory.join(name))?;
+            remove_if_there(&self.held.path.join(name))?;
         }
         Ok(())
     }

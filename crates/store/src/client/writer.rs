@@ -1,13 +1,13 @@
 //! Writes a segment on the machine whose store it is.
 
 use std::ffi::OsString;
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessellate_net::Session;
+use tessellate_sys::ours;
 use tessellate_types::{Author, Block, Checkpoint, NodeId, Segment};
 
 use super::{Catalog, Client, Reader, answer, ask, wait_up_to};
@@ -57,7 +57,7 @@ impl Writer {
         let mut session = client.dial(store)?;
         let draft: OsString = ask(&mut session, &Request::Draft(segment))?;
         wait_up_to(&session, TRANSFER_PATIENCE)?;
-        let spool = Spool::new(File::options().write(true).open(draft)?)?;
+        let spool = Spool::new(ours::open_to_write(draft.as_ref())?)?;
         spool.append(format::SEGMENT_MAGIC)?;
         let loan = Mutex::new(Some(session));
         Ok(Writer {

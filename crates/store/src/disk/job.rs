@@ -6,10 +6,11 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tessellate_protocol::commit::{Ledger, Mark, Refusal, Sweep};
+use tessellate_sys::ours;
 use tessellate_sys::process::{is_known_dead, pid_space};
 use tessellate_types::{Epoch, JobId, Segment};
 
@@ -141,7 +142,12 @@ impl JobShelf<'_> {
         if !path.try_exists()? {
             self.sync_parents()?;
         }
-        let lock = File::options().create(true).append(true).mode(0o600).open(path)?;
+        let lock = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .custom_flags(OFlags::NOFOLLOW.bits() as i32)
+            .open(path)?;
         lock.lock()?;
         // Its last holder may be on another machine.
         tessellate_sys::revalidate(&self.path);
@@ -195,7 +201,7 @@ impl JobShelf<'_> {
         let (spare, ledger) = (self.path.join(SPARE), self.path.join(LEDGER));
         // The last exchange may not be on disk yet, and the spare would then still be the ledger.
         self.sync()?;
-        let file = File::options().write(true).open(&spare)?;
+        let file = ours::open_to_write(&spare)?;
         file.write_all_at(bytes, 0)?;
         file.set_len(bytes.len() as u64)?;
         file.sync_all()?;

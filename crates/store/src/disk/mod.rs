@@ -52,7 +52,8 @@ impl Directory {
     }
 
     fn remove_dead_drafts(&self) -> io::Result<()> {
-        for draft in fs::read_dir(self.0.join(DRAFTS))? {
+        let drafts = ours::hold(&self.0.join(DRAFTS))?;
+        for draft in fs::read_dir(&drafts.path)? {
             let path = draft?.path();
             // NFS locks only a file that is open for writing.
             if let Ok(file) = File::options().write(true).open(&path)
