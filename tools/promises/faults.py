@@ -1,6 +1,6 @@
 """Every kind of fault, with what the documents promise of it. trial.py does them, and judge.py reads this table.
 
-needs:  h, s, l  the ways of starting that it suits: --hosts, --hostfile (ssh), --nodes
+needs:  h, s, l, b  the ways of starting that it suits: --hosts, --hostfile (ssh), --nodes, a batch script
         f  standard output must be a file     w  only the plain witness     e  the record is in etcd
         L  the launcher is replaced           3  at least three nodes     q  the guest gets over a write that is refused
 expect: kill     threads run again within 10 s        silent  within 20 s          standby  within 30 s
@@ -11,36 +11,36 @@ The last column is the promise that it exercises, besides `finishes` and `togeth
 from collections import namedtuple
 
 TABLE = '''
-kill-worker              hsl     kill
-kill-daemon              hsl     kill
-kill-node                hsl     kill
+kill-worker              hslb    kill
+kill-daemon              hslb    kill
+kill-node                hslb    kill
 restart                  h       kill
 empty-disk               h       kill            old-disk
 old-disk                 h       kill            old-disk
 confirm+destroy          h       kill            two-machines
-kill-in-checkpoint       hsl     kill
+kill-in-checkpoint       hslb    kill
 destroy-in-checkpoint    h       kill            two-machines
 signal+kill              hslw    kill
-two-workers              hsl     kill
+two-workers              hslb    kill
 two-nodes                hl3     halt
 kill-in-recovery         hl3     -
 pause-in-recovery        hsl3    stall
 cut-in-recovery          hs3     stall
 kill-all                 h       halt
 one-machine              h       kill            two-machines
-short-pause              hsl     slight,stall    slight-faults
-short-launcher-pause     hsl     slight          slight-faults
-short-cut                hs      slight,stall    slight-faults
-drop-connections         hs      slight          slight-faults
+short-pause              hslb    slight,stall    slight-faults
+short-launcher-pause     hslb    slight          slight-faults
+short-cut                hsb     slight,stall    slight-faults
+drop-connections         hsb     slight          slight-faults
 edge-pause               hsl     stall
 edge-cut                 hs      stall
-long-pause               hsl     silent,stall
-pause-worker             hsl     silent,stall
+long-pause               hslb    silent,stall
+pause-worker             hslb    silent,stall
 pause-daemon             hsl     -
-pause-in-checkpoint      hsl     silent,stall
+pause-in-checkpoint      hslb    silent,stall
 pause-all                hl      stall
 launcher-pause           hsl     -
-isolate                  hs      silent,stall
+isolate                  hsb     silent,stall
 deaf                     hs      silent,stall
 mute                     hs      silent,stall
 pair                     hs3     stall
@@ -107,7 +107,17 @@ join+kill                hl3     -               drain-join
 drain-on-stuck-disk      h3      -               stalled-disk
 chaos                    hslL    halt
 chaos+destroy            hL3     halt,lose
-migrate                  hsl     slight          migrate-once
+migrate                  hslb    slight          migrate-once
+slurm-requeue            b       lossless        slurm
+slurm-warning            b       lossless        slurm
+slurm-cancel             b       lossless        slurm
+slurm-time-limit         b       lossless        slurm
+slurm-preempt            b       lossless        slurm
+slurm-requeue-in-checkpoint b       lossless        slurm
+slurm-requeue-in-recovery b       -               slurm
+slurm-launcher-kill      b       -               slurm
+slurm-node-lost          b       kill            slurm
+slurm-first-node-lost    b       -               slurm
 '''
 Fault = namedtuple('Fault', 'needs expect promise')
 FAULTS = {row[0]: Fault(row[1], row[2].split(','), (row + [None])[3]) for row in map(str.split, TABLE.strip().splitlines())}

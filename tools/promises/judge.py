@@ -285,6 +285,9 @@ class Judge:
         self.hold('old-threads-stop', e['ticks'] <= 15, f'the old worker computed for {e["ticks"]} ticks in the new epoch\'s first second',
                   times=int(self.fault['threads'][self.fault['node']] > 0))
 
+    def on_left_idle(self, e):
+        self.broken('slurm', f'{e["seconds"]} s after its launcher was lost, the job still held its nodes')
+
     def on_interrupted_adoption(self, e):
         self.hold('adopt', e['steps'] > 0 or 'resume' in e['said'], f'the process does not go on, after {e["said"]!r}')
 
@@ -346,7 +349,7 @@ class Judge:
     def on_stores(self, e):
         self.memory = max(self.memory, e['memory'], int(self.args.get('heap_mb', 16)) << 20)
         self.hold('private', not e['exposed'], f'others can read {e["exposed"]}', times=int(any(e['sizes'])))
-        if self.plan['mode'] == 'ssh' and e['when'] == 'running':
+        if self.plan['mode'] in ('ssh', 'batch') and e['when'] == 'running':
             self.hold('key-unseen', not e.get('keys_seen'), f'a key is on a command line: {e.get("keys_seen")}')
         if e['when'] == 'end' and self.ended == self.wanted() and not self.plan['spares'] and not self.fault:
             self.hold('disk-bounded', not any(e['sizes']), f'the stores still hold {e["sizes"]} bytes after the end')

@@ -29,6 +29,7 @@ class Recorder:
         shutil.copy(f'{guests}/false_clock.so', folder)
         if plan.get('user'):
             Machine.user = ['setpriv', f'--reuid={NOBODY}', f'--regid={NOBODY}', '--clear-groups']
+        if plan.get('user') or self.mode == 'batch':  # Neither may see where they are now.
             (folder / 'bin').mkdir()
             binary = self.binary = shutil.copy(binary, folder / 'bin')
             guests = os.path.dirname(shutil.copy(f'{guests}/{plan["guest"]}', folder / 'bin'))
@@ -96,12 +97,15 @@ class Recorder:
         for line in pipe:
             line = line.decode(errors='replace').rstrip('\n')
             self.log('stderr', who=who, line=line)
-            if line.startswith('P '):
-                self.steps, self.moved = self.steps + 1, time.monotonic()
-            elif line.startswith('tessellate') and isinstance(who, int):
-                self.launchers[who].said = line
-                if line.startswith('tessellate: adopted'):
-                    self.before_adoption = self.received  # No more comes until a checkpoint.
+            self.note_line(line, who)
+
+    def note_line(self, line, who):
+        if line.startswith('P '):
+            self.steps, self.moved = self.steps + 1, time.monotonic()
+        elif line.startswith('tessellate') and isinstance(who, int):
+            self.launchers[who].said = line
+            if line.startswith('tessellate: adopted'):
+                self.before_adoption = self.received  # No more comes until a checkpoint.
 
     def read_output(self, pipe, who):
         while data := os.read(pipe.fileno(), 1 << 16):

@@ -10,6 +10,7 @@ from launcher_faults import LauncherFaults
 from neighbour import Neighbour
 from node_faults import NodeFaults
 from recorder import Over, Recorder, background
+from slurm import UnderSlurm
 
 
 class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
@@ -160,7 +161,7 @@ class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
     def play(self):
         plan = self.plan
         (self.failed_adoption if self.random.random() < .5 else self.adopt)() if plan['adopt'] else self.run()
-        if plan.get('neighbour'):
+        if plan.get('neighbour') and not self.neighbour:
             self.neighbour = Neighbour(self)
         self.ensure(steps=1)
         if not plan['early']:
@@ -195,6 +196,10 @@ class Trial(Recorder, NodeFaults, LauncherFaults, DiskFaults):
             self.wait(lambda: False, 'the end'); self.ensure()
 
 
+class BatchTrial(UnderSlurm, Trial):
+    pass
+
+
 def leave():
     for disk in Disk.all:
         if disk.stuck:
@@ -208,7 +213,8 @@ def main(plan, binary, guests, folder, history):
         signal(sig, SIG_DFL)
     sh('mount', '-t', 'tmpfs', '-o', 'size=6G', 'trial', folder)
     sh('mount', '--make-rshared', folder)
-    trial = Trial(json.loads(plan), binary, guests, Path(folder), history)
+    plan = json.loads(plan)
+    trial = (BatchTrial if plan['mode'] == 'batch' else Trial)(plan, binary, guests, Path(folder), history)
     try:
         try:
             trial.play()

@@ -219,6 +219,7 @@ int main(int argc, char **argv) {
   for (int i = 4; i < argc; i++)
     CHECK(OPTION(heap_mb) || OPTION(pages) || OPTION(hot_ops) || OPTION(file_ops) || OPTION(compute) || OPTION(sweep) || OPTION(spinners) || OPTION(forks) ||
           OPTION(execs) || OPTION(port) || OPTION(from_stdin) || OPTION(status) || OPTION(sabotage) || sscanf(argv[i], "prefix=%15s", prefix), "%s", argv[i]);
+  if (getenv("SLURM_ARRAY_TASK_ID")) snprintf(prefix, sizeof prefix, "%s-", getenv("SLURM_ARRAY_TASK_ID"));
   sigaction(SIGUSR1, &(struct sigaction){.sa_handler = on_signal, .sa_flags = SA_RESTART}, 0);
   part = heap_mb * 256 / T, heap = aligned_alloc(4096, heap_mb << 20), nonces = calloc(heap_mb * 256, 8);
   int flags = O_WRONLY | O_CREAT | O_EXCL | O_APPEND;
