@@ -1,6 +1,6 @@
 //! Clusters of made-up CPUs, with the bits and sizes that matter taken from the vendors' manuals.
 
-use tessellate_sys::cpu::{common, detect};
+use tessellate_sys::cpu::{carry_over, common, detect};
 use tessellate_types::{CpuModel, CpuidAnswer};
 
 const AVX2: u32 = 1 << 5;
@@ -79,4 +79,19 @@ fn a_difference_that_cannot_be_hidden_is_refused_by_name() {
     let mut without_tsx = unmaskable(sapphire_rapids());
     without_tsx.leaves[2].2[1] &= !RTM;
     assert!(common(&[sapphire_rapids(), without_tsx]).unwrap_err().contains("instruction sets"));
+}
+
+#[test]
+fn a_job_goes_on_only_with_nodes_that_have_the_features_that_it_saw() {
+    let former = common(&[zen_4(), zen_4()]).unwrap();
+    assert_eq!(carry_over(&former, &[zen_4()]).unwrap().leaves, former.leaves);
+    for nodes in [&[zen_2()][..], &[zen_4(), zen_2()]] {
+        assert_eq!(
+            carry_over(&former, nodes).unwrap_err(),
+            "the job may be using avx512f, which a node's CPU lacks"
+        );
+    }
+    // Nor does it see more when the node that had fewer has gone.
+    let former = common(&[zen_4(), zen_2()]).unwrap();
+    assert_eq!(carry_over(&former, &[zen_4()]).unwrap().answer(7, 0)[1], AVX2);
 }

@@ -1,7 +1,7 @@
 //! Losing the launcher.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::mem::replace;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -249,7 +249,7 @@ fn refuses_old_directory(nodes: &str, (before, after): (u32, u32), complaint: &s
     back_up(&bank);
     (0..after).for_each(|_| bank.order("checkpoint"));
     if after == 0 {
-        await_witnesses(&bank);
+        give_witnesses_five_seconds();
     }
     bank.kill_launcher();
     swap_with_backup(&bank);
@@ -269,20 +269,16 @@ fn back_up(bank: &Bank) {
     Command::new("cp").args(["-a", &bank.job_dir, &backup]).status().unwrap();
 }
 
-/// Each report renews the seal first. The next may be of an old revision, and the one after it is
-/// over when a third begins. They must come within 5 s of each other, but a busy disk may delay some.
-fn await_witnesses(bank: &Bank) {
-    let next_report = || {
-        let seal = bank.read("job/seal");
-        eventually("a report to the witnesses", || (bank.read("job/seal") != seal).then_some(()));
-        Instant::now()
-    };
-    next_report();
-    let mut last = next_report();
-    eventually("a report within 5 s of the last", || {
-        let before = replace(&mut last, next_report());
-        (last - before < Duration::from_secs(5)).then_some(())
-    });
+/// The witnesses must have heard within 5 s. A report is a dozen syncs, so only a disk that takes
+/// longer than a tick over one of ours makes the wait longer.
+fn give_witnesses_five_seconds() {
+    const TICK: Duration = Duration::from_millis(100);
+    let mut probe = tempfile::tempfile().unwrap();
+    for _ in 0..50 {
+        let began = Instant::now();
+        probe.write_all(b"tick").and_then(|()| probe.sync_all()).unwrap();
+        sleep(TICK.saturating_sub(began.elapsed()));
+    }
 }
 
 fn swap_with_backup(bank: &Bank) {
@@ -319,7 +315,7 @@ fn nor_is_an_old_or_missing_undo_log_beside_a_record_in_etcd() {
     let record = format!("--record {}", etcd.url("job"));
     let mut bank = Bank::open(&format!("{} {record} {BY_HAND}", machines.hosts(0..2)));
     back_up(&bank);
-    await_witnesses(&bank);
+    give_witnesses_five_seconds();
     bank.kill_launcher();
     swap_with_backup(&bank);
     for _old_and_then_missing in 0..2 {

@@ -131,6 +131,7 @@ fn a_stalled_job_says_which_node_and_page_it_waits_for() {
             server.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
             server.read_to_string(&mut text).unwrap();
             assert!(text.starts_with("HTTP/1.1 200") && text.ends_with("# EOF\n"), "{text}");
+            assert!(!text.contains(SECRET), "{text}");
             text.replace("{}", "").contains(line).then_some(())
         })
     };
