@@ -1,12 +1,10 @@
 //! A store on a machine's own disk, for the second copy of what is in the job's directory.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::statfs;
-use rustix::process::geteuid;
 use tessellate_net::Credentials;
 use tessellate_store::{Machine, Store};
 use tessellate_sys::ours;
@@ -54,24 +52,8 @@ fn open_in(place: &Path, host: &Host, credentials: &Credentials) -> Result<Store
     ensure!(!IN_MEMORY.contains(&(statfs(&place)?.f_type as u32)), "it is in memory");
     ensure!(is_here(&place), "it is not on the node's own disk");
     ours::check_place(&place)?;
-    Ok(Store::open(&directory_in(&place, host), Machine::this()?, credentials.clone())?)
-}
-
-/// Anyone can take the usual name first, and must not keep the job from running by that.
-fn directory_in(place: &Path, host: &Host) -> PathBuf {
-    let is_ours = |path: &PathBuf| {
-        path.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
-    };
-    let usual = own_directory(place, host);
-    if is_ours(&usual) {
-        return usual;
-    }
-    let prefix = format!("{}+", usual.display());
-    let all = fs::read_dir(place).into_iter().flatten().flatten().map(|entry| entry.path());
-    let earlier = all.filter(|it| it.to_string_lossy().starts_with(&prefix)).filter(is_ours).min();
-    let is_taken = usual.symlink_metadata().is_ok() && !is_ours(&usual);
-    let another = || format!("{prefix}{:016x}", rand::random::<u64>()).into();
-    earlier.unwrap_or_else(|| if is_taken { another() } else { usual })
+    let directory = ours::untaken(own_directory(&place, host));
+    Ok(Store::open(&directory, Machine::this()?, credentials.clone())?)
 }
 
 /// Whether it would be lost with this machine.

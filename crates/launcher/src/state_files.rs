@@ -13,6 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{env, str};
 
+use tessellate_sys::ours;
 use tessellate_types::{Checkpoint, Epoch, JobId};
 
 /// The newer first.
@@ -40,14 +41,14 @@ impl StateFiles {
         let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let state = given.or_else(|| Some(env::home_dir()?.join(".local/state")));
         let directory = state.ok_or(io::ErrorKind::NotFound)?.join("tessellate");
-        tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
+        ours::check_owner(&directory).map(|()| StateFiles(directory))
     }
 
     /// On this machine's own disk, for when the user's would go back with the job's directory.
     pub fn of_machine() -> io::Result<StateFiles> {
         let user = rustix::process::geteuid().as_raw();
-        let directory = PathBuf::from(format!("/var/tmp/tessellate-state-{user}"));
-        tessellate_sys::ours::check_owner(&directory).map(|()| StateFiles(directory))
+        let directory = ours::untaken(format!("/var/tmp/tessellate-state-{user}").into());
+        ours::check_owner(&directory).map(|()| StateFiles(directory))
     }
 
     pub fn directory(&self) -> &Path {

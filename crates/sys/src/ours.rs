@@ -7,6 +7,7 @@
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Metadata};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
@@ -73,6 +74,26 @@ pub fn hold(path: &Path) -> io::Result<Held> {
 pub fn open_to_write(path: &Path) -> io::Result<File> {
     let found = Found::at(path, OFlags::WRONLY | OFlags::NONBLOCK)?;
     if found.is_ours() { Ok(found.handle) } else { Err(found.foreign()) }
+}
+
+/// A name for a directory in a place like `/var/tmp`, which is the same each time once that has been made.
+/// Anyone can take the `usual` one first, and must gain nothing by that.
+pub fn untaken(usual: PathBuf) -> PathBuf {
+    let is_ours =
+        |path: &PathBuf| Found::open(None, path).is_ok_and(|it| it.facts.is_dir() && it.is_ours());
+    if is_ours(&usual) {
+        return usual;
+    }
+    let prefix = format!("{}+", usual.display());
+    let all = fs::read_dir(usual.with_file_name(""))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
+    let earlier = all.filter(|it| it.to_string_lossy().starts_with(&prefix)).filter(is_ours).min();
+    let is_taken = usual.symlink_metadata().is_ok() && !is_ours(&usual);
+    let another = || format!("{prefix}{:016x}", RandomState::new().hash_one(())).into();
+    earlier.unwrap_or_else(|| if is_taken { another() } else { usual })
 }
 
 /// Like [`check`], for what is the program's own, and so may have any mode.
