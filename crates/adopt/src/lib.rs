@@ -8,7 +8,7 @@
 //! - `descriptors` has its open files, and `transfers` the reads and writes that our stop cut short.
 //! - `planting` finds room in the original for the little code that we have it run.
 //! - `leftover` ends an original that never became the proxy.
-//! - `semaphores` looks for System V's, which cannot come along.
+//! - `semaphores` looks for System V's, and for its message queues, which cannot come along.
 
 mod descriptors;
 mod layout;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow};
 use procfs::process::Process;
 use tessellate_linux::calls::{Caller, SigSet};
-use tessellate_linux::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU, Restart, Thread};
+use tessellate_linux::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU, Restart, Thread, unsupported_call};
 use tessellate_sys::frozen::{self, Frozen};
 use tessellate_types::{Addr, Span, Tid};
 use tessellate_wire::ThreadImage;
@@ -28,8 +28,12 @@ pub fn check(original: &Original, layout: &Layout, obstacles: &mut Obstacles) ->
         if vdso::is_returned_to(original, layout, Addr(thread.registers().rsp))? {
             obstacles.add("a signal handler has interrupted it while it read the clock: try later");
         }
-        if let Err(error) = interrupted_call(original, thread) {
-            obstacles.add(error.to_string());
+        match interrupted_call(original, thread).map(|call| unsupported_call(call?.0)) {
+            Ok(None) => {}
+            Ok(Some(name)) => {
+                obstacles.add(format!("it is waiting in {name}, which a job cannot call"))
+            }
+            Err(error) => obstacles.add(error.to_string()),
         }
     }
     Ok(())

@@ -29,5 +29,5 @@ pub use errno::Errno;
 pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
 pub use restart::Restart;
 pub use signal::StackRecord;
-pub use table::compatibility_page;
+pub use table::{compatibility_page, unsupported_call};
 pub use thread::{Flow, Program, Thread};

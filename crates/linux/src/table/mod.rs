@@ -88,6 +88,12 @@ pub(crate) fn name(number: u64) -> String {
     Sysno::new(number as usize).map_or_else(|| format!("number {number}"), |call| call.to_string())
 }
 
+/// The call's name, if it always fails here.
+pub fn unsupported_call(number: u64) -> Option<String> {
+    let support = find(number).map(|call| &call.support);
+    (!matches!(support, Some(Support::Full(_) | Support::Partial(_)))).then(|| name(number))
+}
+
 /// Runs the call that the thread has just made.
 pub(crate) fn dispatch(cx: &mut Context) -> SysResult {
     let errno = match find(cx.number()).map(|call| &call.support) {
