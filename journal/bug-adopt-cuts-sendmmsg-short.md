@@ -4,6 +4,6 @@
 
 **Cause.** The call was not among those that are finished, since its progress is more than one count.
 
-**Fix.** The job is told how many messages have gone, and how much of the next. If the adoption fails the count is still short: `failed-adoption-cuts-sendmmsg-short` is open.
+**Fix.** The job is told how many messages have gone, and how much of the next. A failed adoption [has a fix of its own](bug-failed-adoption-cuts-sendmmsg-short.md).
 
 **Test.** `tests/bugs/cases/adopt-cuts-sendmmsg-short`.

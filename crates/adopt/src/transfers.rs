@@ -20,8 +20,13 @@ use crate::{Original, descriptors};
 type Piece = [u64; 2];
 /// A `msghdr`.
 type Message = [u64; size_of::<msghdr>() / 8];
+/// An `mmsghdr`, which begins with that.
+type Entry = [u64; size_of::<mmsghdr>() / 8];
+const LENGTH: usize = offset_of!(mmsghdr, msg_len) / 8;
 const PIECES: usize = offset_of!(msghdr, msg_iov) / 8;
 const COUNT: usize = offset_of!(msghdr, msg_iovlen) / 8;
+/// A thread's stack may be small. Copies of these take as much of it as the longest `writev` does.
+const MOST_MESSAGES: u64 = 256;
 
 /// A call as it was when it was cut short.
 #[derive(Clone, Copy)]
@@ -42,7 +47,6 @@ enum Form {
 }
 
 /// If the thread's call was cut short, it will finish that when it runs on, even if we die.
-/// Only the job finishes a `sendmmsg`.
 pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Transfer>> {
     let Some((number, done)) = thread.ended_call() else { return Ok(None) };
     let r = thread.registers();
@@ -56,9 +60,8 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         return thread.repeat_call().map(|()| None);
     }
     if number == libc::SYS_sendmmsg && done > 0 && r.r10 as i32 & MSG_DONTWAIT == 0 {
-        let done = messages_sent(original, &r, done)?;
-        let done = done.filter(|_| file().as_ref().is_some_and(descriptors::is_blocking_stream));
-        return Ok(done.map(|done| Transfer { number: number as u64, done, registers: r }));
+        let file = file().filter(descriptors::is_blocking_stream);
+        return file.map_or(Ok(None), |file| mend_messages(original, thread, &file, done));
     }
     let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
     let rest = skip(pieces(original, &form, &r)?, done);
@@ -70,9 +73,7 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         return Ok(None);
     };
 
-    let len = size_of::<AfterRest>() + size_of::<Message>() + rest.as_bytes().len();
-    let stack = Addr((r.rsp - RED_ZONE - len as u64) & !15);
-    let message_at = stack.0 + size_of::<AfterRest>() as u64;
+    let message_at = below_stack(&r, size_of::<Message>() + rest.as_bytes().len());
     let rest_at = message_at + size_of::<Message>() as u64;
     // Its address and its control messages went with the first part.
     let mut message = Message::default();
@@ -83,31 +84,73 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
         Form::Message => [message_at, r.rdx, r.r10],
         Form::File => [r.rsi, r.rdx, rest[0][1]],
     };
-    original.plant_code()?;
     let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments)?;
-    let after = thread.after_rest(&call);
-    original.write(stack, &[after.as_bytes(), message.as_bytes(), rest.as_bytes()].concat())?;
-    thread.send_for_rest(original.rest(), stack, &call)?;
+    send_for(original, thread, &call, message_at, &[message.as_bytes(), rest.as_bytes()].concat())?;
     Ok(Some(Transfer { number: number as u64, done: (done, 0), registers: r }))
+}
+
+/// For a `sendmmsg` that has returned `count`. Linux counts a part as a message, so the call for the
+/// rest begins with what is left of the last, which may be nothing. It is made on copies.
+fn mend_messages(
+    original: &Original,
+    thread: &mut Frozen,
+    file: &OwnedFd,
+    count: u64,
+) -> io::Result<Option<Transfer>> {
+    let r = thread.registers();
+    let at = |index: u64| r.rsi + index * size_of::<Entry>() as u64;
+    let length_at = |index| at(index) + 8 * LENGTH as u64;
+    let sent = read::<u32>(original, length_at(count - 1))?.into();
+    let rest =
+        skip(pieces(original, &Form::Message, &Registers { rsi: at(count - 1), ..r })?, sent);
+    let later =
+        count..u64::from(r.rdx as u32).min(libc::UIO_MAXIOV as u64).min(count + MOST_MESSAGES);
+    if rest.is_empty() && later.is_empty() {
+        return Ok(None);
+    }
+    let mut entries = vec![Entry::default()];
+    for index in later {
+        entries.push(read(original, at(index))?);
+        original.write(Addr(length_at(index)), 0_u32.as_bytes())?;
+    }
+    let entries_len = entries.as_bytes().len();
+    let entries_at = below_stack(&r, entries_len + rest.as_bytes().len());
+    (entries[0][PIECES], entries[0][COUNT]) = (entries_at + entries_len as u64, rest.len() as u64);
+    let call = call_on(file, false, [entries_at, entries.len() as u64, r.r10])?;
+    let call = Rest { to_lengths: length_at(count - 1).wrapping_sub(entries_at), ..call };
+    send_for(original, thread, &call, entries_at, &[entries.as_bytes(), rest.as_bytes()].concat())?;
+    let done = if rest.is_empty() { (count, 0) } else { (count - 1, sent) };
+    Ok(Some(Transfer { number: libc::SYS_sendmmsg as u64, done, registers: r }))
+}
+
+fn below_stack(r: &Registers, len: usize) -> u64 {
+    (r.rsp - RED_ZONE - len as u64) & !15
+}
+
+/// The call needs `data` at `at`, which is [`below_stack`].
+fn send_for(
+    original: &Original,
+    thread: &mut Frozen,
+    call: &Rest,
+    at: u64,
+    data: &[u8],
+) -> io::Result<()> {
+    original.plant_code()?;
+    let stack = Addr(at - size_of::<AfterRest>() as u64);
+    original.write(stack, &[thread.after_rest(call).as_bytes(), data].concat())?;
+    thread.send_for_rest(original.rest(), stack, call)
 }
 
 /// Undoes what an earlier attempt's [`mend`] did, if the thread is still waiting in that call.
 pub fn take_back(original: &Original, thread: &mut Frozen) -> io::Result<()> {
     if thread.is_at_rest(original.rest()) {
-        thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?)?;
+        let add_length = |from, to| {
+            let sum = read::<u32>(original, from)? + read::<u32>(original, to)?;
+            original.write(Addr(to), sum.as_bytes())
+        };
+        thread.leave_rest(original.rest(), read(original, thread.registers().rsp)?, add_length)?;
     }
     Ok(())
-}
-
-/// Whole messages, and bytes of the next. `None` if that is all. Linux counts a part as a message.
-fn messages_sent(original: &Original, r: &Registers, count: u64) -> io::Result<Option<(u64, u64)>> {
-    let last = r.rsi + (count - 1) * size_of::<mmsghdr>() as u64;
-    let sent: u32 = read(original, last + offset_of!(mmsghdr, msg_len) as u64)?;
-    let pieces = pieces(original, &Form::Message, &Registers { rsi: last, ..*r })?;
-    Ok(match skip(pieces, sent.into()).is_empty() {
-        true => (count < u64::from(r.rdx as u32)).then_some((count, 0)),
-        false => Some((count - 1, sent.into())),
-    })
 }
 
 fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Rest> {
@@ -118,7 +161,7 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Re
     // Only a socket spares such a call its error. A pipe raises SIGPIPE.
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
-    Ok(Rest { arguments, event, failure, timeout, inode: fstat(file)?.st_ino })
+    Ok(Rest { arguments, event, failure, timeout, inode: fstat(file)?.st_ino, to_lengths: 0 })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

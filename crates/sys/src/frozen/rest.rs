@@ -5,8 +5,9 @@
 //! the rest only once that can move something.
 
 use std::io;
+use std::mem::offset_of;
 
-use libc::user_regs_struct;
+use libc::{mmsghdr, user_regs_struct};
 use tessellate_types::Addr;
 
 use super::{Frozen, Restart};
@@ -17,25 +18,35 @@ pub const REST: &[u8] = &[
     0x0f, 0x05,                 // syscall, to poll
     0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [the first argument]
     0x85, 0xc0,                 // test eax, eax
-    0x7e, 0x3c,                 // jle none, after a signal or a time-out
+    0x7e, 0x5c,                 // jle none, after a signal or a time-out
     0x8a, 0x44, 0x24, 110,      // mov al, [revents]
     0xf6, 0xd0,                 // not al
     0x84, 0x44, 0x24, 112,      // test [failure], al
-    0x74, 0x30,                 // jz none
+    0x74, 0x50,                 // jz none
     0xb8, 5, 0, 0, 0,           // mov eax, SYS_fstat
-    0x48, 0x8d, 0x74, 0x24, 120, // lea rsi, [the status]
+    0x48, 0x8d, 0xb4, 0x24, 128, 0, 0, 0, // lea rsi, [the status]
     0x0f, 0x05,                 // syscall
     0x8b, 0x46, 8,              // mov eax, [st_ino]
     0x3b, 0x44, 0x24, 116,      // cmp eax, [inode]
-    0x75, 0x1b,                 // jne none: the number now leads to another file
+    0x75, 0x38,                 // jne none: the number now leads to another file
     0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
     0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
     0x0f, 0x05,                 // syscall
     0x48, 0x83, 0xf8, 0x9c,     // cmp rax, -ENETDOWN
-    0x7e, 0x0c,                 // jle leave: a connection failed since the poll, and says so only once
+    0x7e, 0x29,                 // jle leave: a connection failed since the poll, and says so only once
     0x48, 0x85, 0xc0,           // test rax, rax
-    0x79, 0x02,                 // jns sum
+    0x7e, 0x1d,                 // jle none
+    0x48, 0x8b, 0x4c, 0x24, 120, // mov rcx, [the distance to the lengths]
+    0xe3, 0x18,                 // jrcxz sum, unless it is a sendmmsg
+    0x89, 0xc2,                 // mov edx, eax
+    0x44, 0x8b, 0x56, 56,       // next: mov r10d, [msg_len]
+    0x44, 0x01, 0x14, 0x0e,     // add [the program's own msg_len], r10d
+    0x48, 0x83, 0xc6, 64,       // add rsi, the size of a message
+    0xff, 0xca,                 // dec edx
+    0x75, 0xf0,                 // jnz next
+    0xff, 0xc8,                 // dec eax: both calls have counted one of them
+    0xeb, 0x02,                 // jmp sum
     0x31, 0xc0,                 // none: xor eax, eax
     0x48, 0x03, 0x44, 0x24, 40, // sum: add rax, [the first count]
     0x48, 0x8b, 0x74, 0x24, 56, // leave: mov rsi, [the second argument]
@@ -44,7 +55,7 @@ pub const REST: &[u8] = &[
     0x48, 0xcf,                 // iretq
 ];
 const AFTER_POLL: u64 = 2;
-const AFTER_CALL: u64 = 0x3c;
+const AFTER_CALL: u64 = 0x3f;
 
 /// How to find the caller from anywhere in [`REST`], in DWARF's call frame instructions.
 #[rustfmt::skip]
@@ -55,7 +66,7 @@ pub const REST_FRAME: &[u8] = &[
 ];
 
 /// What [`REST`] has on the stack. It ends with room for a `stat`.
-pub type AfterRest = [u64; 15 + size_of::<libc::stat>() / 8];
+pub type AfterRest = [u64; 16 + size_of::<libc::stat>() / 8];
 
 /// The call for the rest.
 pub struct Rest {
@@ -68,6 +79,8 @@ pub struct Rest {
     /// In milliseconds, or -1.
     pub timeout: i32,
     pub inode: u64,
+    /// For a `sendmmsg`, from each message of the new call to the `msg_len` of its original. Or else zero.
+    pub to_lengths: u64,
 }
 
 impl Frozen {
@@ -81,6 +94,7 @@ impl Frozen {
             r.rip, r.cs, r.eflags, r.rsp, r.ss,
             r.rax, r.rdi, r.rsi, r.rdx, r.r10,
             r.orig_rax, rest.arguments[0], rest.arguments[1], watched, checks,
+            rest.to_lengths,
         ];
         std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
     }
@@ -107,13 +121,46 @@ impl Frozen {
         self.registers.orig_rax as i64 >= 0 && (is_after(AFTER_POLL) || is_after(AFTER_CALL))
     }
 
-    /// Ends that call. It is then as if the first had been cut short only now.
-    pub fn leave_rest(&mut self, code: Addr, after: AfterRest) -> io::Result<()> {
-        let [rip, _, eflags, rsp, _, mut rax, rdi, rsi, rdx, r10, orig_rax, ..] = after;
-        if self.registers.rip == code.0 + AFTER_CALL {
-            rax += (self.registers.rax as i64).max(0) as u64;
-        }
+    /// Ends that call. It is then as if the first had been cut short only now. For a `sendmmsg`,
+    /// `add_length` is to add the `msg_len` at one address to that at another.
+    pub fn leave_rest(
+        &mut self,
+        code: Addr,
+        after: AfterRest,
+        add_length: impl Fn(u64, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let [
+            rip,
+            _,
+            eflags,
+            rsp,
+            _,
+            mut rax,
+            rdi,
+            rsi,
+            rdx,
+            r10,
+            orig_rax,
+            _,
+            _,
+            _,
+            _,
+            to_lengths,
+            ..,
+        ] = after;
         let r = self.registers;
+        if r.rip == code.0 + AFTER_CALL && r.rax as i64 > 0 {
+            rax += r.rax;
+            if to_lengths != 0 {
+                for message in (r.rsi..).step_by(size_of::<mmsghdr>()).take(r.rax as usize) {
+                    add_length(
+                        message + offset_of!(mmsghdr, msg_len) as u64,
+                        message.wrapping_add(to_lengths),
+                    )?;
+                }
+                rax -= 1;
+            }
+        }
         self.go_to(user_regs_struct { rax, orig_rax, rdi, rsi, rdx, r10, rip, eflags, rsp, ..r })
     }
 

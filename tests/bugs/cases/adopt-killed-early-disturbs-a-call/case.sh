@@ -4,8 +4,10 @@
 #   while a thread that was in `pause` makes a call for it, and a signal has just come. The handler runs, and `pause` goes on waiting.
 # Cause: the kernel ends the write as the thread stops, and only a live tracer can mend that. The way back from a borrowed call
 #   unblocks signals before it makes the interrupted call again.
-# Tried: no fix is possible for the write, and none has been tried for `pause`. Only a stopped thread's registers can be set, and the stop itself ends the write. A tracer
+# Tried: no fix is possible for the write. Only a stopped thread's registers can be set, and the stop itself ends the write. A tracer
 #   that is killed between those two steps is detached at once, and no second tracer can be attached meanwhile to take its place.
+#   `pause` alone could go back through `sigsuspend`, but `read` and most others have no form that unblocks signals as it begins to wait, and
+#   `sigreturn` makes no call again. That was weighed and not written: it takes both a kill and a signal within one borrowed call.
 # Limit: 120
 needs strace; build job; harm=
 adopt() { strace -o log -e trace=ptrace -e "inject=ptrace:$1" "$ts" adopt $pid -n 2 --job-dir "$dir/job.d"; }

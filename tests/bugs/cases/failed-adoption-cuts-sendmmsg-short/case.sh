@@ -1,15 +1,20 @@
 # Class: lost data
 # Promise: docs/adopting.md: "If it does not work, the program goes on"
-# Shows: an adoption is refused half way through one blocking `sendmmsg`, which returns a short count. By reading, so do `splice`,
-#   `copy_file_range` and `recvmmsg`, also if the adoption works. Control: with no adoption (part of this case) all of it is sent.
-# Cause: the code of `sys/src/frozen/rest.rs` makes one call and adds one count. The rest of a `sendmmsg` needs two calls, and a length for each message.
+# Shows: an adoption is refused half way through one blocking `sendmmsg`, which returns a short count. A second is refused further on.
+#   Control: with no adoption (part of this case) all of it is sent.
 # Limit: 90
 build job
-touch go; "$dir/job" || unsure "the control failed"; rm go started
-"$dir/job" >out & pid=$!
-within 20 grep -q '^307 ' /proc/$pid/syscall || unsure "it does not wait in sendmmsg"
-"$ts" adopt $pid -n 2 --job-dir refused; [ $? = 125 ] || unsure "it was not refused"
-touch go
-ends 20 $pid || unsure "it did not end"
-[ $status = 0 ] && holds "all of it was sent"
-bug "$(cat out)"
+touch go1 go2; "$dir/job" 64 | cat; [ ${PIPESTATUS[0]} = 0 ] || unsure "the control failed"
+refuse() { "$ts" adopt $pid -n 2 --job-dir refused; [ $? = 125 ] || unsure "it was not refused"; }
+for messages in 1 64; do
+  rm -f go1 go2 read out
+  "$dir/job" $messages >>out & pid=$!
+  within 20 grep -q '^307 ' /proc/$pid/syscall || unsure "it does not wait in sendmmsg"
+  refuse; touch go1
+  within 20 test -e read || unsure "the peer did not read"
+  gone $pid || refuse
+  touch go2
+  ends 20 $pid && within 20 grep -q peer out || unsure "it did not end"
+  [ $status = 0 ] && grep -q agrees out || bug $(cat out)
+done
+holds "all of it was sent"
