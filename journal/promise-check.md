@@ -106,7 +106,7 @@ After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s at 1
 ## At df50ec6
 
 Seed 582917 had 47 trials and 254 faults, no wrong answer, and one break. In trial 14 (`loans`, three local nodes) a store held 176 MB for 25.5 MB of memory,
-where `disk-bounded` allows 170. It grew during two `chaos` faults, and had 59 MB 1.6 s later. That has been neither repeated nor explained.
+where `disk-bounded` allows 170. It grew during two `chaos` faults, and had 59 MB 1.6 s later. [The stores of lost nodes were never swept](bug-lost-nodes-stores-are-never-swept.md), which has since been fixed.
 
 Of 2,100 random trees of FIFOs, sockets and links, 108 came back wrong at b3363f6 and 5 here: `rollback-parts-older-links-of-a-fifo`.
 The last fix also brought `rollback-gives-a-served-fifo-to-another-name`.

@@ -10,6 +10,7 @@ use rustix::fs::{Advice, StatVfsMountFlags, fadvise, statvfs};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessellate_net::{Credentials, Session, encode};
+use tessellate_protocol::commit::Sweep;
 use tessellate_sys::Disk;
 use tessellate_types::{Epoch, JobId, Segment};
 
@@ -82,6 +83,13 @@ impl Store {
     /// Removes a stand-in's store, once its daemon has ended. What cannot be removed is left.
     pub fn demolish(path: &Path) {
         Directory(path.into()).demolish();
+    }
+
+    /// Sweeps a stand-in's store without its daemon, which may be lost. What cannot be deleted is left.
+    pub fn sweep_unserved(path: &Path, job: JobId, sweep: &Sweep) {
+        let directory = Directory(path.into());
+        let _ = directory.remove_dead_drafts();
+        let _ = directory.job(job).collect_unless_busy(sweep);
     }
 
     pub fn machine(&self) -> &Machine {

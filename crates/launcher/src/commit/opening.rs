@@ -175,6 +175,7 @@ fn open(
     let (machines, mirrors) = (machines.collect(), pool.mirrors(&members));
     let mut scribe = Scribe::new(client, keeper.clone(), (members, formers), machines, needs);
     (scribe.turn, scribe.disks) = (attempt, disks);
+    scribe.left_behind = pool.stores_left_behind(&scribe.members);
     let answer = |mirror: &Member| present.get(&mirror.name).map(|(_, it)| it.clone());
     mirrors.into_iter().for_each(|mirrors| scribe.use_mirrors(mirrors, answer));
     let known = record.standing.stores();

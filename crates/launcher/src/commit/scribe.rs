@@ -1,6 +1,7 @@
 //! Takes a [`Leader`]'s steps. Every call blocks, for as long as a store may be silent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{io, mem};
 
@@ -8,7 +9,8 @@ use anyhow::{Error, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tessellate_protocol::commit::{Errand, Leader, Outcome, Saved, Setback, Shelf, Step};
 use tessellate_store::{
-    self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, at_each,
+    self as store, Catalog, Cause, Client, Inventory, Machine, RemoteWriter, Routine, Store,
+    at_each,
 };
 use tessellate_sys::Disk;
 use tessellate_types::{Author, Block, Checkpoint, Epoch, Segment};
@@ -30,6 +32,8 @@ pub struct Scribe {
     mirrors: Option<Mirrors>,
     /// Other stores that can be reached, and may hold something.
     formers: Vec<Member>,
+    /// The stores in the job's directory that are no member's. A lost node's has no daemon.
+    pub left_behind: Vec<PathBuf>,
     keeper: Arc<Keeper>,
     leader: Leader<Identity, Block>,
     machines: BTreeMap<Identity, Machine>,
@@ -66,6 +70,7 @@ impl Scribe {
             members,
             mirrors: None,
             formers,
+            left_behind: Vec::new(),
             keeper,
             leader,
             machines,
@@ -243,10 +248,11 @@ impl Scribe {
     /// Deletes what is no longer needed. What a store misses, it is told again the next time.
     pub fn sweep(&mut self, through: Checkpoint) {
         let ours = self.members.iter().chain(self.mirrors.iter().flat_map(Mirrors::offered));
-        let mut orders = vec![(ours.cloned().collect(), self.leader.sweep(through))];
-        orders.extend(self.leader.dismissal().map(|all| (mem::take(&mut self.formers), all)));
-        for (stores, sweep) in orders {
-            self.ask::<()>(stores, Routine::Collect(sweep));
+        self.ask::<()>(ours.cloned().collect(), Routine::Collect(self.leader.sweep(through)));
+        if let Some(all) = self.leader.dismissal() {
+            let formers = mem::take(&mut self.formers);
+            self.ask::<()>(formers, Routine::Collect(all.clone()));
+            self.left_behind.iter().for_each(|it| Store::sweep_unserved(it, self.client.job, &all));
         }
     }
 

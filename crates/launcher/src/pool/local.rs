@@ -84,6 +84,10 @@ impl Locals {
         Some(self.daemons.get(name)?.address.to_string())
     }
 
+    pub fn path(&self, name: &Name) -> Option<PathBuf> {
+        Some(self.parent.as_ref()?.join(name))
+    }
+
     pub fn clean(&mut self) {
         for (name, daemon) in std::mem::take(&mut self.daemons) {
             drop(daemon);

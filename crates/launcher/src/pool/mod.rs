@@ -9,7 +9,7 @@ mod scratch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::num::NonZeroU16;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use rustix::process::{Resource, getrlimit};
@@ -144,6 +144,12 @@ impl Pool {
             Some((place, self.locate(mirrors.get(&member.name).filter(is_trusted)?)))
         };
         Some(members.iter().enumerate().filter_map(beside).collect())
+    }
+
+    /// The paths of the stores in the job's directory, but for those of `members`.
+    pub fn stores_left_behind(&self, members: &[Member]) -> Vec<PathBuf> {
+        let is_left = |name: &Name| is_local(name) && members.iter().all(|it| it.name != *name);
+        self.names().into_iter().filter(is_left).filter_map(|it| self.locals.path(&it)).collect()
     }
 
     /// For when the job is over. Whoever then asks them finds out whether it worked.

@@ -21,6 +21,12 @@ pub(super) struct LastCut {
     pub write_tracked: PageSet,
 }
 
+impl LastCut {
+    fn is_still(&self, pages: PageSet) -> bool {
+        pages == self.pages && !self.changed
+    }
+}
+
 /// One extent's share of a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ExtentSnapshot {
@@ -35,6 +41,12 @@ impl<C> Shard<C> {
     /// a transfer, each page has exactly one owner.
     pub fn awaits_nothing(&self) -> bool {
         self.active.values().all(|state| state.transfers.is_empty())
+    }
+
+    /// Those that a cut would now find exactly as the last one did.
+    pub fn unchanged(&self) -> impl Iterator<Item = Extent> {
+        let states = self.stable_states.iter();
+        states.filter(|(_, it)| it.last_cut.is_still(it.has.dirty())).map(|(&extent, _)| extent)
     }
 
     /// Makes a cut. No thread runs, no page is split and no transfer is under way on any node until all have done so,
@@ -53,7 +65,7 @@ impl<C> Shard<C> {
             assert!(!last.owed, "a cut out of turn");
             assert!(has.split.is_empty(), "a cut of a split page");
             let pages = has.dirty();
-            let unchanged = pages == last.pages && !last.changed && can_reuse(extent);
+            let unchanged = last.is_still(pages) && can_reuse(extent);
             let owed = !unchanged && !pages.is_empty();
             let write_tracked = has.writable & has.resident;
             if !last.write_tracked.covers(write_tracked) {

@@ -100,6 +100,21 @@ impl JobShelf<'_> {
         self.step_and_delete(lock, self.ledger()?, step, |segment| sweep.condemns(segment))
     }
 
+    /// The same for a launcher, which must not wait for a paused daemon's lock. It only deletes, so
+    /// it brings back no store that is being removed.
+    pub fn collect_unless_busy(&self, sweep: &Sweep) -> Result<(), Cause> {
+        if !self.segments()?.keys().any(|segment| sweep.condemns(segment)) {
+            return Ok(());
+        }
+        let lock = File::options().append(true).open(self.path.join(LOCK))?;
+        lock.try_lock().map_err(io::Error::from)?;
+        tessellate_sys::revalidate(&self.path);
+        self.ledger()?.admit(sweep.epoch)?;
+        let _unlinked = self.unlink(|segment| sweep.condemns(segment))?;
+        drop(lock);
+        Ok(())
+    }
+
     /// The ledger stays, to refuse whoever wakes up later.
     pub fn forget(&self, epoch: Epoch) -> Result<(), Cause> {
         if !self.path.try_exists()? {

@@ -51,7 +51,7 @@ impl Directory {
         directory.sync().map(|()| directory)
     }
 
-    fn remove_dead_drafts(&self) -> io::Result<()> {
+    pub fn remove_dead_drafts(&self) -> io::Result<()> {
         let drafts = ours::hold(&self.0.join(DRAFTS))?;
         for draft in fs::read_dir(&drafts.path)? {
             let path = draft?.path();

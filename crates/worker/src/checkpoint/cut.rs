@@ -1,5 +1,7 @@
 //! The node's work on its pages inside the pause, for which it has all of its cores.
 
+use std::collections::HashSet;
+
 use parking_lot::Mutex;
 use tessellate_protocol::coherence::ExtentSnapshot;
 use tessellate_types::{Addr, Extent, Span};
@@ -15,6 +17,15 @@ use crate::messages::SHARDS;
 const SPAN_BYTES: u64 = 64 << 20;
 /// With fewer resident pages than this for each, more threads would not earn their start.
 const LEAST_PAGES_PER_THREAD: u64 = 1 << 16;
+
+/// What the cut that is about to be made should keep of the `previous`. Only now is it known how much
+/// of each segment is dead.
+pub fn reusable(memory: &Memory, mut previous: Index) -> Index {
+    let mut unchanged = HashSet::with_capacity(previous.chunks.len());
+    (0..SHARDS).for_each(|index| memory.with_shard(index, |it| unchanged.extend(it.unchanged())));
+    previous.chunks.retain(|extent, _| unchanged.contains(extent));
+    previous.worth_keeping()
+}
 
 /// See [`tessellate_protocol::coherence::Shard::cut`]. Returns each shard's snapshots.
 pub fn cut(memory: &Memory, cores: usize, previous: &Index) -> Vec<Vec<ExtentSnapshot>> {

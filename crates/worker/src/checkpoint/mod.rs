@@ -122,7 +122,7 @@ impl Checkpointer {
         probe_in_turn(link, checkpoint);
         // An uncommitted checkpoint's segments may be collected at any time.
         let previous = self.last_saved.lock().take().filter(|(saved, _)| Some(*saved) == base);
-        let previous = previous.map(|(_, index)| index).unwrap_or_default();
+        let previous = previous.map(|(_, index)| cut::reusable(memory, index)).unwrap_or_default();
 
         let started = writer.map(|writer| {
             let saving = Arc::new(Saving::new(writer, link));
@@ -142,7 +142,7 @@ impl Checkpointer {
                 link.spawn("save-watch", move || watched.watch(link, patience, over));
                 let snapshots = snapshots.concat();
                 let (index, part) = saving.finish(link, memory, &snapshots, previous, &replica)?;
-                *last_saved.lock() = Some((checkpoint, index.worth_keeping()));
+                *last_saved.lock() = Some((checkpoint, index));
                 Ok(part)
             });
             report(relay, Progress::Saved(saved));
