@@ -4,6 +4,6 @@
 
 **Cause.** The daemon made its directory again, but not the file with its identity. The next daemon made up another, which the record does not name.
 
-**Fix.** The identity is written again before a mark, if it is missing.
+**Fix.** The identity is written again with a mark, if it is missing. [Each job now keeps its own](bug-cleaned-mirror-is-renamed-by-another-job.md).
 
 **Test.** `tests/bugs/cases/cleaned-mirror-holds-no-usable-copy`.

@@ -122,11 +122,7 @@ impl Store {
             Request::List(job) => session.send(&self.list(job)),
             Request::Jobs => session.send(&self.directory.marked_jobs().map_err(Cause::from)),
             Request::Fence(job, epoch) => session.send(&shelf(job).fence(epoch)),
-            Request::Mark(job, mark) => {
-                // A cleaner of /tmp may have taken it, and the mark counts only under that identity.
-                let _ = self.directory.keep_identity(&self.identity);
-                session.send(&shelf(job).mark(mark))
-            }
+            Request::Mark(job, mark) => session.send(&shelf(job).mark(mark, &self.identity)),
             Request::Witness(job, by, revision) => session.send(&shelf(job).witness(by, revision)),
             Request::Collect(job, sweep) => session.send(&shelf(job).collect(&sweep)),
             Request::Forget(job, epoch) => session.send(&shelf(job).forget(epoch)),
@@ -169,7 +165,7 @@ impl Store {
             let below = scope.spawn(|| client.pass_on(relay));
             let own = match &relay.routine {
                 Routine::List => self.list(relay.job).map(|inventory| encode(&inventory)),
-                Routine::Mark(mark) => shelf.mark(*mark).map(done),
+                Routine::Mark(mark) => shelf.mark(*mark, &self.identity).map(done),
                 Routine::Witness(revision) => shelf.witness(relay.epoch, *revision).map(done),
                 Routine::Collect(sweep) => shelf.collect(sweep).map(done),
                 Routine::Forget => shelf.forget(relay.epoch).map(done),
@@ -180,17 +176,18 @@ impl Store {
     }
 
     fn list(&self, job: JobId) -> Answer<Inventory> {
-        let (ledger, segments) = self.directory.job(job).list()?;
+        let shelf = self.directory.job(job);
+        let (ledger, segments) = shelf.list()?;
         // The directory is made again if it has been deleted.
         let disk = self.path().ancestors().find_map(|path| statvfs(path).ok());
         let writable = disk.iter().find(|it| !it.f_flag.contains(StatVfsMountFlags::RDONLY));
         Ok(Inventory {
-            identity: self.identity.clone(),
+            identity: shelf.identity().unwrap_or_else(|| self.identity.clone()),
             machine: self.machine.clone(),
             ledger: ledger.unwrap_or_default(),
             is_ledger_damaged: ledger.is_none(),
-            is_copy: self.directory.job(job).is_copy(),
-            deserted_epoch: self.directory.job(job).deserted_epoch(),
+            is_copy: shelf.is_copy(),
+            deserted_epoch: shelf.deserted_epoch(),
             disk: fs::File::open(self.path()).and_then(Disk::of).ok(),
             free_bytes: writable.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
             damaged: segments.keys().copied().filter(|&it| !self.scrubber.is_sound(it)).collect(),

@@ -14,7 +14,7 @@ use tessellate_sys::ours;
 use tessellate_sys::process::{is_known_dead, pid_space};
 use tessellate_types::{Epoch, JobId, Segment};
 
-use super::{Directory, format, names};
+use super::{Directory, IDENTITY, format, names, read_identity};
 use crate::{Cause, seal};
 
 const DAEMON: &str = "daemon";
@@ -53,7 +53,13 @@ impl JobShelf<'_> {
         self.step(self.load()?.unwrap_or_default(), |ledger| ledger.raise_fence(epoch))
     }
 
-    pub fn mark(&self, mark: Mark) -> Result<(), Cause> {
+    /// The store's, as it was at the job's first mark.
+    pub fn identity(&self) -> Option<String> {
+        read_identity(&self.path).ok()
+    }
+
+    /// The mark counts only under the store's `identity`, which a cleaner of /tmp may take.
+    pub fn mark(&self, mark: Mark, identity: &str) -> Result<(), Cause> {
         let _lock = self.lock()?;
         let before = self.ledger()?;
         self.step(before, |ledger| ledger.record(mark))?;
@@ -61,9 +67,11 @@ impl JobShelf<'_> {
             // If this fails, the last seal still tells a copy from the original.
             let _ = seal::renew(&self.path);
             let _ = self.sign(mark.epoch);
-            if !self.path.join(SPARE).exists() {
-                // It is tried again with the next mark.
-                let _ = self.put(b"room for a ledger", SPARE);
+            for (name, text) in [(SPARE, "room for a ledger"), (IDENTITY, identity)] {
+                if !self.path.join(name).exists() {
+                    // It is tried again with the next mark.
+                    let _ = self.put(text.as_bytes(), name);
+                }
             }
         }
         Ok(())
@@ -124,7 +132,7 @@ impl JobShelf<'_> {
         let ledger = self.load()?.unwrap_or_default();
         self.step_and_delete(lock, ledger, |ledger| ledger.close(epoch), |_| true)?;
         let _ = seal::remove(&self.path);
-        let _ = [DAEMON, SPARE].map(|name| fs::remove_file(self.path.join(name)));
+        let _ = [DAEMON, IDENTITY, SPARE].map(|name| fs::remove_file(self.path.join(name)));
         Ok(())
     }
 

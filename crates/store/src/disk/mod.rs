@@ -3,6 +3,7 @@
 //! ```text
 //! identity                      tells this store from all others
 //! drafts/XXXXXX                 a segment or ledger being written, locked by its maker
+//! JOB/identity                  the one that this job knows it by, whatever becomes of the other
 //! JOB/lock                      held for each step of the ledger, and what follows from it
 //! JOB/ledger                    the fence and the commit mark
 //! JOB/spare                     room for the next ledger, if the disk is full
@@ -89,23 +90,16 @@ impl Directory {
 
     /// Makes one up if there is none.
     pub fn identity(&self) -> io::Result<String> {
-        self.keep_identity(&fs::read_to_string("/proc/sys/kernel/random/uuid")?)?;
-        // One that is damaged is as good as another: the store then counts as a new one.
-        Ok(String::from_utf8_lossy(&fs::read(self.0.join(IDENTITY))?).trim().into())
-    }
-
-    /// Writes it, unless there is one.
-    pub fn keep_identity(&self, identity: &str) -> io::Result<()> {
         let path = self.0.join(IDENTITY);
         if !path.try_exists()? {
             let mut draft = self.draft()?;
-            draft.write_all(identity.as_bytes())?;
+            draft.write_all(&fs::read("/proc/sys/kernel/random/uuid")?)?;
             draft.as_file().sync_all()?;
             // Another daemon may have got there first.
             let _ = draft.persist_noclobber(&path);
             File::open(&self.0)?.sync_all()?;
         }
-        Ok(())
+        read_identity(&self.0)
     }
 
     /// Only for the sake of another daemon that may be started here.
@@ -170,6 +164,11 @@ impl Directory {
         file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
+}
+
+/// One that is damaged is as good as another: the store then counts as a new one.
+fn read_identity(directory: &Path) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(directory.join(IDENTITY))?).trim().into())
 }
 
 /// Drops what has been read from the page cache.

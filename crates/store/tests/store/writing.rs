@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::thread;
 use std::time::Duration;
 
-use tessellate_store::{Author, Cause, Checkpoint, Error, Reader};
+use tessellate_store::{Author, Cause, Checkpoint, Error, Mark, Reader, Routine};
 
 use crate::site::{Site, client, data, everything_under, failure, serve};
 
@@ -99,6 +99,22 @@ fn another_replica_can_take_the_place_of_a_dead_one() {
     assert_eq!(site.segments(1), [writer.segment()]);
 }
 
+/// With many stores, some are marked by way of others.
+#[test]
+fn a_job_knows_a_cleaned_store_by_the_identity_that_took_its_mark() {
+    let site = Site::of(4);
+    let manifest = site.put(0, 1, b"GATTACA").unwrap();
+    let mark = Mark { epoch: client(0).epoch, checkpoint: Checkpoint(1), manifest };
+    let mut marker = client(0);
+    marker.limits.fan_out = 2;
+    assert!(marker.everywhere::<()>(&site.stores, Routine::Mark(mark)).iter().all(Result::is_ok));
+    for (node, store) in site.stores.iter().enumerate() {
+        let identity = |store: &str| client(0).list(store).unwrap().identity;
+        fs::remove_file(site.path(node).join("identity")).unwrap();
+        assert_eq!(identity(&serve(&site.path(node))), identity(store));
+    }
+}
+
 #[test]
 fn only_the_owner_can_read_anything() {
     let site = Site::of(2);
@@ -107,7 +123,7 @@ fn only_the_owner_can_read_anything() {
     site.home(0, 0).writer(Checkpoint(1)).unwrap().finish(&site.stores[1]).unwrap();
     let _unfinished = site.home(0, 0).writer(Checkpoint(2)).unwrap();
     let paths = everything_under(&site.path(0));
-    assert_eq!(paths.len(), 12, "{paths:?}");
+    assert_eq!(paths.len(), 13, "{paths:?}");
     for path in paths {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
