@@ -19,6 +19,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
+use std::sync::Mutex;
 
 use tempfile::NamedTempFile;
 use tessellate_sys::ours;
@@ -32,7 +33,11 @@ const KEPT_VERSIONS: u64 = 8;
 const READ_ATTEMPTS: usize = 100;
 
 /// Other files may be in it, unless their names are numbers. Only its owner can read it.
-pub struct Directory(PathBuf);
+pub struct Directory {
+    path: PathBuf,
+    /// The last that we read or wrote. A record that is begun again here counts through the same numbers.
+    seen: Mutex<Option<Entry>>,
+}
 
 /// A file, by the version that it is or hopes to be.
 struct Listed {
@@ -44,29 +49,29 @@ struct Listed {
 impl Directory {
     /// The directory is made by the first swap.
     pub fn new(path: &Path) -> io::Result<Directory> {
-        path::absolute(path).map(Directory)
+        Ok(Directory { path: path::absolute(path)?, seen: Mutex::default() })
     }
 
     /// Removes the record's own files, the newest last, and the directory if that empties it.
     pub fn clear(&self) -> io::Result<()> {
         let mut files = self.list()?;
         files.sort_by_key(|file| (file.is_published, file.version));
-        for path in [self.0.join(PRUNED)].iter().chain(files.iter().map(|file| &file.path)) {
+        for path in [self.path.join(PRUNED)].iter().chain(files.iter().map(|file| &file.path)) {
             unless_missing(fs::remove_file(path))?;
         }
-        let _ = fs::remove_dir(&self.0);
+        let _ = fs::remove_dir(&self.path);
         Ok(())
     }
 
     fn path_of(&self, version: Version) -> PathBuf {
-        self.0.join(version.0.to_string())
+        self.path.join(version.0.to_string())
     }
 
     fn list(&self) -> io::Result<Vec<Listed>> {
         // It may have been made or replaced since we last looked.
-        ours::check(&self.0)?;
+        ours::check(&self.path)?;
         let mut files = Vec::new();
-        for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
+        for entry in unless_missing(fs::read_dir(&self.path))?.into_iter().flatten() {
             let path = entry?.path();
             let Some(number) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) else {
                 continue;
@@ -83,15 +88,15 @@ impl Directory {
     fn newest(&self) -> io::Result<Option<Version>> {
         let versions = self.list()?.into_iter().filter(|file| file.is_published);
         match versions.map(|file| file.version).max() {
-            None if !self.0.join(PRUNED).try_exists()? => Ok(Some(Version::NONE)),
+            None if !self.path.join(PRUNED).try_exists()? => Ok(Some(Version::NONE)),
             newest => Ok(newest),
         }
     }
 
     fn create(&self) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
         // Any of them may be new. One that we cannot read is not.
-        let parents = self.0.ancestors().skip(1).map_while(|parent| File::open(parent).ok());
+        let parents = self.path.ancestors().skip(1).map_while(|parent| File::open(parent).ok());
         parents.take(3).try_for_each(|parent| parent.sync_all())
     }
 
@@ -101,10 +106,22 @@ impl Directory {
         let mut draft = tempfile::Builder::new()
             .prefix(&prefix)
             .rand_bytes(DRAFT_LETTERS)
-            .tempfile_in(&self.0)?;
+            .tempfile_in(&self.path)?;
         draft.write_all(sealed)?;
         draft.as_file().sync_all()?;
-        if self.newest()? == Some(expected) { Ok(draft) } else { Err(Error::Conflict) }
+        let is_expected = self.newest()? == Some(expected) && !self.is_replaced(expected);
+        if is_expected { Ok(draft) } else { Err(Error::Conflict) }
+    }
+
+    /// Whether this version is sound, and not the one that we saw. A damaged one may be written over.
+    fn is_replaced(&self, version: Version) -> bool {
+        let seen = self.seen.lock().expect("a panic aborts").clone();
+        let found = || seal::open(version, &fs::read(self.path_of(version)).ok()?).ok();
+        seen.is_some_and(|seen| seen.version == version && found().is_some_and(|it| it != seen))
+    }
+
+    fn note(&self, entry: Entry) {
+        *self.seen.lock().expect("a panic aborts") = Some(entry);
     }
 
     fn publish(&self, draft: NamedTempFile, version: Version, sealed: &[u8]) -> Result<(), Error> {
@@ -124,7 +141,7 @@ impl Directory {
     }
 
     fn sync(&self) -> io::Result<()> {
-        File::open(&self.0)?.sync_all()
+        File::open(&self.path)?.sync_all()
     }
 
     /// Drafts first, then versions from the oldest, so a reader that finds an old version still
@@ -134,7 +151,7 @@ impl Directory {
         outdated.retain(|file| file.version.0 + KEPT_VERSIONS <= published.0);
         outdated.sort_by_key(|file| (file.is_published, file.version));
         if !outdated.is_empty() {
-            File::options().create(true).append(true).mode(0o600).open(self.0.join(PRUNED))?;
+            File::options().create(true).append(true).mode(0o600).open(self.path.join(PRUNED))?;
         }
         outdated.iter().try_for_each(|file| unless_missing(fs::remove_file(&file.path)).map(drop))
     }
@@ -150,7 +167,7 @@ impl Record for Directory {
             if let Some(sealed) = unless_missing(ours::read(&self.path_of(version)))? {
                 // Its writer may not have got this far.
                 self.sync()?;
-                return seal::open(version, &sealed).map(Some);
+                return seal::open(version, &sealed).inspect(|it| self.note(it.clone())).map(Some);
             }
         }
         Err(Error::Damaged)
@@ -162,6 +179,7 @@ impl Record for Directory {
         }
         let (version, sealed) = (expected.next(), seal::seal(expected.next(), bytes));
         self.publish(self.prepare(expected, &sealed)?, version, &sealed)?;
+        self.note(Entry { version, bytes: bytes.into() });
         // The swap stands, and the next will prune.
         let _ = self.prune(version);
         Ok(version)
@@ -186,6 +204,17 @@ fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_writer_that_slept_while_the_record_was_begun_again_is_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let [sleeper, successor] = [(); 2].map(|()| Directory::new(root.path()).unwrap());
+        let version = sleeper.swap(Version::NONE, b"the old job").unwrap();
+        fs::remove_dir_all(root.path()).unwrap();
+        assert_eq!(successor.swap(Version::NONE, b"the new job").unwrap(), version);
+        assert!(matches!(sleeper.swap(version, b"the old job"), Err(Error::Conflict)));
+        successor.swap(version, b"the new job").unwrap();
+    }
 
     #[test]
     fn a_writer_that_slept_just_before_its_link_cannot_take_a_pruned_number() {

@@ -131,6 +131,8 @@ impl Keeper {
 
     fn try_update(&self, change: impl FnOnce(&mut JobRecord) -> Result<()>) -> Result<JobRecord> {
         let mut version = self.version.lock();
+        // Its version may come round again, in a record that is begun afresh.
+        self.lease_left()?;
         let mut record = self.record();
         change(&mut record)?;
         record.revision += u64::from(self.is_trusted());
