@@ -16,7 +16,7 @@ use tessellate_types::{Author, Checkpoint, CpuModel, Extent, NodeId, Size};
 use tessellate_wire::{Chunk, Index, NodeImage, Placement, Plan, SavedPages};
 
 use super::deal::Hand;
-use super::{await_loaded, begin_loading, make_origin, plan};
+use super::{await_loaded, begin_loading, disks, make_origin, plan};
 use crate::commit::{Manifest, SavedNode, Scribe, Stage};
 use crate::driver::Driver;
 use crate::epoch::job::Job;
@@ -38,6 +38,7 @@ pub fn adopt(
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
+    disks::fit(&mut plan, driver, scribe, Some(needed))?;
     plan::announce(&plan, job, supervisor)?;
 
     let nodes = save(image, &plan, scribe)?;

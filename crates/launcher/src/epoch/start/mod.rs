@@ -2,6 +2,7 @@
 
 mod adoption;
 mod deal;
+mod disks;
 mod plan;
 
 use std::collections::BTreeSet;
@@ -27,7 +28,7 @@ use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
-use crate::commit::{Opened, SavedNode, Stored};
+use crate::commit::{Manifest, Opened, SavedNode, Stored};
 use crate::driver::Driver;
 use crate::pool::Member;
 use crate::resume::Unrestorable;
@@ -76,24 +77,18 @@ pub fn start(
 
 /// Gets workers and origin ready to go on from the last checkpoint, or to start if there is none.
 fn restore(
-    driver: &Driver,
+    driver: &mut Driver,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
     Opened { scribe, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
+    let (mut plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(needed <= room, TooLittleMemory { needed, room });
     }
-    if !driver.has_run() && driver.recipe.checkpoint_every.is_some() {
-        plan::check_disks(
-            &plan,
-            scribe,
-            former.is_none() && driver.recipe.memory_per_node.is_some(),
-        )?;
-    }
+    disks::fit(&mut plan, driver, scribe, manifest.as_ref().map(Manifest::resident_bytes))?;
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));

@@ -2,17 +2,16 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use tessellate_linux::Cluster;
 use tessellate_sys::cpu;
 use tessellate_sys::memory::guest_share;
-use tessellate_types::{Capacity, CpuModel, Epoch, JobTime, PAGE_SIZE};
+use tessellate_types::{Capacity, CpuModel, JobTime, PAGE_SIZE};
 use tessellate_wire::{Consistency, NodeReport, Order, Plan};
 
 use crate::commit::Scribe;
 use crate::epoch::job::{Event, Job};
 use crate::epoch::supervisor::Supervisor;
-use crate::pool::OTHER_PLACES;
 use crate::{Nodes, Recipe, tell_user};
 
 /// Waits to hear what each node offers. Also returns their CPUs.
@@ -39,24 +38,6 @@ pub fn gather(
         }
     }
     Ok((plan, reports.into_iter().map(|report| report.cpu_model).collect()))
-}
-
-/// Says now how large a heap can have checkpoints, if the nodes' memory holds a larger one. Unless
-/// the user has asked for that much, nothing shows that the program will use it.
-pub fn check_disks(plan: &Plan, scribe: &mut Scribe, is_asked_for: bool) -> Result<()> {
-    let most = plan.capacities.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
-    let Some(room) = scribe.room_in_mirrors().filter(|&room| room < most) else { return Ok(()) };
-    let text = format!(
-        "the nodes' own disks have room for the checkpoints of {} MiB on each node, and the program \
-         may use {} MiB",
-        room >> 20,
-        most >> 20
-    );
-    // A new job that could never commit.
-    let is_hopeless = scribe.lacks_mirrors() && scribe.client.epoch == Epoch(0);
-    ensure!(!is_asked_for && !is_hopeless, "{text}: {OTHER_PLACES}");
-    tell_user(format_args!("warning: {text}; if it needs more, {OTHER_PLACES}"));
-    Ok(())
 }
 
 /// Returns once every worker can serve its peers.
