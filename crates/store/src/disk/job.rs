@@ -114,7 +114,7 @@ impl JobShelf<'_> {
         if !self.segments()?.keys().any(|segment| sweep.condemns(segment)) {
             return Ok(());
         }
-        let lock = File::options().append(true).open(self.path.join(LOCK))?;
+        let lock = ours::open_to_write(&self.path.join(LOCK))?;
         lock.try_lock().map_err(io::Error::from)?;
         tessellate_sys::revalidate(&self.path);
         self.ledger()?.admit(sweep.epoch)?;
