@@ -93,10 +93,9 @@ impl Nodes {
         if let (Nodes::Hired(venue), Nodes::Hired(former)) = (&mut self, former) {
             venue.store = venue.store.take().or(former.store.clone());
             venue.is_job_dir_replicated |= former.is_job_dir_replicated;
-            let has_own_disks = venue.store.is_some() || venue.has_mirrors();
             let is_gone = |old: &&Host| venue.hosts.iter().all(|host| host.name != old.name);
             let gone = former.hosts.iter().chain(&former.former_hosts).filter(is_gone);
-            venue.former_hosts = gone.filter(|_| has_own_disks).cloned().collect();
+            venue.former_hosts = gone.cloned().collect();
         }
         self
     }

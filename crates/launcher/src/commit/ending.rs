@@ -144,7 +144,7 @@ fn shut_successors_out(pool: &Pool, record: &JobRecord) -> Result<()> {
 
 /// Empties these stores of the job for good. Returns those that did not answer.
 pub fn forget<'a>(pool: &mut Pool, record: &JobRecord, stores: Vec<&'a Name>) -> Vec<&'a Name> {
-    pool.recall_former_hosts();
+    pool.recall_former_stores(&stores);
     let answers = ask_briefly::<()>(pool, record, stores.iter().copied(), Routine::Forget);
     stores.into_iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|it| it.0).collect()
 }

@@ -1,20 +1,27 @@
 //! Chooses among the stores on the members' own disks, for the second copy of each segment.
 
 use std::cmp::Reverse;
+use std::time::{Duration, Instant};
 
 use tessellate_store::Inventory;
 
-use crate::pool::Member;
+use crate::pool::{Member, Name};
 
 /// With less, a store may not even take a mark.
 const LEAST_FREE_BYTES: u64 = 4 << 20;
 /// The last checkpoint stays until the next is committed.
 const GENERATIONS: u64 = 2;
+/// How long one that has spoilt a checkpoint is left out.
+const REST: Duration = Duration::from_secs(300);
 
 pub struct Mirrors {
     /// Each after the place of the member that it is beside.
     offered: Vec<(usize, Member)>,
     chosen: Vec<(usize, Member)>,
+    /// Those that showed room when they were last asked.
+    usable: Vec<Name>,
+    /// Taken from the offered, each with when that was.
+    resting: Vec<(Instant, (usize, Member))>,
     members: usize,
     /// How much memory each member may hold, for its checkpoints to fit.
     pub room_bytes: u64,
@@ -22,7 +29,8 @@ pub struct Mirrors {
 
 impl Mirrors {
     pub fn new(offered: Vec<(usize, Member)>, members: usize) -> Mirrors {
-        Mirrors { offered, chosen: Vec::new(), members, room_bytes: 0 }
+        let (chosen, usable, resting) = Default::default();
+        Mirrors { offered, chosen, usable, resting, members, room_bytes: 0 }
     }
 
     pub fn offered(&self) -> impl Iterator<Item = &Member> {
@@ -31,6 +39,24 @@ impl Mirrors {
 
     pub fn chosen(&self) -> impl Iterator<Item = &Member> {
         self.chosen.iter().map(|(_, mirror)| mirror)
+    }
+
+    /// Leaves out the one that `complaint` names, since a disk may show room and yet take nothing.
+    /// Says whether there are others to try. If not, all get another chance.
+    pub fn rest(&mut self, complaint: &str) -> bool {
+        let is_named = |it: &Member| complaint.contains(&format!("the store at {}:", it.address));
+        let Some(index) = self.offered().position(is_named) else { return false };
+        self.resting.push((Instant::now(), self.offered.remove(index)));
+        let has_others = self.offered.iter().any(|(_, it)| self.usable.contains(&it.name));
+        if !has_others {
+            self.offered.extend(self.resting.drain(..).map(|it| it.1));
+        }
+        has_others
+    }
+
+    pub fn recall_rested(&mut self) {
+        let rested = self.resting.extract_if(.., |(since, _)| since.elapsed() >= REST);
+        self.offered.extend(rested.map(|it| it.1));
     }
 
     /// `answers` are those of the offered. One that is silent or too full is left out for now.
@@ -44,6 +70,7 @@ impl Mirrors {
                     .push((inventory.free_bytes + inventory.segments.values().sum::<u64>(), index));
             }
         }
+        self.usable = rooms.iter().map(|&(_, index)| self.offered[index].1.name.clone()).collect();
         rooms.sort_by_key(|&(room, _)| Reverse(room));
         let (each, count) = best(&Vec::from_iter(rooms.iter().map(|it| it.0)), self.members);
         self.chosen =

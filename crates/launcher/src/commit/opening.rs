@@ -69,9 +69,11 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Op
             Err(error) => error,
         };
         has_fallen_silent = false;
+        let mut can_do_without = false;
         if let Some(store::Error::At { store, cause }) = error.downcast_ref() {
             let culprit = pool.names().into_iter().find(|name| pool.locate(name).address == *store);
             culprit.iter().for_each(|name| pool.blame(name));
+            can_do_without = culprit.as_ref().is_some_and(|name| pool.is_failing_mirror(name));
             has_fallen_silent = matches!(cause, Cause::Silent)
                 && culprit.is_some_and(|name| pool.silent.insert(name));
         }
@@ -81,7 +83,7 @@ pub fn reopen(keeper: &Arc<Keeper>, pool: &mut Pool, has_run: bool) -> Result<Op
         let may_pass = !pool.silent.is_empty() || error.is::<tessellate_record::Error>();
         let is_worth_waiting = may_pass && started.elapsed() < OUTAGE_PATIENCE;
         // Waiting uses up none: a machine that comes back refuses calls until its daemon is up.
-        failures += u32::from(!is_worth_waiting);
+        failures += u32::from(!is_worth_waiting && !can_do_without);
         if error.is::<Deposed>() || error.is::<Outdated>() || failures >= ATTEMPTS {
             return Err(error);
         }

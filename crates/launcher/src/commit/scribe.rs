@@ -108,7 +108,14 @@ impl Scribe {
         self.mirrors.as_ref().is_some_and(|mirrors| mirrors.chosen().next().is_none())
     }
 
+    /// Says whether `error` was a mirror's, which the next attempt can do without. Those of workers
+    /// come as text.
+    pub fn rest_mirror(&mut self, error: &Error) -> bool {
+        !is_refusal(error) && self.mirrors.as_mut().is_some_and(|it| it.rest(&format!("{error:#}")))
+    }
+
     fn check_mirrors(&mut self) {
+        self.mirrors.iter_mut().for_each(Mirrors::recall_rested);
         let Some(mirrors) = &self.mirrors else { return };
         let stores = Vec::from_iter(mirrors.offered().map(|mirror| &*mirror.address));
         let answers = stores.iter().zip(self.client.everywhere(&stores, Routine::List));

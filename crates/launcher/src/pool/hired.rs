@@ -138,15 +138,20 @@ impl Hired {
         self.stand_ins.get(name).cloned()
     }
 
-    /// Starts daemons on the hosts that the job has left, so that their stores can be emptied. Slurm
-    /// would not let us.
-    pub fn recall_former_hosts(&mut self, venue: &Venue) -> Result<()> {
-        let Access::Ssh(_) = venue.access else { return Ok(()) };
-        let post = |host| match &venue.store {
-            Some(disk) => (name_of(host), (host, Shelf::own(disk.as_ref(), host))),
-            None => (mirror_of(host), (host, Shelf::Mirror)),
-        };
-        let (names, posts): (Vec<_>, Vec<_>) = venue.former_hosts.iter().map(post).unzip();
+    /// Starts daemons for those of `stores` that the job no longer uses, so that they can be emptied.
+    /// Slurm would not let us on hosts that the job has left.
+    pub fn recall_former_stores(&mut self, venue: &Venue, stores: &[&Name]) -> Result<()> {
+        let formers = venue.former_hosts.iter().filter(|_| matches!(venue.access, Access::Ssh(_)));
+        let posts = self.hosts.iter().map(|(_, host)| host).chain(formers).flat_map(|host| {
+            let own = venue
+                .store
+                .iter()
+                .map(move |disk| (name_of(host), (host, Shelf::own(disk.as_ref(), host))));
+            own.chain([(mirror_of(host), (host, Shelf::Mirror))])
+        });
+        let (names, posts): (Vec<_>, Vec<_>) = posts
+            .filter(|(name, _)| stores.contains(&name) && !self.addresses.contains_key(name))
+            .unzip();
         let answers = self.crew.hire(&posts)?;
         self.addresses.extend(served(names.into_iter(), answers));
         Ok(())

@@ -153,9 +153,9 @@ impl Pool {
     }
 
     /// For when the job is over. Whoever then asks them finds out whether it worked.
-    pub fn recall_former_hosts(&mut self) {
+    pub fn recall_former_stores(&mut self, stores: &[&Name]) {
         if let (Some(hired), Nodes::Hired(venue)) = (&mut self.hired, &self.nodes) {
-            let _ = hired.recall_former_hosts(venue);
+            let _ = hired.recall_former_stores(venue, stores);
         }
     }
 
@@ -239,6 +239,11 @@ impl Pool {
     pub fn blame(&mut self, name: &Name) {
         *self.strikes.entry(name.clone()).or_default() += 1;
         self.able.remove(name);
+    }
+
+    /// Whether this is a mirror on its way to being left out. Any number of them may be.
+    pub fn is_failing_mirror(&self, name: &Name) -> bool {
+        is_mirror(name) && self.strikes.get(name).is_some_and(|&it| it <= STRIKES)
     }
 
     /// It has just been blamed, but its threads had been running.

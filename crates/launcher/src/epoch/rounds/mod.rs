@@ -31,8 +31,8 @@ use crate::record::Deposed;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long it may stay so before the user is told.
 const DELAY_PATIENCE: Duration = Duration::from_secs(30);
-/// What the launcher was writing to a store is not kept, so the whole checkpoint is taken again.
-const RETRIES_AFTER_DROPS: u32 = 3;
+/// After a dropped connection or a mirror's failure, the whole checkpoint is taken again.
+const RETRIES: u32 = 3;
 /// The least time between checkpoints that the origin asks for.
 const SOON: Duration = Duration::from_secs(1);
 /// A store's failure is most often the first sign of a lost node, which is reported otherwise.
@@ -142,6 +142,12 @@ impl Rounds {
         let name = order.carried_out_on.get().expect("it was carried out");
         let place = self.scribe.members.iter().position(|member| member.name == *name);
         match (&order.wish, place) {
+            (Wish::Drain(_), _) if self.scribe.lacks_mirrors() && self.scribe.members.len() > 1 => {
+                Err(format!(
+                    "{name} runs no threads, but no other node's disk can take the second copy: \
+                     keep it up, and have it join again"
+                ))
+            }
             (Wish::Drain(_), _) if self.scribe.replica_for(0).is_none() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
             }
@@ -170,11 +176,14 @@ impl Rounds {
                 self.build_on_nothing();
                 outcome = self.take(order.as_ref());
             }
-            for _ in 0..RETRIES_AFTER_DROPS {
-                if outcome.as_ref().is_err_and(is_dropped_connection) {
-                    self.rest(RETRY_PAUSE)?;
-                    outcome = self.take(order.as_ref());
+            for _ in 0..RETRIES {
+                let may_pass =
+                    |error| is_dropped_connection(error) || self.scribe.rest_mirror(error);
+                if !outcome.as_ref().is_err_and(may_pass) {
+                    break;
                 }
+                self.rest(RETRY_PAUSE)?;
+                outcome = self.take(order.as_ref());
             }
             while outcome.as_ref().is_err_and(Error::is::<Delayed>)
                 && started.elapsed() < DELAY_PATIENCE

@@ -1,0 +1,9 @@
+# A drain took the last mirror
+
+**Showed.** Draining the only node with a mirror succeeded, with the words "One machine is left", though several were. The job then had one copy, and could never commit.
+
+**Cause.** The verdict took "no place for a second copy" to mean one machine, which the operator knows of.
+
+**Fix.** That drain fails, and says to keep the node up and have it join again. Its mirror keeps its copy meanwhile.
+
+**Test.** `tests/bugs/cases/drain-takes-the-last-mirror`.

@@ -1,0 +1,10 @@
+needs etcd
+start_etcd() {
+  etcd --data-dir "$dir/etcd" --listen-client-urls "http://127.0.0.1:$eport" --advertise-client-urls "http://127.0.0.1:$eport" \
+    --listen-peer-urls "http://127.0.0.1:$pport" --initial-advertise-peer-urls "http://127.0.0.1:$pport" \
+    --initial-cluster "default=http://127.0.0.1:$pport" "$@" >>"$dir/etcd.log" 2>&1 &
+  etcd=$!
+  within 20 grep -q "ready to serve client requests" "$dir/etcd.log" || unsure "etcd did not start"
+}
+free_port() { python3 -c 'import socket; s=socket.socket(); s.bind(("127.0.0.1",0)); print(s.getsockname()[1])'; }
+eport=$(free_port) pport=$(free_port)
