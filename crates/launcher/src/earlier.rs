@@ -3,11 +3,7 @@
 //! The two can come apart: a key in etcd is used again by a job with another directory, or a
 //! directory by a command with another key. So nothing is changed until both have been looked at.
 
-use std::collections::BTreeSet;
-use std::ffi::{OsStr, OsString};
 use std::fs;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,7 +14,7 @@ use tessellate_types::JobId;
 use crate::control::{JobDir, State, last_status};
 use crate::record::{self, JobRecord, OtherFormat, Register};
 use crate::state_files::StateFiles;
-use crate::{Recipe, Site, may_be_parameter, pool, remove, tell_user, warn_user};
+use crate::{Recipe, Site, parameters, pool, remove, tell_user, warn_user};
 
 const REMEDIES: &str = "finish that with `tessellate resume`, discard it with `tessellate remove`, \
                         or choose another --job-dir";
@@ -66,8 +62,7 @@ pub fn make_way(job_dir: &Path, recipe: &Recipe, site: &Site) -> Result<(Registe
                 site.adoptee.is_none(),
                 "an earlier run of its command is unfinished: choose another --job-dir"
             );
-            refuse_other_parameters(&it, recipe, job_dir)?;
-            refuse_other_values(&changed_variables(&it, recipe, site), recipe, job_dir)?;
+            refuse_other_parameters(&it, recipe, site)?;
             Way::Unfinished(version, it.into())
         }
         Some(it) => {
@@ -133,58 +128,18 @@ impl JobRecord {
     }
 }
 
-/// A job goes on with its old environment, and may be given a new file for its output. But when both
-/// differ, the command means another computation, whose file would get this one's answer.
-fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, job_dir: &Path) -> Result<()> {
-    let [before, after] = [&earlier.recipe, now].map(|it| BTreeSet::from_iter(&it.env));
-    let changed = before.symmetric_difference(&after).find(|(name, _)| may_be_parameter(name));
-    if let (Some((name, _)), Some(old), Some(new)) = (changed, &earlier.recipe.output, &now.output)
-        && old != new
-        && earlier.standing.saved.is_some()
-    {
-        bail!(
-            "the unfinished job in {} has another ${} and writes to {}: {REMEDIES}",
-            job_dir.display(),
-            name.display(),
-            old.display()
-        );
-    }
-    Ok(())
-}
-
-/// Nothing shows where a pipe leads. So it gets no answer that was begun with another value of a
-/// variable that the program seems to know.
-pub fn changed_variables(earlier: &JobRecord, now: &Recipe, site: &Site) -> Vec<OsString> {
-    let is_piped = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
-    if !is_piped || site.output_is_log || earlier.standing.saved.is_none() {
-        return Vec::new();
-    }
-    let [before, after] = [&earlier.recipe, now].map(|it| BTreeSet::from_iter(&it.env));
-    let changed = before.symmetric_difference(&after).map(|(name, _)| name);
-    changed.filter(|name| may_be_parameter(name)).cloned().collect()
-}
-
-/// The libraries and other files that the job has read are searched when its files are restored.
-fn refuse_other_values(changed: &[OsString], now: &Recipe, job_dir: &Path) -> Result<()> {
-    if let Some(name) = changed.iter().find(|name| mentions(now, name)) {
-        bail!(
-            "the unfinished job in {} has another ${}: {REMEDIES}",
-            job_dir.display(),
-            name.display()
-        );
-    }
-    Ok(())
-}
-
-/// Whether the word is in the command, in its program, or in a script that it names.
-fn mentions(recipe: &Recipe, word: &OsStr) -> bool {
-    const LARGEST_SCRIPT: u64 = 1 << 20;
-    let is_script = |name: &&OsString| {
-        fs::metadata(name).is_ok_and(|it| it.is_file() && it.len() <= LARGEST_SCRIPT)
-    };
-    let files = recipe.args.iter().filter(is_script).chain([&recipe.program]).flat_map(fs::read);
-    let mut texts = recipe.args.iter().map(|it| it.as_bytes().to_vec()).chain(files);
-    texts.any(|text| text.windows(word.len().max(1)).any(|it| it == word.as_bytes()))
+/// A job goes on with its old environment. But the command may mean another computation, which
+/// would get this one's answer.
+fn refuse_other_parameters(earlier: &JobRecord, now: &Recipe, site: &Site) -> Result<()> {
+    let Some(name) = parameters::that_differs(earlier, now, site) else { return Ok(()) };
+    let output =
+        earlier.recipe.output.as_ref().map(|it| format!(" and writes to {}", it.display()));
+    bail!(
+        "the unfinished job in {} has another ${}{}: {REMEDIES}",
+        site.job_dir.as_ref().expect("a record needs one").display(),
+        name.display(),
+        output.unwrap_or_default()
+    )
 }
 
 /// Another job would destroy the checkpoints of one whose record is lost, or elsewhere.

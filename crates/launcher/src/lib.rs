@@ -23,6 +23,7 @@ mod epoch;
 mod options;
 mod outlets;
 mod pace;
+mod parameters;
 mod pool;
 mod record;
 mod remove;
@@ -41,8 +42,9 @@ pub use control::{
     is_own_job, join, known_jobs, live, migrate, report, status,
 };
 pub use earlier::refuse_other_format;
-pub use options::{Nodes, Recipe, Site, may_be_parameter};
+pub use options::{Nodes, Recipe, Site};
 pub use pace::Pace;
+pub use parameters::may_be_parameter;
 pub use pool::hidden_on_loopback;
 pub use remove::remove;
 pub use resume::{Resumption, Source, resume};

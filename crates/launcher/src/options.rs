@@ -1,4 +1,4 @@
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -55,17 +55,6 @@ impl Recipe {
         let command = (&self.program, &self.args, &self.working_directory, &self.redirected_inputs);
         [&postcard::to_stdvec(&command).expect("it is plain data")[..], &self.instance].concat()
     }
-}
-
-/// Whether a variable may be how a user tells a program what to do. The others only say where and
-/// when it was started, and so differ between two submissions of one job.
-pub fn may_be_parameter(name: &OsStr) -> bool {
-    const NAMES: &str = "_ COLUMNS DISPLAY ENVIRONMENT HOST HOSTNAME JOB_ID KRB5CCNAME LINES OLDPWD \
-                         PATH PWD SHLVL STY TEMP TERM TMP TMPDIR WINDOW WINDOWID";
-    const PREFIXES: &str = "DBUS_ HYDRA_ I_MPI_ LSB_ NXF_ OMPI_ PBS_ PMI PRTE_ SBATCH_ SGE_ SLURM SRUN_ \
-                            SSH_ TESSELLATE_ TMUX XDG_";
-    let name = name.to_string_lossy();
-    !NAMES.split(' ').any(|it| name == it) && !PREFIXES.split(' ').any(|it| name.starts_with(it))
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -126,7 +126,7 @@ pub(crate) fn rerun(
 ) -> Result<u8> {
     let job_dir = site.job_dir.as_ref().expect("a record needs one").display();
     let former = record.clone();
-    let changed_variables = crate::earlier::changed_variables(&record, &now, site);
+    let changed_variables = crate::parameters::changed(&record, &now, site);
     let recipe = &mut record.recipe;
     let checkpoint_every = now.checkpoint_every.or(recipe.checkpoint_every);
     if let Some(saved) = record.standing.saved {

@@ -38,7 +38,9 @@ pub use cut::{FilesCut, OpenFiles};
 pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
-pub use inputs::{Finding, Usage, is_name_cache, links_along, possible_names, values_used};
+pub use inputs::{
+    Finding, Usage, code_in, is_name_cache, links_along, possible_names, values_used,
+};
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};
 use parking_lot::{Condvar, Mutex, RwLock};

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, bail, ensure};
@@ -10,11 +9,10 @@ use anyhow::{Result, bail, ensure};
 use super::children::is_within;
 use super::file::Complaint;
 use super::searches::Finding;
-use super::{Inputs, Usage, describes_machine, is_name_cache};
+use super::{Inputs, Usage, code_in, describes_machine, is_name_cache};
 use crate::undo::saved::Location;
 
 const MOST_NAMED: usize = 8;
-const LARGEST_SCRIPT: u64 = 1 << 20;
 const REMEDY: &str = "`tessellate resume` goes on with what it read";
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -195,14 +193,6 @@ fn form_of(name: &Location) -> Vec<u8> {
     let mut form = Vec::from_iter(stem.map(|&it| if it.is_ascii_digit() { b'0' } else { it }));
     form.dedup_by(|a, b| (*a, *b) == (b'0', b'0'));
     form
-}
-
-/// `None` for what can only be data.
-fn code_in(location: &Location) -> Option<Vec<u8>> {
-    let (file, mut magic) = (fs::File::open(&**location).ok()?, [0; 4]);
-    std::os::unix::fs::FileExt::read_exact_at(&file, &mut magic, 0).ok()?;
-    let is_code = magic == *b"\x7fELF" || file.metadata().ok()?.len() <= LARGEST_SCRIPT;
-    is_code.then(|| fs::read(&**location).ok())?
 }
 
 fn complain<'a>(all: impl Iterator<Item = (&'a Location, Complaint)>, rest: &str) -> Result<()> {

@@ -1,0 +1,106 @@
+//! Variables by which a user tells a program what to do, as with `sbatch --export=SAMPLE=a`.
+//!
+//! They are no part of a job's identity, since much of the environment differs between any two
+//! submissions. So a stopped job is held only to those that it seems to know.
+
+use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
+
+use tessellate_origin::code_in;
+
+use crate::record::JobRecord;
+use crate::{Recipe, Site};
+
+/// These only say where and when a command was given. `*` stands for the rest of a name.
+const OF_THE_OCCASION: &str = "_ COLUMNS DBUS_* DISPLAY ENVIRONMENT HOST HOSTNAME HYDRA_* I_MPI_* \
+    JOB_ID KRB5CCNAME LINES LSB_* NXF_* OLDPWD OMPI_* PATH PBS_* PMI* PRTE_* PWD SBATCH_* SGE_* \
+    SHLVL SLURM* SRUN_* SSH_* STY TEMP TERM TESSELLATE_* TMP TMPDIR TMUX* WINDOW WINDOWID XDG_*";
+/// Nearly every program knows these, and they follow the login or the allocation.
+const OF_THE_SETUP: &str = "*CORES *CPUS *THREADS COLORTERM CONDA_* CUDA_* GLIBC_* GOMP_* HOME KMP_* \
+    LANG LANGUAGE LC_* LD_* LOGNAME LS_COLORS MALLOC_* MKL_* OMP_* SHELL TZ USER";
+
+pub fn may_be_parameter(name: &OsStr) -> bool {
+    !is_among(name, OF_THE_OCCASION)
+}
+
+fn is_among(name: &OsStr, patterns: &str) -> bool {
+    let name = name.to_string_lossy();
+    patterns.split(' ').any(|pattern| match pattern.split_once('*') {
+        Some((start, end)) => name.starts_with(start) && name.ends_with(end),
+        None => name == pattern,
+    })
+}
+
+/// One that shows the command to mean another computation than the stopped one. If the output is
+/// another file too, any will do.
+pub(crate) fn that_differs(earlier: &JobRecord, now: &Recipe, site: &Site) -> Option<OsString> {
+    earlier.standing.saved?;
+    if earlier.recipe.output.as_ref().zip(now.output.as_ref()).is_some_and(|(old, new)| old != new)
+    {
+        return differences(&earlier.recipe.env, &now.env).into_iter().next();
+    }
+    // The libraries and other files that the job has read are searched when its files are restored.
+    let mut changed = changed(earlier, now, site).into_iter().peekable();
+    changed.peek()?;
+    let files = now.args.iter().chain([&now.program]).filter_map(|it| code_in(it.as_ref()));
+    let texts = Vec::from_iter(now.args.iter().map(|it| it.as_bytes().to_vec()).chain(files));
+    let is_in = |name: &OsString, text: &[u8]| {
+        text.windows(name.len().max(1)).any(|it| it == name.as_bytes())
+    };
+    changed.find(|name| texts.iter().any(|text| is_in(name, text)))
+}
+
+/// Those that the stopped job must not know of. Nothing shows where a pipe leads, so then more count.
+pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Vec<OsString> {
+    let is_pipe = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
+    let counts = |name: &OsString| is_pipe && !site.output_is_log || !is_among(name, OF_THE_SETUP);
+    let all = earlier.standing.saved.map(|_| differences(&earlier.recipe.env, &now.env));
+    all.into_iter().flatten().filter(counts).collect()
+}
+
+fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
+    let [old_id, new_id] = [before, after].map(|env| value(env, "SLURM_JOB_ID".as_ref()));
+    let is_same = |name: &OsStr| match (value(before, name), value(after, name)) {
+        (Some(old), Some(new)) if old == new => true,
+        // A script that submits itself again adds the same directories once more.
+        (Some(old), Some(new)) if name.as_bytes().ends_with(b"PATH") => places(old) == places(new),
+        // As for `SCRATCH=/tmp/$SLURM_JOB_ID`.
+        (Some(old), Some(new)) => {
+            let texts = [Some(old), Some(new), old_id, new_id].map(|it| it?.to_str());
+            let [Some(old), Some(new), Some(old_id), Some(new_id)] = texts else { return false };
+            old_id.len() >= SHORTEST_JOB_ID && old.replace(old_id, new_id) == new
+        }
+        _ => false,
+    };
+    let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
+    names.into_iter().filter(|name| may_be_parameter(name) && !is_same(name)).cloned().collect()
+}
+
+/// A shorter one may be a sample's number by chance.
+const SHORTEST_JOB_ID: usize = 5;
+
+fn value<'a>(env: &'a [(OsString, OsString)], name: &OsStr) -> Option<&'a OsStr> {
+    env.iter().find(|it| it.0 == name).map(|it| &*it.1)
+}
+
+/// In the order in which they are searched.
+fn places(list: &OsStr) -> Vec<&[u8]> {
+    let mut seen = BTreeSet::new();
+    list.as_bytes().split(|&byte| byte == b':').filter(|it| seen.insert(*it)).collect()
+}
+
+#[test]
+fn what_follows_from_another_submission_is_no_difference() {
+    let env = |text: &str| {
+        let settings = text.split(' ').flat_map(|it| it.split_once('='));
+        Vec::from_iter(settings.map(|(name, value)| (name.into(), value.into())))
+    };
+    let before = env("SLURM_JOB_ID=70001 WORK=/t/70001 A_PATH=a:b B_PATH=a:b K=21 OLD=1");
+    let after = env("SLURM_JOB_ID=70002 WORK=/t/70002 A_PATH=a:a:b B_PATH=b:a:b K=31 NEW=1");
+    assert_eq!(differences(&before, &after), ["B_PATH", "K", "NEW", "OLD"]);
+    let [first, second] = ["SLURM_JOB_ID=1 SAMPLE=s1", "SLURM_JOB_ID=2 SAMPLE=s2"].map(env);
+    assert_eq!(differences(&first, &second), ["SAMPLE"]);
+}
