@@ -76,7 +76,7 @@ fn may_be_torn(log: &File, offset: u64, piece: &[u8]) -> io::Result<bool> {
     Ok(len > 0 && piece.get(..len as usize) == Some(&read(log, offset, len)?[..]))
 }
 
-fn read(log: &File, at: u64, most: u64) -> io::Result<Vec<u8>> {
+pub fn read(log: &File, at: u64, most: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; log.metadata()?.len().saturating_sub(at).min(most) as usize];
     log.read_exact_at(&mut bytes, at).map(|()| bytes)
 }

@@ -10,6 +10,7 @@ mod release;
 mod replayed;
 mod spool;
 mod tap;
+mod transcript;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -29,6 +30,7 @@ pub use spool::Spool;
 
 use self::progress::Progress;
 use self::spool::Full;
+use self::transcript::Transcript;
 use crate::files::{Inode, Kind};
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
@@ -137,7 +139,7 @@ impl Streams {
     /// For when the job's command is to be run again. If it has a new pipe, then whatever is at the
     /// far end has started again too.
     pub fn forget(fence: &Fence, is_new: impl Fn(i32) -> bool) -> std::io::Result<()> {
-        for prefix in [replayed::WAS_TAKEN, progress::PREFIX] {
+        for prefix in [replayed::WAS_TAKEN, progress::PREFIX, transcript::PREFIX] {
             let number = |name: &String| name.split('-').next()?.parse().ok();
             for name in fence.list(prefix)?.iter().filter(|it| number(it).is_some_and(&is_new)) {
                 std::fs::remove_file(fence.own(format!("{prefix}{name}")))?;
@@ -212,7 +214,13 @@ impl Host {
         };
         let is_log = self.settings.output_is_log && number == libc::STDOUT_FILENO
             || real.as_ref().is_some_and(is_shown);
+        let is_slurms = is_log && self.settings.submission.is_some();
+        let transcript = match real.as_ref().filter(|_| is_slurms) {
+            Some(log) => self.refill_log(fence, number, log, released)?,
+            None => None,
+        };
         let output = HeldOutput::take_over(number, real, fence, saved, released, spool)?;
+        output.progress.lock().transcript = transcript;
         ensure!(
             !self.settings.is_rerun || is_log || released == 0,
             "{} would lack the {} bytes that went down its pipe before: add --stdout-is-log if \
@@ -221,6 +229,23 @@ impl Host {
             released
         );
         Ok(output)
+    }
+
+    fn refill_log(
+        &self,
+        fence: &Fence,
+        number: i32,
+        log: &OwnedFd,
+        released: u64,
+    ) -> Result<Option<Transcript>> {
+        let Some(mut transcript) = Transcript::open(fence, number, log)? else { return Ok(None) };
+        let lacking = transcript.refill(log, released)?;
+        ensure!(
+            lacking == 0 || !self.settings.is_rerun,
+            "the log has been emptied, and lacks {lacking} bytes of the program's output: go on \
+             with `tessellate resume` if that will do"
+        );
+        Ok(Some(transcript))
     }
 
     fn streams_at_start<T: Default>(&self, role: Role) -> BTreeMap<i32, T> {

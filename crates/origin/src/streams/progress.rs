@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::LogPlace;
 use super::spool::Spool;
+use super::transcript::Transcript;
 use super::{SavedOutput, stream_name};
 use crate::Settings;
 use crate::host::boot_id;
@@ -52,6 +53,7 @@ pub struct Progress {
     file: File,
     note: Note,
     is_durable: bool,
+    pub transcript: Option<Transcript>,
 }
 
 impl Progress {
@@ -62,7 +64,7 @@ impl Progress {
             File::options().create(true).write(true).truncate(false).open(fence.own(name))?;
         fence.sync_directory()?;
         let note = Note { boot_id: boot_id(), done: 0, attempt: 0, limit: 0, log: None };
-        Ok(Progress { file, note, is_durable: fence.is_durable })
+        Ok(Progress { file, note, is_durable: fence.is_durable, transcript: None })
     }
 
     /// The very byte at which earlier launchers stopped. If no note says, the user must.
@@ -113,7 +115,8 @@ impl Progress {
     }
 
     /// The next notes say where to look for the bytes, if `output` is a file.
-    pub fn will_write(&mut self, output: &OwnedFd, position: u64) {
+    pub fn will_write(&mut self, output: &OwnedFd, bytes: &[u8], position: u64) {
+        self.transcript.iter_mut().for_each(|it| it.will_write(bytes, position));
         self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));
     }
 

@@ -1,0 +1,103 @@
+//! A copy of what Slurm's log has been given. Unless it is told to append, Slurm empties that file
+//! when it starts the script again, and the program's result may be what it held.
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use anyhow::{Context, Result};
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+use super::log::read;
+use crate::disk;
+use crate::files::reopen;
+use crate::undo::{Fence, frame, unframe};
+
+pub const PREFIX: &str = "logged-";
+/// The mark comes first. Each byte of the stream is this far beyond its position.
+const HEAD: u64 = 4096;
+const MARK_LEN: u64 = 256;
+/// The copy must not take the room that the job needs.
+const MOST_KEPT: u64 = 256 << 20;
+
+pub struct Transcript {
+    file: File,
+    /// The log, for reading.
+    log: File,
+    /// `None` until this log has been given something.
+    mark: Option<Mark>,
+}
+
+/// Bytes that the log keeps for as long as nobody empties it.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    inode: u64,
+    offset: u64,
+    bytes: Vec<u8>,
+    /// The position of the first byte that this log was given.
+    first: u64,
+}
+
+impl Transcript {
+    /// `None` unless `log` is a file that we may read.
+    pub fn open(fence: &Fence, number: i32, log: &OwnedFd) -> Result<Option<Transcript>> {
+        let is_file = rustix::fs::fstat(log)?.st_mode & libc::S_IFMT == libc::S_IFREG;
+        let Some(Ok(log)) = is_file.then(|| reopen(log, OFlags::RDONLY).map(File::from)) else {
+            return Ok(None);
+        };
+        let name = fence.own(format!("{PREFIX}{number}"));
+        let file =
+            File::options().create(true).read(true).write(true).truncate(false).open(name)?;
+        let mark = unframe::<Mark>(&read(&file, 0, HEAD)?).map(|(mark, _)| mark);
+        let inode = log.metadata()?.ino();
+        Ok(Some(Transcript { file, log, mark: mark.filter(|it| it.inode == inode) }))
+    }
+
+    /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
+    /// it lacks all the same.
+    pub fn refill(&mut self, real: &OwnedFd, end: u64) -> Result<u64> {
+        let Some(Mark { offset, ref bytes, first, .. }) = self.mark else { return Ok(0) };
+        if end <= first || read(&self.log, offset, bytes.len() as u64)? == *bytes {
+            return Ok(0);
+        }
+        if self.file.metadata()?.len() < HEAD + end {
+            return Ok(end - first);
+        }
+        let mut log = File::from(real.try_clone()?);
+        for at in (first..end).step_by(HEAD as usize) {
+            let bytes = read(&self.file, HEAD + at, HEAD.min(end - at))?;
+            std::io::Write::write_all(&mut log, &bytes).context("cannot write the log")?;
+        }
+        self.set_mark(first).map(|()| 0)
+    }
+
+    /// A copy that has missed a byte grows no more, so its length shows that.
+    pub fn will_write(&mut self, bytes: &[u8], position: u64) {
+        let is_whole = self.file.metadata().is_ok_and(|it| it.len() >= HEAD + position);
+        if self.mark.as_ref().is_none_or(|it| is_whole && position < it.first + MOST_KEPT) {
+            let _ = self.file.write_all_at(bytes, HEAD + position);
+        }
+    }
+
+    /// The release is not held up for a copy that cannot be kept.
+    pub fn has_written(&mut self, position: u64, is_last: bool) {
+        if self.mark.is_none() {
+            let _ = self.set_mark(position);
+        }
+        if is_last && self.file.sync_data().is_err() {
+            let _ = self.file.set_len(HEAD);
+        }
+    }
+
+    fn set_mark(&mut self, first: u64) -> Result<()> {
+        // Or a crash could take those bytes, and the log would seem to have been emptied.
+        disk::sync(&self.log)?;
+        let status = self.log.metadata()?;
+        let offset = status.len().saturating_sub(MARK_LEN);
+        let bytes = read(&self.log, offset, MARK_LEN)?;
+        let mark = self.mark.insert(Mark { inode: status.ino(), offset, bytes, first });
+        self.file.write_all_at(&frame(mark), 0)?;
+        Ok(self.file.sync_data()?)
+    }
+}
