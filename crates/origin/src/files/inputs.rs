@@ -57,6 +57,7 @@ impl Files {
         if let Some(rollback) = self.rollback.as_ref().filter(is_wanted)
             && let Some(path) = name.whole()
         {
+            rollback.follow_search(&path, &mut rollback.host.module_searches.lock());
             rollback.will_look_for(&path, to_read);
         }
     }
@@ -67,7 +68,10 @@ impl Files {
             && let Some(location) = Location::of(directory)
         {
             let searches = &rollback.host.module_searches;
-            rollback.will_list(location, program, |it| searches.lock().insert((0, it.clone())));
+            // It is not held meanwhile, since the disk may be slow.
+            let mut own = std::mem::take(&mut *searches.lock());
+            rollback.will_list(location, program, &mut own);
+            *searches.lock() = own;
         }
     }
 

@@ -1,7 +1,6 @@
 //! Tells the undo tracker what the job's children do to files, and what the job looks for.
 
-use std::collections::BTreeSet;
-use std::ffi::OsStr;
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path};
@@ -10,6 +9,7 @@ use std::sync::{Arc, mpsc};
 use tessellate_sys::child::{Observer, Sighting, Use};
 
 use super::inputs::{mark, named_directories, note_input};
+use super::python::{self, ModuleSearches};
 use crate::epoch::Rollback;
 use crate::output::Disks;
 use crate::undo::{Finding, Location, Usage, links_along};
@@ -18,9 +18,6 @@ use crate::{Job, start_thread};
 /// These differ between machines, or would mean the launcher's own files.
 const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
-
-/// The directories that each Python process has listed once.
-pub type ModuleSearches = BTreeSet<(i32, Location)>;
 
 impl Job {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
@@ -46,10 +43,10 @@ impl Job {
             };
             let observer = Observer::new(pid, is_of_interest).inspect_err(lose_sight);
             drop(attached);
-            let mut searches = ModuleSearches::new();
+            let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
-                if !may_matter(sighting.path.as_ref()) {
+                if !may_matter(sighting.path.as_ref()) && sighting.usage != Use::Seek {
                     return tracker.disks.child_may_write_anywhere();
                 }
                 // Even after the program's end, which waits for such a child.
@@ -57,7 +54,8 @@ impl Job {
                 let Some(job) = job.upgrade() else { return };
                 let is_retired = job.is_retired.read();
                 if let Some(rollback) = job.files.rollback.as_ref().filter(|_| !*is_retired) {
-                    rollback.child_will(sighting, &mut searches);
+                    let searches = searches.entry(sighting.thread).or_default();
+                    rollback.child_will(sighting, searches);
                 }
             };
             if let Ok(observer) = &observer {
@@ -73,7 +71,9 @@ impl Job {
 /// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.
 fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
     let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
-    may_matter(path.as_ref()) || takes_room && path != "/dev/null" && path != "/dev/tty"
+    may_matter(path.as_ref())
+        || *usage == Use::Seek && python::is_library(path.as_ref())
+        || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 
 /// A rename is seen as two names that are `replaced` in a row.
@@ -96,7 +96,11 @@ impl Rollback {
         searches: &mut ModuleSearches,
     ) {
         let (path, tracker) = (Path::new(&path), &self.tracker);
+        if usage != Use::List {
+            self.follow_search(path, searches);
+        }
         let place = match usage {
+            _ if !may_matter(path) => None,
             Use::Make | Use::Replace => name_of(path),
             _ => end_of(path),
         };
@@ -105,20 +109,17 @@ impl Rollback {
         match usage {
             Use::Seek | Use::Read => {
                 self.will_look_for(path, usage == Use::Read);
-                let is_input =
-                    may_matter(&place) && !tracker.ledger.lock().inputs.is_childs(&place);
                 if found.is_some() && *place != *path {
                     let links = links_along(path).into_iter().filter(|it| may_matter(it));
                     tracker.add_links(links.collect(), Usage::ByChild);
                 }
-                if let Some(file) = (usage == Use::Read && is_input).then(|| mark(&place)).flatten()
-                {
-                    note_input(self, &file, Usage::ByChild);
+                if usage == Use::Read {
+                    self.note_for_rerun(&place);
                 }
             }
             Use::List => {
                 let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
-                self.will_list(place, &program, |it| searches.insert((thread, it.clone())));
+                self.will_list(place, &program, searches);
             }
             Use::Make if found.is_some() => {}
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
@@ -132,6 +133,8 @@ impl Rollback {
     pub(super) fn will_look_for(&self, path: &Path, to_read: bool) {
         let is_wanted = self.tracker.fence.is_durable && may_matter(path);
         let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
+        let source = python::source_of(&name).filter(|_| to_read);
+        source.inspect(|it| self.note_for_rerun(it));
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
         let finding = match name.symlink_metadata() {
@@ -143,22 +146,39 @@ impl Rollback {
         }
     }
 
-    /// `is_first` says whether the process has never listed it before.
+    /// Only a command that is given again is held to it.
+    pub(super) fn note_for_rerun(&self, path: &Path) {
+        let is_childs = self.tracker.ledger.lock().inputs.is_childs(&path.into());
+        if let Some(file) = (!is_childs && may_matter(path)).then(|| mark(path)).flatten() {
+            note_input(self, &file, Usage::ByChild);
+        }
+    }
+
+    /// Python's next step shows what its last listing was for.
+    pub(super) fn follow_search(&self, path: &Path, searches: &mut ModuleSearches) {
+        if let Some(directory) = searches.will_look_for(path) {
+            self.tracker.ledger.lock().inputs.forget_listing(&directory);
+        }
+    }
+
     pub(super) fn will_list(
         &self,
         directory: Location,
         program: &Path,
-        is_first: impl FnOnce(&Location) -> bool,
+        searches: &mut ModuleSearches,
     ) {
-        let is_named = self.is_named(&directory);
+        let (is_named, is_search) =
+            (self.is_named(&directory), searches.begins_with(&directory, program));
         // All users' files come and go in such a one.
         let is_shared = || directory.metadata().is_ok_and(|it| it.mode() & libc::S_ISVTX != 0);
         let is_noise = || {
-            let is_search = is_module_path(&directory, program) && is_first(&directory);
             is_search || is_shared() || !may_matter(&directory) || !self.tracker.fence.is_durable
         };
         if is_named || !is_noise() {
-            self.tracker.ledger.lock().inputs.note_listing(directory, is_named);
+            let is_news = self.tracker.ledger.lock().inputs.note_listing(&directory, is_named);
+            if is_news && !is_named {
+                searches.may_repeat(&directory);
+            }
         }
     }
 
@@ -171,13 +191,6 @@ impl Rollback {
     fn is_users(&self, path: &Path) -> bool {
         self.is_named(path) || std::env::current_dir().is_ok_and(|start| path.starts_with(start))
     }
-}
-
-/// Python lists its script's directory when it starts, to see which modules are there.
-fn is_module_path(directory: &Path, program: &Path) -> bool {
-    let is_module = |it: fs::DirEntry| it.path().extension() == Some(OsStr::new("py"));
-    program.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"python"))
-        && fs::read_dir(directory).into_iter().flatten().flatten().any(is_module)
 }
 
 pub(super) fn may_matter(path: &Path) -> bool {

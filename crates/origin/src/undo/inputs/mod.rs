@@ -108,10 +108,13 @@ impl Inputs {
         }
     }
 
-    pub fn note_listing(&mut self, directory: Location, is_named: bool) {
-        if is_named || self.has_room() {
-            self.searches.note_listing(directory, is_named);
-        }
+    /// Returns whether it is the first of that directory.
+    pub fn note_listing(&mut self, directory: &Location, is_named: bool) -> bool {
+        (is_named || self.has_room()) && self.searches.note_listing(directory, is_named)
+    }
+
+    pub fn forget_listing(&mut self, directory: &Location) {
+        self.searches.forget_listing(directory);
     }
 
     fn has_room(&mut self) -> bool {

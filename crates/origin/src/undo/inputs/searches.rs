@@ -58,9 +58,15 @@ impl Searches {
         }
     }
 
-    pub fn note_listing(&mut self, directory: Location, is_named: bool) {
-        let new = |it: &Location| Listing { names: names_in(it).into(), is_named };
-        self.listings.entry(directory).or_insert_with_key(new);
+    pub fn note_listing(&mut self, directory: &Location, is_named: bool) -> bool {
+        let is_news = !self.listings.contains_key(directory);
+        let new = || (directory.clone(), Listing { names: names_in(directory).into(), is_named });
+        self.listings.extend(is_news.then(new));
+        is_news
+    }
+
+    pub fn forget_listing(&mut self, directory: &Location) {
+        self.listings.remove(directory);
     }
 
     /// For when we do not know what the job has done to them.

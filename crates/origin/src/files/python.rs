@@ -1,0 +1,68 @@
+//! Python lists each directory in which it looks for modules, and does so again once that has
+//! changed. What else is there does not matter to it, so those listings are told from a script's own.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use crate::undo::Location;
+
+/// Before its first listing Python asks three times what the directory is, and then opens it.
+const LOOKS_AT_FIRST: u32 = 4;
+/// Later it asks once, as a script may too.
+const LOOKS_LATER: u32 = 2;
+
+/// Those of one thread.
+#[derive(Default)]
+pub struct ModuleSearches {
+    /// What it last looked for, and how many times in a row.
+    last: (PathBuf, u32),
+    searched: BTreeSet<Location>,
+    /// Its next steps will show why it has listed this.
+    doubtful: Option<Location>,
+}
+
+impl ModuleSearches {
+    /// Whether this is the directory's first listing for modules.
+    pub fn begins_with(&mut self, directory: &Location, program: &Path) -> bool {
+        self.doubtful = None;
+        let is_first = self.last.1 >= LOOKS_AT_FIRST && has_name_like(program, "python");
+        is_first && self.searched.insert(directory.clone())
+    }
+
+    /// The listing that it is about to make counts for now.
+    pub fn may_repeat(&mut self, directory: &Location) {
+        let is_alike = self.last.1 == LOOKS_LATER && self.searched.contains(directory);
+        self.doubtful = is_alike.then(|| directory.clone());
+    }
+
+    /// Returns the directory that it last listed, if this shows that it was looking for a module.
+    pub fn will_look_for(&mut self, path: &Path) -> Option<Location> {
+        self.last = (path.into(), if self.last.0 == path { self.last.1 + 1 } else { 1 });
+        let listed = self.doubtful.take()?;
+        if path.starts_with(&*listed) && path.extension().is_some_and(|it| it == "py" || it == "so")
+        {
+            self.doubtful = Some(listed);
+            return None;
+        }
+        // A search that a script begins after its own listing would start with that directory.
+        let goes_on =
+            *path != *listed && (is_library(path) || self.searched.contains(&path.into()));
+        (goes_on || source_of(path).is_some()).then_some(listed)
+    }
+}
+
+/// Whether it may be the directory of Python's own modules.
+pub fn is_library(path: &Path) -> bool {
+    has_name_like(path, "python3")
+}
+
+/// Python does not open the source of a module that it has compiled before.
+pub fn source_of(compiled: &Path) -> Option<PathBuf> {
+    let cache = compiled.parent().filter(|it| it.ends_with("__pycache__"))?;
+    let (module, rest) = compiled.file_name()?.to_str()?.split_once('.')?;
+    rest.ends_with(".pyc").then(|| cache.with_file_name(format!("{module}.py")))
+}
+
+fn has_name_like(path: &Path, start: &str) -> bool {
+    path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes()))
+}
