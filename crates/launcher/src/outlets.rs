@@ -130,6 +130,7 @@ fn host(site: &Site, keeper: &Keeper, trust: Trust) -> Result<Option<Host>> {
         originals: site.is_successor.then_some(originals),
         arguments: recipe.args.iter().skip(1).cloned().collect(),
         script_began: tessellate_hosts::slurm::script_began(),
+        is_launchers: Some(JobDir::is_launchers),
     };
     if let (None, Some(original)) = (&site.adoptee, &recipe.original)
         && original.end_leftover()?

@@ -61,6 +61,8 @@ pub struct Settings {
     pub arguments: Vec<OsString>,
     /// When the scheduler started the batch script that has started us.
     pub script_began: Option<Instant>,
+    /// Given the job's directory, whether a path is among what launchers keep for themselves.
+    pub is_launchers: Option<fn(&Path, &Path) -> bool>,
 }
 
 /// Why the job's directory is taken to be up to date.
@@ -214,6 +216,12 @@ impl Host {
 
     pub(crate) fn is_on_way_to_undo(&self, path: &Path) -> bool {
         self.directory.starts_with(path)
+    }
+
+    /// A job that walks its working directory comes across these, but they are no input.
+    pub(crate) fn is_launchers(&self, path: &Path) -> bool {
+        let both = self.settings.is_launchers.zip(self.directory.parent());
+        both.is_some_and(|(is_launchers, job_dir)| is_launchers(job_dir, path))
     }
 
     pub(crate) fn first_process(&self, program: &Path) -> Table {

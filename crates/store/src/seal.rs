@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-const NAME: &str = "seal";
+pub const NAME: &str = "seal";
 const DRAFT: &str = "seal.draft-";
 
 pub fn renew(directory: &Path) -> io::Result<()> {

@@ -17,6 +17,7 @@ use rustix::net::{
 use rustix::process::geteuid;
 use tessellate_net::Credentials;
 use tessellate_store::Client;
+use tessellate_store::seal;
 use tessellate_sys::ours;
 use tessellate_types::{JobId, NodeId, Tid};
 use tessellate_wire::ToWorker;
@@ -24,6 +25,7 @@ use tessellate_wire::ToWorker;
 use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status, check_job_dir};
 use crate::board::{Board, Wish};
 use crate::{Nodes, tell_user};
+use crate::{pool, record};
 
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(30);
 const BETWEEN_NOTES: Duration = Duration::from_secs(2);
@@ -72,6 +74,23 @@ impl JobDir {
         job_dir.join(format!("{UNDO}{:016x}", job.0))
     }
 
+    /// Whether it is one of our own files, there or in a default directory. The user may keep others there.
+    pub fn is_launchers(job_dir: &Path, path: &Path) -> bool {
+        let entry = path.strip_prefix(job_dir).ok().and_then(|it| it.iter().next()?.to_str());
+        let is_note = |name: &str| {
+            [LAST_STATUS, LAST_LIVE]
+                .iter()
+                .any(|it| *it == name || Path::new(it).with_extension("new") == Path::new(name))
+        };
+        path.iter().any(|it| it == super::DEFAULT_JOB_DIRS)
+            || entry.is_some_and(|name| {
+                [SOCKET, seal::NAME, record::POINTER, record::SUBDIRECTORY].contains(&name)
+                    || is_note(name)
+                    || is_undo(name)
+                    || pool::is_local(name)
+            })
+    }
+
     /// Never through a link or into a file that another user has put there.
     fn write_anew(path: &Path, bytes: &[u8]) -> io::Result<()> {
         let _ = fs::remove_file(path);
@@ -82,8 +101,7 @@ impl JobDir {
     pub fn clear(job_dir: &Path) -> io::Result<()> {
         for entry in fs::read_dir(job_dir)? {
             let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
-            let id = name.to_str().and_then(|name| name.strip_prefix(UNDO));
-            if id.is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok()) {
+            if name.to_str().is_some_and(is_undo) {
                 fs::remove_dir_all(path)?;
             } else if [SOCKET, LAST_STATUS, LAST_LIVE].iter().any(|it| name == *it) {
                 fs::remove_file(path)?;
@@ -118,6 +136,10 @@ impl JobDir {
         })?;
         Ok(control)
     }
+}
+
+fn is_undo(name: &str) -> bool {
+    name.strip_prefix(UNDO).is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok())
 }
 
 impl Control {

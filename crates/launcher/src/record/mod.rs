@@ -28,7 +28,7 @@ use crate::control::check_job_dir;
 use crate::pool::Name;
 use crate::{Recipe, Site, VERSION};
 
-const SUBDIRECTORY: &str = "record";
+pub const SUBDIRECTORY: &str = "record";
 /// Says where the record is, if it is not in the job's directory.
 pub const POINTER: &str = "record-location";
 

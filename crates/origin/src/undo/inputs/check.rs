@@ -33,6 +33,7 @@ pub struct Circumstances<'a> {
     pub changed_by_children: &'a BTreeSet<Location>,
     /// Whether the job has touched the name, or was given what it leads to.
     pub is_the_jobs: &'a dyn Fn(&Location) -> bool,
+    pub is_launchers: &'a dyn Fn(&Location) -> bool,
     /// Where this launcher's messages go.
     pub log: Option<Location>,
     pub arguments: &'a [OsString],
@@ -79,8 +80,12 @@ impl Inputs {
                 Finding::NotYet => drop(awaited.insert(name.clone())),
             }
         }
+        awaited.retain(|it| !(now.is_launchers)(it));
         let changes = changes.iter().map(|(location, it)| (location, *it));
-        complain(changes, &format!(" since the job looked; {REMEDY}"))?;
+        complain(
+            changes.filter(|it| !(now.is_launchers)(it.0)),
+            &format!(" since the job looked; {REMEDY}"),
+        )?;
         match self.unseen.as_ref().filter(|_| is_rerun) {
             Some(why) => {
                 bail!("nothing shows that the job's inputs are the same, as {why}; {REMEDY}")
@@ -125,7 +130,7 @@ impl Inputs {
                 is_excused || link.usage == Usage::ByChild && occasion < Occasion::Rerun;
             Some((location, link.complaint(location).filter(|_| !is_excused)?))
         });
-        complain(files.chain(links), "")
+        complain(files.chain(links).filter(|it| !(now.is_launchers)(it.0)), "")
     }
 
     fn changes_since_first_use(&self, now: &Circumstances) -> Vec<(Location, Complaint)> {

@@ -33,6 +33,7 @@ impl Plan<'_> {
             child_ran: self.child_ran,
             changed_by_children: &self.changed_by_children,
             is_the_jobs: &is_the_jobs,
+            is_launchers: &|it| self.host.is_launchers(it),
             log: Location::of(io::stderr()),
             arguments: &settings.arguments,
             changed_variables: &settings.changed_variables,
