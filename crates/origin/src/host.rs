@@ -85,7 +85,7 @@ pub struct Shared {
     pub(crate) given: Given,
     pub(crate) streams: Streams,
     pub(crate) sockets: KeptSockets,
-    pub(crate) named_directories: OnceLock<Vec<PathBuf>>,
+    pub(crate) named_places: OnceLock<Vec<PathBuf>>,
     pub(crate) module_searches: Mutex<ModuleSearches>,
     /// Of the last epoch's forked children.
     pub(crate) placeholders: Mutex<HashMap<Tid, Arc<process::Placeholder>>>,
@@ -165,7 +165,7 @@ impl Host {
             settings,
             streams: Streams::default(),
             sockets: KeptSockets::default(),
-            named_directories: OnceLock::new(),
+            named_places: OnceLock::new(),
             module_searches: Mutex::default(),
             placeholders: Mutex::default(),
             directory,

@@ -62,6 +62,12 @@ impl Files {
         }
     }
 
+    /// So `realpath` does, after which the file is opened by a name that has no link in it.
+    pub fn will_read_link(&self, name: &Name) {
+        let rollback = self.rollback.as_ref().filter(|it| it.tracker.fence.is_durable);
+        rollback.inspect(|rollback| name.whole().iter().for_each(|it| rollback.note_links(it)));
+    }
+
     pub fn will_list(&self, directory: &Description, program: &Path) {
         if let Some(rollback) = &self.rollback
             && fs::tell(directory) == Ok(0)
@@ -78,7 +84,7 @@ impl Files {
     /// See [`Tracker::will_build_on`](crate::undo::Tracker::will_build_on).
     pub fn will_build_on(&self, file: &Description) -> Result<(), Errno> {
         match &self.rollback {
-            Some(Rollback { host, tracker }) if !is_given(host, file) => {
+            Some(Rollback { host, tracker }) if !host.given.has(file.inode) => {
                 tracker.will_build_on(file)
             }
             _ => Ok(()),
@@ -110,14 +116,14 @@ impl Files {
     }
 }
 
-/// Those that the job's command names, but for the working directory and those that all users share.
-pub fn named_directories(host: &Host) -> Vec<PathBuf> {
+/// What the job's command names, but for the working directory and those that all users share.
+pub fn named_places(host: &Host) -> Vec<PathBuf> {
     let start = std::env::current_dir().unwrap_or_default();
     let names = host.settings.arguments.iter().flat_map(|it| possible_names(it.as_bytes()));
     let is_apart = |path: &PathBuf| {
         !start.starts_with(path)
             && !Location::from(path).is_kernels()
-            && path.metadata().is_ok_and(|it| it.is_dir() && it.mode() & libc::S_ISVTX == 0)
+            && path.metadata().is_ok_and(|it| it.mode() & libc::S_ISVTX == 0)
     };
     names.map(before_wildcards).flat_map(|it| it.canonicalize()).filter(is_apart).collect()
 }
@@ -128,21 +134,17 @@ fn before_wildcards(name: &Path) -> PathBuf {
     if name.exists() { name.into() } else { name.iter().take_while(is_plain).collect() }
 }
 
-fn is_given(host: &Host, file: &Description) -> bool {
-    host.given.slots().values().any(|slot| slot.inode == file.inode)
-}
-
 fn note_named(rollback: &Rollback, path: &Path) {
     let is_wanted = !NEVER_GUESSED.iter().any(|it| path.starts_with(it));
     let file = is_wanted.then(|| mark(path)).flatten();
-    if let Some(file) = file.filter(|it| !is_given(&rollback.host, it)) {
+    if let Some(file) = file.filter(|it| !rollback.host.given.has(it.inode)) {
         rollback.tracker.add_links(links_along(path), Usage::Named);
         note_input(rollback, &file, Usage::Named);
     }
 }
 
 pub fn note_input(Rollback { host, tracker }: &Rollback, file: &Description, usage: Usage) {
-    if !is_given(host, file) {
+    if !host.given.has(file.inode) {
         tracker.add_input(file, Location::of(file), usage);
     }
 }

@@ -87,7 +87,10 @@ impl Request<'_> {
 
     pub fn read_link(&self, subject: &Subject) -> Outcome {
         let target = match self.sought(subject)? {
-            Target::Real(name) => fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes(),
+            Target::Real(name) => {
+                self.files.will_read_link(&name);
+                fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes()
+            }
             Target::MadeUp(_, Node::Link(target)) => target,
             Target::MadeUp(_, Node::Descriptor(file)) => file.shown_path()?,
             Target::MadeUp(..) => return Err(Errno::EINVAL.into()),

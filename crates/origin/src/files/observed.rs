@@ -8,7 +8,8 @@ use std::sync::{Arc, mpsc};
 
 use tessellate_sys::child::{Observer, Sighting, Use};
 
-use super::inputs::{mark, named_directories, note_input};
+use super::Inode;
+use super::inputs::{mark, named_places, note_input};
 use super::python::{self, ModuleSearches};
 use crate::epoch::Rollback;
 use crate::output::Disks;
@@ -110,8 +111,7 @@ impl Rollback {
             Use::Seek | Use::Read => {
                 self.will_look_for(path, usage == Use::Read);
                 if found.is_some() && *place != *path {
-                    let links = links_along(path).into_iter().filter(|it| may_matter(it));
-                    tracker.add_links(links.collect(), Usage::ByChild);
+                    self.note_links(path);
                 }
                 if usage == Use::Read {
                     self.note_for_rerun(&place);
@@ -138,12 +138,18 @@ impl Rollback {
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
         let finding = match name.symlink_metadata() {
-            Ok(found) => (!found.is_dir() && self.is_users(&name)).then_some(Finding::There),
+            Ok(found) if found.is_dir() || !self.is_users(&name) => None,
+            Ok(_) => Some(Finding::there(&name, self.is_given(&name))),
             Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
         };
         if may_matter(&name) {
             self.tracker.ledger.lock().inputs.note_search(&name, finding);
         }
+    }
+
+    pub(super) fn note_links(&self, path: &Path) {
+        let links = links_along(path).into_iter().filter(|it| may_matter(it));
+        self.tracker.add_links(links.collect(), Usage::ByChild);
     }
 
     /// Only a command that is given again is held to it.
@@ -182,8 +188,13 @@ impl Rollback {
         }
     }
 
+    fn is_given(&self, name: &Location) -> bool {
+        name.metadata()
+            .is_ok_and(|it| self.host.given.has(Inode { device: it.dev(), number: it.ino() }))
+    }
+
     fn is_named(&self, path: &Path) -> bool {
-        let named = self.host.named_directories.get_or_init(|| named_directories(&self.host));
+        let named = self.host.named_places.get_or_init(|| named_places(&self.host));
         named.iter().any(|top| path.starts_with(top))
     }
 

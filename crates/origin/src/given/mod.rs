@@ -115,6 +115,10 @@ impl Given {
         slot.with_context(|| lacks(number))
     }
 
+    pub fn has(&self, inode: Inode) -> bool {
+        self.slots.lock().values().any(|slot| slot.inode == inode)
+    }
+
     /// What can take the place of a stream that the job read.
     pub fn input(&self, number: i32) -> Option<Arc<OwnedFd>> {
         let slot = self.get(number).ok()?;

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::children::is_within;
 use super::file::Complaint;
-use super::searches::Finding;
+use super::searches::{Finding, has_logs_ending};
 use super::{Inputs, Usage, code_in, describes_machine, is_name_cache};
 use crate::undo::saved::Location;
 
@@ -72,12 +72,11 @@ impl Inputs {
             changes.extend(entries);
         }
         let mut awaited = BTreeSet::new();
-        for (name, finding) in self.searches.changed_names().filter(|_| is_rerun) {
+        for (name, finding, complaint) in self.searches.changed_names().filter(|_| is_rerun) {
             match finding {
                 _ if is_own(name) || was_used(name) || changes.iter().any(|it| it.0 == *name) => {}
-                Finding::There => changes.push((name.clone(), Complaint::Missing)),
-                Finding::Lacking => changes.push((name.clone(), Complaint::Added)),
                 Finding::NotYet => drop(awaited.insert(name.clone())),
+                _ => changes.push((name.clone(), complaint)),
             }
         }
         awaited.retain(|it| !(now.is_launchers)(it));
@@ -180,11 +179,8 @@ impl Inputs {
             |it: &OsString| it.as_bytes().windows(pattern.len()).any(|it| it == pattern);
         let form = form_of(name);
         let is_like_ours = now.log.as_ref().is_some_and(|log| form_of(log) == form);
-        let is_only_one = || {
-            ["out", "err", "log"].iter().any(|it| ending == *it)
-                && used().any(is_near)
-                && !self.searches.had_one_like(name)
-        };
+        let is_only_one =
+            || has_logs_ending(name) && used().any(is_near) && !self.searches.had_one_like(name);
         form.contains(&b'0')
             && !used().any(is_alike)
             && !now.arguments.iter().any(is_asked_for)

@@ -20,11 +20,35 @@ pub struct Searches {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
-    There,
+    /// With its length, from which the job may have planned its work.
+    There(Option<u64>),
     /// The job tried once to read it, and did without.
     Lacking,
     /// The job may be waiting for it.
     NotYet,
+}
+
+impl Finding {
+    /// A log's length is not kept, since it grows by itself.
+    pub fn there(name: &Location, is_given: bool) -> Finding {
+        let is_log = is_given || has_logs_ending(name);
+        Finding::There(name.metadata().ok().filter(|it| it.is_file() && !is_log).map(|it| it.len()))
+    }
+
+    fn complaint(self, name: &Location) -> Option<Complaint> {
+        match (self, is_there(name)) {
+            (Finding::There(_), false) => Some(Complaint::Missing),
+            (Finding::There(len), true) => {
+                let now = name.metadata().ok().map(|it| it.len());
+                len.is_some_and(|len| now != Some(len)).then_some(Complaint::Changed)
+            }
+            (_, is_there) => is_there.then_some(Complaint::Added),
+        }
+    }
+}
+
+pub fn has_logs_ending(name: &Location) -> bool {
+    name.extension().is_some_and(|ending| ["out", "err", "log"].iter().any(|it| ending == *it))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,7 +102,7 @@ impl Searches {
     pub fn was_changed_by_job(&mut self, name: &Location) {
         let below = self.names.range(name.below()).map(|it| it.0);
         for name in Vec::from_iter(below.chain([name]).cloned()) {
-            if self.finding(&name).is_some_and(|it| (it == Finding::There) != is_there(&name)) {
+            if self.finding(&name).is_some_and(|it| it.complaint(&name).is_some()) {
                 self.note(&name, None);
             }
         }
@@ -100,9 +124,8 @@ impl Searches {
     }
 
     /// Those that are no longer as they were found.
-    pub fn changed_names(&self) -> impl Iterator<Item = (&Location, Finding)> {
-        let names = self.names.iter().map(|(name, &finding)| (name, finding));
-        names.filter(|&(name, finding)| (finding == Finding::There) != is_there(name))
+    pub fn changed_names(&self) -> impl Iterator<Item = (&Location, Finding, Complaint)> {
+        self.names.iter().filter_map(|(name, &it)| Some((name, it, it.complaint(name)?)))
     }
 
     /// None for a directory that has gone itself, which may be the job's doing.

@@ -1,0 +1,11 @@
+# A rerun ignored what the job had only looked at
+
+**Showed.** The same command went on after a link was pointed elsewhere, if the program had resolved it with `realpath`. So it did after a file was replaced of which the program had only taken the size.
+
+**Cause.** Only the links in a name that was opened were noted. Of a file that was asked about, only its presence was.
+
+**Fix.** A link that the program reads is noted, as a child's is. So is the length of a file in the working directory, or that the command names, unless it looks like a log.
+
+**Test.** `tests/bugs/cases/rerun-ignores-what-was-only-looked-at`.
+
+**Cost.** The same command is refused if such a file has another length, even if the job has no use for it. `tessellate resume` and a requeue go on.
