@@ -1,11 +1,13 @@
 //! Holds the job's inputs against its checkpoint, once its own files are back.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::Plan;
+use super::survey::regular;
 use crate::undo::inputs::{Circumstances, Occasion};
 use crate::undo::{Location, SavedFiles, Tracker};
 
@@ -47,6 +49,28 @@ impl Plan<'_> {
         Ok(())
     }
 
+    /// The job has linked an input to a name of its own, and the user has since put another file at
+    /// one of the two. To join them again would delete that.
+    pub(super) fn refuse_replaced_links(&self) -> Result<()> {
+        for (key, wanted) in self.files.iter().filter(|_| self.has_log && !self.child_ran) {
+            let is_untouched = wanted.is_only_copy() && !wanted.is_logged;
+            let kept = self.survivors.get(key).filter(|_| is_untouched && wanted.names.len() > 1);
+            let Some((kept, inode)) = kept.and_then(|it| Some((it.name.as_ref()?, it.inode)))
+            else {
+                continue;
+            };
+            for name in wanted.names.iter().filter(|it| !it.leads_to(inode)) {
+                ensure!(
+                    regular(name)?.is_none() || have_same_content(name, kept)?,
+                    "the job's inputs are not as they were: {} and {} were one file, and now differ",
+                    name.display(),
+                    kept.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn note_launcher(&self, tracker: &Tracker) {
         let given = self.host.given.slots();
         let names = given.values().filter_map(|slot| Location::of(&slot.file));
@@ -54,4 +78,11 @@ impl Plan<'_> {
         names.for_each(|name| inputs.was_given(&name));
         inputs.submission = self.host.settings.submission.clone();
     }
+}
+
+fn have_same_content(one: &Location, other: &Location) -> io::Result<bool> {
+    let hash = |name: &Location| {
+        blake3::Hasher::new().update_reader(File::open(&**name)?).map(|it| it.finalize())
+    };
+    Ok(one.metadata()?.len() == other.metadata()?.len() && hash(one)? == hash(other)?)
 }

@@ -267,6 +267,7 @@ impl<'a> Plan<'a> {
         self.place_directories()?;
         self.place_adrift(&*events)?;
         self.survivors = self.survey(last.as_deref())?;
+        self.refuse_replaced_links()?;
         self.forget_what_the_user_took();
         self.clear_way_to_shared_files(&*events)?;
         let mut staged = self.stage_all(source, &*events)?;
