@@ -173,6 +173,7 @@ impl Request<'_> {
                 let is_exchange = flags.contains(RenameFlags::EXCHANGE);
                 let intent = if is_exchange { Intent::Exchange } else { Intent::Move };
                 let old = self.entry(from)?;
+                self.files.will_move(&old);
                 // Linux gives the error of the first path.
                 let new = self.entry(to).or_else(|stop| old.directory().and(Err(stop)))?;
                 let names = [old, new].map(|name| (name, intent));

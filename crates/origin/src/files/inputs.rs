@@ -68,6 +68,15 @@ impl Files {
         rollback.inspect(|rollback| name.whole().iter().for_each(|it| rollback.note_links(it)));
     }
 
+    /// The job may go on to read it by its new name.
+    pub fn will_move(&self, name: &Name) {
+        let Some(rollback) = self.rollback.as_ref().filter(|it| it.tracker.fence.is_durable) else {
+            return;
+        };
+        let path = name.whole().and_then(|it| it.canonicalize().ok());
+        path.filter(|it| rollback.is_named(it)).inspect(|it| rollback.note_for_rerun(it));
+    }
+
     pub fn will_list(&self, directory: &Description, program: &Path) {
         if let Some(rollback) = &self.rollback
             && fs::tell(directory) == Ok(0)

@@ -193,7 +193,7 @@ impl Rollback {
             .is_ok_and(|it| self.host.given.has(Inode { device: it.dev(), number: it.ino() }))
     }
 
-    fn is_named(&self, path: &Path) -> bool {
+    pub(super) fn is_named(&self, path: &Path) -> bool {
         let named = self.host.named_places.get_or_init(|| named_places(&self.host));
         named.iter().any(|top| path.starts_with(top))
     }

@@ -71,6 +71,13 @@ impl Inputs {
             });
             changes.extend(entries);
         }
+        for (name, version) in self.used_up.iter().filter(|it| is_rerun && !is_own(it.0)) {
+            let is_awaited = self.searches.finding(name) == Some(Finding::NotYet);
+            let complaint = version.complaint(name, false, || false);
+            if complaint == Some(Complaint::Changed) && !is_awaited && !was_used(name) {
+                changes.push((name.clone(), Complaint::Changed));
+            }
+        }
         let mut awaited = BTreeSet::new();
         for (name, finding, complaint) in self.searches.changed_names().filter(|_| is_rerun) {
             match finding {

@@ -67,6 +67,7 @@ impl Inputs {
     pub(super) fn settle(&mut self, doings: Doings) {
         for top in self.children.changing.clone() {
             self.names_within(&top).iter().for_each(|it| self.look_again(it, doings));
+            self.may_have_filled(&top);
             self.searches.was_changed_by_job(&top);
             self.searches.forget_listings_within(&top);
             let made = &mut self.children.made;

@@ -42,6 +42,8 @@ pub struct Inputs {
     /// As the job first used them, if others have changed them since.
     former_files: BTreeMap<Location, (Usage, Option<Version>)>,
     former_links: BTreeMap<Location, Link>,
+    /// Those that the job has itself removed or moved away. Another file there is other input.
+    used_up: BTreeMap<Location, Version>,
     searches: Searches,
     children: Children,
     /// Why the job may have inputs that we do not know of.
@@ -159,6 +161,9 @@ impl Inputs {
                 self.former_files.entry(location.clone()).or_insert(former);
             }
             let Some(status) = status else {
+                if is_own && usage != Usage::Held && !self.children.made.contains(location) {
+                    self.used_up.insert(location.clone(), input.version);
+                }
                 self.files.remove(location);
                 return;
             };
@@ -201,6 +206,7 @@ impl Inputs {
         for location in Vec::from_iter(doubtful.cloned()) {
             self.look_again(&location, doings);
         }
+        doings.touched.iter().for_each(|it| self.may_have_filled(it));
         if is_blind {
             self.searches.list_again();
         }
@@ -211,6 +217,14 @@ impl Inputs {
             self.files.entry(location).and_modify(|input| input.is_open = true);
         }
         self.files.retain(|_, input| input.is_open || input.usage != Usage::Held);
+    }
+
+    /// The job may have made that name, or some below it.
+    fn may_have_filled(&mut self, top: &Location) {
+        let within = self.used_up.range(top.below()).chain(self.used_up.get_key_value(top));
+        for name in Vec::from_iter(within.map(|it| it.0).filter(|it| it.exists()).cloned()) {
+            self.used_up.remove(&name);
+        }
     }
 
     pub fn closed(&self) -> Vec<Location> {
