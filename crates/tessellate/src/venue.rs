@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
@@ -143,14 +143,21 @@ pub fn redirected_output() -> Option<OsString> {
     Some(fs::read_link(output).ok().filter(|_| output.is_file())?.into())
 }
 
-/// The files that the shell has opened for us to read, as by `<`.
+/// The files that the shell has opened for us to read, as by `<`. One that has no name, such as a
+/// here-document, is known by its content.
 pub fn redirected_inputs() -> Vec<(OsString, OsString)> {
     let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let input = |entry: fs::DirEntry| {
         // The link's own mode says how the file was opened.
         let is_read_only = entry.metadata().ok()?.permissions().mode() & 0o200 == 0;
-        let target = fs::read_link(entry.path()).ok()?;
-        (is_read_only && entry.path().is_file()).then(|| (entry.file_name(), target.into()))
+        let status = fs::metadata(entry.path()).ok().filter(|it| is_read_only && it.is_file())?;
+        let content = (status.nlink() == 0).then(|| hash_of(&entry.path())).flatten();
+        Some((entry.file_name(), content.or(fs::read_link(entry.path()).ok().map(Into::into))?))
     };
     descriptors.filter_map(input).collect()
+}
+
+fn hash_of(path: &Path) -> Option<OsString> {
+    let hash = blake3::Hasher::new().update_reader(fs::File::open(path).ok()?).ok()?.finalize();
+    Some(hash.to_string().into())
 }
