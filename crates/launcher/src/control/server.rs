@@ -22,7 +22,10 @@ use tessellate_sys::ours;
 use tessellate_types::{JobId, NodeId, Tid};
 use tessellate_wire::ToWorker;
 
-use super::{Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status, check_job_dir};
+use super::{
+    DEFAULT_JOB_DIRS, Directory, LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status,
+    check_job_dir,
+};
 use crate::board::{Board, Wish};
 use crate::{Nodes, tell_user};
 use crate::{pool, record};
@@ -76,19 +79,22 @@ impl JobDir {
 
     /// Whether it is one of our own files, there or in a default directory. The user may keep others there.
     pub fn is_launchers(job_dir: &Path, path: &Path) -> bool {
-        let entry = path.strip_prefix(job_dir).ok().and_then(|it| it.iter().next()?.to_str());
         let is_note = |name: &str| {
-            [LAST_STATUS, LAST_LIVE]
-                .iter()
-                .any(|it| *it == name || Path::new(it).with_extension("new") == Path::new(name))
+            let drafts = [LAST_STATUS, LAST_LIVE].map(|it| Path::new(it).with_extension("new"));
+            [LAST_STATUS, LAST_LIVE].contains(&name) || drafts.contains(&name.into())
         };
-        path.iter().any(|it| it == super::DEFAULT_JOB_DIRS)
-            || entry.is_some_and(|name| {
-                [SOCKET, seal::NAME, record::POINTER, record::SUBDIRECTORY].contains(&name)
-                    || is_note(name)
-                    || is_undo(name)
-                    || pool::is_local(name)
-            })
+        let is_ours = |name: &str| {
+            [SOCKET, seal::NAME, record::POINTER, record::SUBDIRECTORY].contains(&name)
+                || is_note(name)
+                || is_undo(name)
+                || pool::is_local(name)
+        };
+        let is_default = |it: &Path| it.parent().is_some_and(|it| it.ends_with(DEFAULT_JOB_DIRS));
+        let is_entry = |it: &Path| {
+            it.parent().is_some_and(|it| it == job_dir || is_default(it))
+                && it.file_name().and_then(|it| it.to_str()).is_some_and(is_ours)
+        };
+        is_default(path) && !path.is_file() || path.ancestors().any(is_entry)
     }
 
     /// Never through a link or into a file that another user has put there.
