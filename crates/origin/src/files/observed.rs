@@ -142,8 +142,14 @@ impl Rollback {
             Ok(_) => Some(Finding::there(&name, self.is_given(&name))),
             Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
         };
-        if may_matter(&name) {
-            self.tracker.ledger.lock().inputs.note_search(&name, finding);
+        // The job may write the file behind a link, and that is known by the file's own name.
+        let is_link = finding.is_some() && name.is_symlink();
+        let target = is_link.then(|| end_of(&name)).flatten().filter(|it| it.is_file());
+        let target = target.map(|it| (Some(Finding::there(&it, self.is_given(&it))), it));
+        for (finding, name) in target.into_iter().chain([(finding, name)]) {
+            if may_matter(&name) {
+                self.tracker.ledger.lock().inputs.note_search(&name, finding);
+            }
         }
     }
 

@@ -5,10 +5,11 @@
 # Control: it goes on if only a log has grown, or a file that the job's own child has written (part of this case).
 . "$lib/twice/lib.sh"
 try() { begin "${@:3}"; stop; eval "$2"; again; [ "${outcome%%:*}" = $1 ] || bug "$outcome for \`$3\`, after \`$2\`"; }
-echo old >a; echo new >b; ln -s a in; touch run.log made ../far
+echo old >a; echo new >b; ln -s a in; ln -s made to-made; touch run.log made ../far
 try 125 'ln -sfn b in' 'resolve in'
 try 125 'echo longer >a' 'size a'
-try 0 'echo more >>run.log; cp b c; mv c b' 'size run.log' 'size b' 'size out' 'size made' 'run echo more >>made' 'resolve in'
+try 0 'echo more >>run.log; cp b c; mv c b' 'size run.log' 'size b' 'size out' 'size made' 'size to-made' 'run echo more >>made' 'resolve in'
+try 125 'echo longer >b' 'size in'
 arguments=("$dir/far")
 try 125 'echo longer >../far' "size $dir/far"
 holds "it was refused"

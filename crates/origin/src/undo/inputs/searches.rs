@@ -32,14 +32,16 @@ impl Finding {
     /// A log's length is not kept, since it grows by itself.
     pub fn there(name: &Location, is_given: bool) -> Finding {
         let is_log = is_given || has_logs_ending(name);
-        Finding::There(name.metadata().ok().filter(|it| it.is_file() && !is_log).map(|it| it.len()))
+        Finding::There(
+            name.symlink_metadata().ok().filter(|it| it.is_file() && !is_log).map(|it| it.len()),
+        )
     }
 
     fn complaint(self, name: &Location) -> Option<Complaint> {
         match (self, is_there(name)) {
             (Finding::There(_), false) => Some(Complaint::Missing),
             (Finding::There(len), true) => {
-                let now = name.metadata().ok().map(|it| it.len());
+                let now = name.symlink_metadata().ok().map(|it| it.len());
                 len.is_some_and(|len| now != Some(len)).then_some(Complaint::Changed)
             }
             (_, is_there) => is_there.then_some(Complaint::Added),
