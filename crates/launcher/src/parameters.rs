@@ -9,7 +9,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 
-use tessellate_origin::code_in;
+use tessellate_origin::Variables;
 
 use crate::record::JobRecord;
 use crate::{Recipe, Site};
@@ -43,22 +43,19 @@ pub(crate) fn that_differs(earlier: &JobRecord, now: &Recipe, site: &Site) -> Op
         return differences(&earlier.recipe.env, &now.env).into_iter().next();
     }
     // The libraries and other files that the job has read are searched when its files are restored.
-    let mut changed = changed(earlier, now, site).into_iter().peekable();
-    changed.peek()?;
-    let files = now.args.iter().chain([&now.program]).filter_map(|it| code_in(it.as_ref()));
-    let texts = Vec::from_iter(now.args.iter().map(|it| it.as_bytes().to_vec()).chain(files));
-    let is_in = |name: &OsString, text: &[u8]| {
-        text.windows(name.len().max(1)).any(|it| it == name.as_bytes())
-    };
-    changed.find(|name| texts.iter().any(|text| is_in(name, text)))
+    let changed = changed(earlier, now, site);
+    let in_command = now.args.iter().find_map(|it| changed.find_in(it.as_bytes()));
+    let mut files = now.args.iter().chain([&now.program]);
+    in_command.or_else(|| files.find_map(|it| changed.find_in_file(it.as_ref()))).cloned()
 }
 
-/// Those that the stopped job must not know of. Nothing shows where a pipe leads, so then more count.
-pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Vec<OsString> {
+/// Nothing shows where a pipe leads, so then more count.
+pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Variables {
     let is_pipe = fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.file_type().is_fifo());
-    let counts = |name: &OsString| is_pipe && !site.output_is_log || !is_among(name, OF_THE_SETUP);
+    let is_wary = is_pipe && !site.output_is_log;
     let all = earlier.standing.saved.map(|_| differences(&earlier.recipe.env, &now.env));
-    all.into_iter().flatten().filter(counts).collect()
+    let names = all.into_iter().flatten().filter(|it| is_wary || !is_among(it, OF_THE_SETUP));
+    Variables { names: names.collect(), may_be_endings: is_wary }
 }
 
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {

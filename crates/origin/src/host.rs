@@ -22,7 +22,7 @@ use crate::files::{KeptSockets, ModuleSearches};
 use crate::given::{Given, Originals};
 use crate::process::{self, Table};
 use crate::streams::{Streams, Undelivered};
-use crate::undo::{Fence, Tracker};
+use crate::undo::{Fence, Tracker, Variables};
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -48,7 +48,7 @@ pub struct Settings {
     /// pipes has started again too, and knows nothing of what passed through them.
     pub is_rerun: bool,
     /// With `is_rerun`: those whose values differ, if that makes it another job to one who reads them.
-    pub changed_variables: Vec<OsString>,
+    pub changed_variables: Variables,
     /// The scheduler's job that this launcher is part of, and whether it has been started before.
     pub submission: Option<OsString>,
     pub is_requeued: bool,

@@ -39,7 +39,7 @@ pub use fence::Fence;
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use inputs::{
-    Finding, Usage, code_in, is_name_cache, links_along, possible_names, values_used,
+    Finding, Usage, Variables, is_name_cache, links_along, possible_names, values_used,
 };
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};

@@ -3,7 +3,7 @@
 # Shows: `sbatch --export=SAMPLE=a` is stopped. The same script with SAMPLE=b goes on from its checkpoint, and gives a's answer with status 0.
 #   So it does if the output is the same `>` file, or if the program names its own.
 # Control: the stopped command goes on, with what else differs between two submissions (part of this case).
-script='echo waiting >&2; until [ -e ../gate ]; do :; done; : $WORK $OMP_NUM_THREADS $PYTHONPATH; echo $SAMPLE'
+script='echo waiting >&2; until [ -e ../gate ]; do :; done; : $WORK $OMP_NUM_THREADS $PYTHONPATH $RESTART $TARTS; echo $SAMPLE'
 submit() { exec env "$@" "$ts" run -n 2 --job-dir "$dir/job" $option -- bash -c "$script"; }
 for option in --stdout-is-log ''; do
   rm -rf "$dir"/{job,gate,err} log
@@ -12,7 +12,7 @@ for option in --stdout-is-log ''; do
   kill -TERM $job; ends 20 $job && [ $status = 143 ] || unsure "the job did not stop"
   touch "$dir/gate"
   (submit SAMPLE=b SLURM_JOB_ID=70002 WORK=/tmp/70002 OMP_NUM_THREADS=2 PYTHONPATH=/a:/b) >log && grep -q a log && bug "status 0, and b got a's answer"
-  (submit SAMPLE=a SLURM_JOB_ID=70003 WORK=/tmp/70003 OMP_NUM_THREADS=4 PYTHONPATH=/a:/a:/b UNKNOWN_TO_IT=1 LANG=C) >log 2>"$dir/err"
+  (submit SAMPLE=a SLURM_JOB_ID=70003 WORK=/tmp/70003 OMP_NUM_THREADS=4 PYTHONPATH=/a:/a:/b TART=1 LANG=C) >log 2>"$dir/err"
   [ $?:$(cat log) = 0:a ] && grep -q 'going on from' "$dir/err" || bug "the stopped command did not go on: $(cat "$dir/err")"
 done
 holds "no submission got another's answer"

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use super::children::is_within;
 use super::file::Complaint;
 use super::searches::{Finding, has_logs_ending};
-use super::{Inputs, Usage, code_in, describes_machine, is_name_cache};
+use super::{Inputs, Usage, Variables, describes_machine, is_name_cache};
 use crate::undo::saved::Location;
 
 const MOST_NAMED: usize = 8;
@@ -37,8 +37,7 @@ pub struct Circumstances<'a> {
     /// Where this launcher's messages go.
     pub log: Option<Location>,
     pub arguments: &'a [OsString],
-    /// Those that the job must not know of.
-    pub changed_variables: &'a [OsString],
+    pub changed_variables: &'a Variables,
 }
 
 impl Inputs {
@@ -156,17 +155,9 @@ impl Inputs {
         changes.collect()
     }
 
-    /// Any program, library or script of the job's may read a variable that it mentions.
-    fn check_variables(&self, changed: &[OsString]) -> Result<()> {
-        for location in self.files.keys().filter(|_| !changed.is_empty()) {
-            let text = code_in(location).unwrap_or_default();
-            // A linker may keep one name as the end of another.
-            let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
-            let is_mentioned = |name: &&OsString| {
-                let mut places = text.windows(name.len() + 1);
-                places.any(|it| it.starts_with(name.as_bytes()) && !is_in_word(&it[name.len()]))
-            };
-            if let Some(name) = changed.iter().find(is_mentioned) {
+    fn check_variables(&self, changed: &Variables) -> Result<()> {
+        for location in self.files.keys() {
+            if let Some(name) = changed.find_in_file(location) {
                 let (name, file) = (name.display(), location.display());
                 bail!("the job has another ${name}, which {file} mentions; {REMEDY}");
             }

@@ -9,6 +9,7 @@ mod children;
 mod file;
 mod link;
 mod searches;
+mod variables;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,8 @@ use self::link::Link;
 pub use self::link::links_along;
 pub use self::searches::Finding;
 use self::searches::Searches;
-pub use self::words::{code_in, possible_names, values_used};
+pub use self::variables::Variables;
+pub use self::words::{possible_names, values_used};
 use super::identity::Translation;
 use super::saved::Location;
 use crate::files::{Inode, Kind};

@@ -1,12 +1,9 @@
-//! The files that a command may name, and those that may name variables.
+//! The files that a command may name. A new launcher holds even `resume` to those.
 
 use std::ffi::OsStr;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-const LARGEST_SCRIPT: u64 = 1 << 20;
 /// What stands around a name in a shell's line, a list, or an option's value.
 const SEPARATORS: &[u8] = b" \t\n<|;&()'\"`=,:@";
 
@@ -30,13 +27,6 @@ pub fn values_used<'a>(argument: &[u8], variables: &[&'a [u8]]) -> Vec<&'a [u8]>
         variables.iter().find_map(|it| it.strip_prefix(name)?.strip_prefix(b"="))
     };
     argument.split(|&byte| byte == b'$').skip(1).filter_map(value).collect()
-}
-
-/// `None` for what can only be data.
-pub fn code_in(path: &Path) -> Option<Vec<u8>> {
-    let (status, mut magic) = (path.metadata().ok().filter(|it| it.is_file())?, [0; 4]);
-    fs::File::open(path).ok()?.read_exact_at(&mut magic, 0).ok()?;
-    (magic == *b"\x7fELF" || status.len() <= LARGEST_SCRIPT).then(|| fs::read(path).ok())?
 }
 
 #[test]
