@@ -62,7 +62,7 @@ impl Fence {
     /// Ours is there already, so of two launchers that race, at least one sees the other.
     fn remove_others(&self) -> Result<()> {
         let ensure_unfinished = || {
-            ensure!(!self.held.path.join(FINISHED).exists(), "the job has already ended");
+            ensure!(!self.held.path.join(FINISHED).try_exists()?, "the job has already ended");
             Ok(())
         };
         ensure_unfinished()?;

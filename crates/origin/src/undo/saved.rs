@@ -95,7 +95,12 @@ impl Location {
     }
 
     pub fn leads_to(&self, inode: Inode) -> bool {
-        self.status().is_ok_and(|status| status.is_some_and(|status| Inode::of(&status) == inode))
+        self.try_leads_to(inode).unwrap_or(false)
+    }
+
+    /// For where it would do harm to take an error for a no.
+    pub fn try_leads_to(&self, inode: Inode) -> Result<bool> {
+        Ok(self.status()?.is_some_and(|status| Inode::of(&status) == inode))
     }
 
     /// Whether the file was opened by this name, and now has none. Of one that NFS keeps under a

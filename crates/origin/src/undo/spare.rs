@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, FileTimes};
+use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -163,14 +164,17 @@ impl Spare {
 
     /// For an undo directory that has lost its log. Puts the old data there, and returns the records.
     pub fn bring_back(&self, fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
-        let Some(directory) = self.directory.as_ref().filter(|it| it.join(START).exists()) else {
-            return Ok(Vec::new());
-        };
+        let Some(directory) = &self.directory else { return Ok(Vec::new()) };
         let remedy = || format!("remove {} to go on without that spare log", directory.display());
         Spare::read(directory, fence, mark).with_context(remedy)
     }
 
     fn read(directory: &Path, fence: &Fence, mark: Mark) -> Result<Vec<Record>> {
+        match fs::metadata(directory.join(START)).map_err(|error| (error.kind(), error)) {
+            // None could have been made there either.
+            Err((NotFound | NotADirectory | PermissionDenied, _)) => return Ok(Vec::new()),
+            found => found.map_err(|(_, error)| error)?,
+        };
         ours::check(directory)?;
         if unframe::<Mark>(&fs::read(directory.join(START))?).is_none_or(|it| it.0 > mark) {
             return Ok(Vec::new());

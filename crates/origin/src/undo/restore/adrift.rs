@@ -68,8 +68,10 @@ impl Plan<'_> {
             let born = wanted.saved.attributes.real.born;
             let is_old = born != Time::default() && self.image.is_some_and(|it| born < it.cut_at);
             let lost = lost_ancestor(&self.names, &name);
-            let mut above = lost.as_ref().unwrap_or(&name).ancestors().map(Location::from);
-            let Some(beside) = above.find(has_directory) else { continue };
+            let mut beside = lost.clone().unwrap_or(name.clone());
+            while !has_directory(&beside)? {
+                beside = beside.parent().expect("the root is a directory").into();
+            }
             // The child will make it again, so it does not belong among the results.
             let goes_to_job_dir = wanted.may_be_childs
                 && !is_old

@@ -264,7 +264,9 @@ impl Plan<'_> {
         self.ensure_no_other_names(key, wanted)?;
         let draft = self.draft(key, wanted);
         self.scratch.will_make(draft.clone())?;
-        if let Some(name) = draft.as_ref().filter(|it| !has_directory(it)) {
+        if let Some(name) = &draft
+            && !has_directory(name)?
+        {
             bail!("{} is missing", name.parent().unwrap_or(name).display());
         }
         let draft = draft.map(|it| self.fence.through(&it));
@@ -320,7 +322,7 @@ fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some_and(disk::is_full)
 }
 
-pub fn has_directory(name: &Location) -> bool {
-    let parent = name.parent().map(Location::from).and_then(|it| it.status().ok()?);
-    parent.is_some_and(|it| Kind::of(&it) == Kind::Directory)
+pub fn has_directory(name: &Location) -> Result<bool> {
+    let Some(parent) = name.parent().map(Location::from) else { return Ok(false) };
+    Ok(parent.status()?.is_some_and(|it| Kind::of(&it) == Kind::Directory))
 }

@@ -46,10 +46,11 @@ impl Plan<'_> {
             return Ok(None);
         };
         let status = examine(&slot.file)?;
-        let is_same = match &wanted.names[..] {
-            [] => wanted.sightings().any(|it| it.are_of(&status, false)),
-            names => names.iter().any(|name| name.leads_to(slot.inode)),
-        };
+        let mut is_same =
+            wanted.names.is_empty() && wanted.sightings().any(|it| it.are_of(&status, false));
+        for name in &wanted.names {
+            is_same |= name.try_leads_to(slot.inode)?;
+        }
         let is_new_to_us = slot.key.is_none();
         if is_new_to_us && !is_same && self.image.is_none() {
             return Ok(None);
@@ -98,7 +99,7 @@ impl Plan<'_> {
             }
             self.host.given.update(slot.leader, |it| (it.file, it.inode) = (file.clone(), inode));
             self.host.given.update(slot.leader, |slot| slot.key = Some(key));
-        } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0]) {
+        } else if !is_same && !wanted.names.is_empty() && has_directory(&wanted.names[0])? {
             staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
         }
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))

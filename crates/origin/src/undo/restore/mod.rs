@@ -392,8 +392,11 @@ impl Restored {
     /// Marks the file, by `name` if that leads to it.
     pub fn find(&self, key: Key, name: Option<&Location>) -> Result<(Held, OwnedFd)> {
         let (file, way, _) = &self.files[&key];
-        let by_name = name.filter(|name| name.leads_to(file.inode)).map(Location::find);
-        let found = by_name.transpose()?.flatten().map_or_else(|| way.open(), Ok)?;
+        let by_name = match name {
+            Some(name) if name.try_leads_to(file.inode)? => name.find()?,
+            _ => None,
+        };
+        let found = by_name.map_or_else(|| way.open(), Ok)?;
         Ok((Held::new(file.clone()), found))
     }
 

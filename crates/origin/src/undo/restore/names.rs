@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, linkat, mknodat, renameat_with
 use rustix::io::Errno;
 
 use super::Plan;
-use super::content::{Staged, Way};
+use super::content::{Staged, Way, has_directory};
 use crate::Events;
 use crate::files::{Inode, Kind, magic_link};
 use crate::undo::saved::{Entry, Key, Location};
@@ -108,8 +108,8 @@ impl Plan<'_> {
             return self.place_file(name, twin, events);
         }
         // One that was given to us has its own name, and the old one's directory is not here.
-        let is_elsewhere = file.given.is_some() && !name.parent().is_some_and(|it| it.is_dir());
-        if is_elsewhere || name.leads_to(file.inode) {
+        let is_elsewhere = file.given.is_some() && !has_directory(name)?;
+        if is_elsewhere || name.try_leads_to(file.inode)? {
             return Ok(());
         }
         self.clear(name, events)?;
