@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, lstat, open, statvfs, unlink};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, linkat, lstat, open, statvfs, unlink};
 use rustix::io::Errno;
 
 use super::fence::{Fence, remove_if_there};
@@ -22,6 +22,8 @@ use crate::disk;
 use crate::files::{Inode, forget_times, magic_link, unnoticed};
 
 pub const PREFIX: &str = "kept-";
+/// Of a link to a FIFO, socket, device or symbolic link.
+const NODE: &str = "node-";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Form {
@@ -34,6 +36,8 @@ pub enum Form {
 pub struct Kept {
     fence: Arc<Fence>,
     files: BTreeMap<Key, Item>,
+    /// When each was last needed.
+    nodes: BTreeMap<Inode, Mark>,
 }
 
 #[derive(Default)]
@@ -51,6 +55,10 @@ pub type Hashes = BTreeMap<u64, [u8; 32]>;
 
 pub fn path(fence: &Fence, key: Key, form: Form) -> PathBuf {
     fence.own(format!("{PREFIX}{key}.{}", if form == Form::Link { "link" } else { "copy" }))
+}
+
+pub fn nodes(fence: &Fence) -> io::Result<Vec<PathBuf>> {
+    Ok(fence.list(NODE)?.iter().map(|it| fence.own(format!("{NODE}{it}"))).collect())
 }
 
 /// Checks a copy, and returns it with the length and hashes of its content.
@@ -75,7 +83,7 @@ fn checksum(len: u64, hashes: &Hashes) -> [u8; 32] {
 
 impl Kept {
     pub fn new(fence: Arc<Fence>) -> Kept {
-        Kept { fence, files: BTreeMap::new() }
+        Kept { fence, files: BTreeMap::new(), nodes: BTreeMap::new() }
     }
 
     /// An earlier epoch kept it.
@@ -109,18 +117,57 @@ impl Kept {
 
     /// Returns whether it could be linked. Between file systems, for one, it cannot.
     pub fn link(&mut self, file: &Arc<Tracked>, open: BorrowedFd, now: Mark) -> Result<bool> {
-        if !self.has_link(file.key) {
-            let link = path(&self.fence, file.key, Form::Link);
-            remove_if_there(&link)?;
-            let make = || linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW);
-            if unnoticed(open, make).is_err() {
-                return Ok(false);
-            }
-            self.fence.sync_directory()?;
+        let link = path(&self.fence, file.key, Form::Link);
+        if !self.has_link(file.key) && !self.make_link(open, link)? {
+            return Ok(false);
         }
         let item = self.files.entry(file.key).or_default();
         (item.linked, item.last_needed) = (Some(file.clone()), now);
         Ok(true)
+    }
+
+    fn make_link(&self, open: BorrowedFd, link: PathBuf) -> io::Result<bool> {
+        remove_if_there(&link)?;
+        let make = || linkat(CWD, magic_link(open), CWD, link, AtFlags::SYMLINK_FOLLOW);
+        if unnoticed(open, make).is_err() {
+            return Ok(false);
+        }
+        self.fence.sync_directory().map(|()| true)
+    }
+
+    pub fn has_nodes(&self) -> bool {
+        !self.nodes.is_empty()
+    }
+
+    pub fn has_node(&self, inode: Inode) -> bool {
+        self.nodes.contains_key(&inode)
+    }
+
+    /// If it cannot be linked, a restore makes another like it.
+    pub fn link_node(&mut self, inode: Inode, open: BorrowedFd, now: Mark) -> io::Result<()> {
+        let link = self.fence.own(format!("{NODE}{}-{}", inode.device, inode.number));
+        if self.has_node(inode) || self.make_link(open, link)? {
+            self.nodes.insert(inode, now);
+        }
+        Ok(())
+    }
+
+    /// `is_needless` is told when each was last needed, and how many links it has.
+    pub fn unlink_nodes(&mut self, is_needless: impl Fn(Mark, u64) -> bool) -> io::Result<()> {
+        for link in nodes(&self.fence)? {
+            let found =
+                open(&link, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+            let status = fstat(&found)?;
+            let inode = Inode::of(&status);
+            if self.nodes.get(&inode).is_none_or(|&mark| is_needless(mark, status.st_nlink)) {
+                unnoticed(found, || unlink(&link))?;
+                self.nodes.remove(&inode);
+                if status.st_nlink == 1 {
+                    forget_times(inode);
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn unlink(&mut self, key: Key) -> io::Result<()> {
@@ -174,6 +221,7 @@ impl Kept {
 
     /// Also sweeps up what an earlier launcher left.
     pub fn discard_before(&mut self, mark: Mark) -> io::Result<()> {
+        self.unlink_nodes(|last_needed, _| last_needed < mark)?;
         let old = self.files.iter().filter(|(_, it)| it.last_needed < mark && it.linked.is_some());
         for key in Vec::from_iter(old.map(|(&key, _)| key)) {
             self.unlink(key)?;

@@ -246,19 +246,17 @@ impl Tracker {
     /// The file's status, without a link that is ours and not for the guest to count.
     pub fn without_our_link(&self, look: impl Fn() -> io::Result<Statx>) -> io::Result<Statx> {
         let status = look()?;
-        if !FileType::from_raw_mode(status.stx_mode.into()).is_file() {
+        if FileType::from_raw_mode(status.stx_mode.into()).is_dir() {
             return Ok(status);
         }
         let ledger = self.ledger.lock();
         // A commit may have removed ours meanwhile.
-        let mut status =
-            if status.stx_nlink > 1 || ledger.files.contains_key(&Inode::of_statx(&status)) {
-                look()?
-            } else {
-                status
-            };
+        let inode = Inode::of_statx(&status);
+        let is_known = ledger.files.contains_key(&inode) || ledger.kept.has_node(inode);
+        let mut status = if status.stx_nlink > 1 || is_known { look()? } else { status };
         let file = ledger.files.get(&Inode::of_statx(&status)).and_then(Weak::upgrade);
-        let is_kept = file.is_some_and(|file| ledger.kept.has_link(file.key));
+        let is_kept = file.is_some_and(|file| ledger.kept.has_link(file.key))
+            || ledger.kept.has_node(Inode::of_statx(&status));
         status.stx_nlink = status.stx_nlink.saturating_sub(is_kept.into());
         Ok(status)
     }

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rustix::fs::{Access, AtFlags, CWD, FileType, accessat};
+use rustix::fs::{Access, AtFlags, CWD, FileType, accessat, fstat};
 
 use super::file::{State, Tracked};
 use super::identity::time;
@@ -70,7 +70,7 @@ impl Ledger {
     }
 
     pub fn will_unlink(&mut self, name: &Location, renaming: &mut Renaming) -> Result<()> {
-        let Some((file, found)) = self.will_lose(name)? else { return Ok(()) };
+        let Some((file, found)) = self.will_lose(name)? else { return self.keep_node(name) };
         let state = file.state.lock();
         let is_known = |it: &&Location| self.touched.contains(it) || self.names.contains_key(it);
         let known = state.names.iter().filter(is_known).filter(|it| it.leads_to(file.inode));
@@ -92,6 +92,17 @@ impl Ledger {
             file.state.lock().do_without_names(found);
         }
         renaming.loser = Some(file);
+        Ok(())
+    }
+
+    /// Another like it would not do if it has other names, or if a process serves it.
+    fn keep_node(&mut self, name: &Location) -> Result<()> {
+        let Some(found) = name.find()? else { return Ok(()) };
+        let status = fstat(&found)?;
+        let file_type = FileType::from_raw_mode(status.st_mode);
+        if !file_type.is_dir() && (status.st_nlink > 1 || !file_type.is_symlink()) {
+            self.kept.link_node(Inode::of(&status), found.as_fd(), self.log.mark)?;
+        }
         Ok(())
     }
 
@@ -200,6 +211,9 @@ impl Ledger {
 
     /// A child would count our links, and may delete a file that the job has only moved.
     pub fn prepare_for_child(&mut self, may_run_again: bool) -> Result<Vec<Arc<Tracked>>> {
+        if self.kept.has_nodes() {
+            self.kept.unlink_nodes(|_, links| links > 1)?;
+        }
         let mut needless = Vec::new();
         for file in self.kept.linked() {
             let name = file.find().and_then(Location::of);

@@ -11,6 +11,7 @@ mod directories;
 mod given;
 mod inputs;
 mod names;
+mod nodes;
 mod patch;
 mod scratch;
 mod sharers;

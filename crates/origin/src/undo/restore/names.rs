@@ -1,17 +1,16 @@
 //! Making each name lead to what it did, once the directories are back and all content is ready.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::symlink;
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, linkat, mknodat, renameat_with};
+use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
 
 use super::Plan;
 use super::content::{Staged, Way, has_directory};
 use crate::Events;
-use crate::files::{Inode, Kind, magic_link};
+use crate::files::{Kind, magic_link};
 use crate::undo::saved::{Entry, Key, Location};
 
 impl Plan<'_> {
@@ -20,90 +19,47 @@ impl Plan<'_> {
         files: &mut BTreeMap<Key, Staged>,
         events: &dyn Events,
     ) -> Result<()> {
-        self.gather_strays(files)?;
-        // Symbolic links and FIFOs can have several names too.
-        let (mut first_names, mut taken) = (BTreeMap::new(), BTreeSet::new());
+        let with_draft = |(&key, file)| Some((file, self.draft(key, &self.files[&key])?));
+        self.gather_strays(files.iter_mut().filter_map(with_draft))?;
+        self.place_nodes(events)?;
         for (location, entry) in &self.names {
-            let identity = match entry {
-                Entry::Symlink(target, it) => Some((it.identity.inode, Some(target))),
-                Entry::Special(_, it) => Some((it.identity.inode, None)),
-                _ => None,
-            };
-            let placed = match identity.map(|it| *first_names.entry(it).or_insert(location)) {
-                Some(first) if first != location => Staged::new(Way::Name(first.to_path_buf()))
-                    .and_then(|mut it| self.place_file(location, &mut it, events)),
-                Some(_) => self
-                    .part_from(&taken, location, events)
-                    .and_then(|()| self.place(location, entry, files, events))
-                    .and_then(|()| Ok(location.status()?))
-                    .map(|found| taken.extend(found.as_ref().map(Inode::of))),
-                None => self.place(location, entry, files, events),
+            let placed = match entry {
+                Entry::Absent => self.clear(location, events),
+                Entry::File(key) => {
+                    let staged = files.get_mut(key).expect("a file with a name is staged");
+                    self.place_file(location, staged, events)
+                }
+                Entry::Directory(_) | Entry::Symlink(..) | Entry::Special(..) => Ok(()),
             };
             placed.with_context(|| format!("restoring {}", location.display()))?;
         }
         Ok(())
     }
 
-    /// The job may have made it another name of a file that it was not at the cut.
-    fn part_from(
+    /// A file that the job has moved may be the only copy, and its name is about to be cleared. So
+    /// it goes to the draft's name that it comes with.
+    pub(super) fn gather_strays<'a>(
         &self,
-        taken: &BTreeSet<Inode>,
-        name: &Location,
-        events: &dyn Events,
+        files: impl Iterator<Item = (&'a mut Staged, Location)>,
     ) -> Result<()> {
-        let is_taken = name.status()?.is_some_and(|it| taken.contains(&Inode::of(&it)));
-        if is_taken { self.clear(name, events) } else { Ok(()) }
-    }
-
-    /// A file that the job has moved may be the only copy, and its name is about to be cleared.
-    fn gather_strays(&self, files: &mut BTreeMap<Key, Staged>) -> Result<()> {
-        let stray = |(&key, file): (&Key, &Staged)| {
-            Some((key, file.stray.clone()?, self.draft(key, &self.files[&key])?))
-        };
-        let strays = Vec::from_iter(files.iter().filter_map(stray));
+        let strays = files.filter_map(|(file, draft)| Some((file.stray.take()?, file, draft)));
+        let strays = Vec::from_iter(strays);
         self.scratch.will_make(strays.iter().map(|(.., draft)| draft.clone()))?;
-        for (key, name, draft) in strays {
+        for (name, file, draft) in strays {
             let draft = self.fence.through(&draft);
             let moved = fs::rename(self.fence.through(&name), &draft);
             moved.with_context(|| format!("moving {} back", name.display()))?;
-            files.get_mut(&key).expect("it was listed").way = Way::Draft(draft);
+            file.way = Way::Draft(draft);
         }
         Ok(())
     }
 
-    fn place(
+    pub(super) fn place_file(
         &self,
-        location: &Location,
-        entry: &Entry,
-        files: &mut BTreeMap<Key, Staged>,
+        name: &Location,
+        file: &mut Staged,
         events: &dyn Events,
     ) -> Result<()> {
-        let (fenced, found) = (self.fence.through(location), location.status()?);
-        let is_of_type =
-            |mode: u32| found.is_some_and(|it| (it.st_mode ^ mode) & libc::S_IFMT == 0);
-        match entry {
-            Entry::Absent => self.clear(location, events)?,
-            Entry::File(key) => {
-                let staged = files.get_mut(key).expect("a file with a name is staged");
-                self.place_file(location, staged, events)?;
-            }
-            Entry::Directory(_) => {}
-            Entry::Symlink(target, it)
-                if is_of_type(it.mode) && Location::from(fs::read_link(&fenced)?) == *target => {}
-            Entry::Symlink(target, _) => {
-                self.clear(location, events)?;
-                symlink(&**target, fenced)?;
-            }
-            Entry::Special(_, it) if is_of_type(it.mode) => {}
-            Entry::Special(device, it) => {
-                self.clear(location, events)?;
-                mknodat(CWD, fenced, it.file_type(), Mode::RUSR | Mode::WUSR, *device)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn place_file(&self, name: &Location, file: &mut Staged, events: &dyn Events) -> Result<()> {
         if let Some(twin) = &mut file.twin {
             return self.place_file(name, twin, events);
         }
@@ -125,7 +81,7 @@ impl Plan<'_> {
     }
 
     /// Removes the name. What the job did not put in a directory is set aside, never deleted.
-    fn clear(&self, location: &Location, events: &dyn Events) -> Result<()> {
+    pub(super) fn clear(&self, location: &Location, events: &dyn Events) -> Result<()> {
         let Some(status) = location.status()? else { return Ok(()) };
         let fenced = self.fence.through(location);
         if Kind::of(&status) != Kind::Directory {

@@ -1,7 +1,8 @@
 //! What other processes have, among the job's files.
 
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::net::{UnixListener, UnixStream};
 
 use super::*;
 
@@ -107,4 +108,41 @@ fn a_shared_file_that_others_have_rewritten_is_set_aside() {
         assert_eq!(job.text("results"), "b's result");
         assert_eq!(set_aside(&job), ["a, b and c"]);
     }
+}
+
+fn rename(job: &Job, from: &str, to: &str) {
+    let rename = Change::Rename { from: path(from), to: path(to), flags: 0 };
+    job.number(FileCall::Change(rename)).unwrap();
+}
+
+#[test]
+fn a_socket_that_the_job_moved_or_removed_leads_to_its_server_again() {
+    let mut job = Job::start(Vec::new());
+    let names = ["moved", "removed", "replaced"];
+    let _servers = names.map(|name| UnixListener::bind(job.at(name)).unwrap());
+    let inodes = |job: &Job| names.map(|name| fs::metadata(job.at(name)).unwrap().ino());
+    let before = inodes(&job);
+    job.checkpoint();
+    for _ in 0..2 {
+        rename(&job, "moved", "replaced");
+        job.remove("removed").unwrap();
+        job.recover().unwrap();
+        assert_eq!(inodes(&job), before);
+        for name in names {
+            UnixStream::connect(job.at(name)).unwrap();
+            assert_eq!(fs::metadata(job.at(name)).unwrap().nlink(), 1);
+        }
+    }
+}
+
+#[test]
+fn the_guest_does_not_count_our_link_to_a_symbolic_link() {
+    let mut job = Job::start(Vec::new());
+    symlink("somewhere", job.at("one")).unwrap();
+    fs::hard_link(job.at("one"), job.at("twin")).unwrap();
+    job.remove("one").unwrap();
+    let twin = Subject::Named { path: path("twin"), follow: false };
+    assert!(matches!(job.call(FileCall::Status(twin)), FileReply::Status(it) if it.links == 1));
+    job.checkpoint();
+    assert_eq!(fs::symlink_metadata(job.at("twin")).unwrap().nlink(), 1);
 }
