@@ -22,6 +22,8 @@ use crate::disk;
 use crate::files::{Inode, forget_times, magic_link, unnoticed};
 
 pub const PREFIX: &str = "kept-";
+/// Between a key and a mark: that copy is right for the cuts before the mark.
+const UNTIL: &str = ".until-";
 /// Of a link to a FIFO, socket, device or symbolic link.
 const NODE: &str = "node-";
 
@@ -45,8 +47,8 @@ struct Item {
     /// The file is held while it has a link, so that it keeps its key.
     linked: Option<Arc<Tracked>>,
     has_copy: bool,
-    /// A child may have changed the original since it was copied.
-    is_doubted: bool,
+    /// When the first child started that may have changed the original since.
+    copied_before_child: Option<Mark>,
     last_needed: Mark,
 }
 
@@ -59,6 +61,18 @@ pub fn path(fence: &Fence, key: Key, form: Form) -> PathBuf {
 
 pub fn nodes(fence: &Fence) -> io::Result<Vec<PathBuf>> {
     Ok(fence.list(NODE)?.iter().map(|it| fence.own(format!("{NODE}{it}"))).collect())
+}
+
+/// Makes each file's copy the one that is right for the cut. The oldest is moved last.
+pub fn return_to(fence: &Fence, cut: Mark) -> io::Result<()> {
+    for name in fence.list(PREFIX)?.iter().rev() {
+        if let Some((key, _)) = name.split_once(UNTIL).filter(|it| *it.1 > *cut.to_string()) {
+            let [older, copy] = [name, &format!("{key}.copy")].map(|it| format!("{PREFIX}{it}"));
+            fs::rename(fence.own(older), fence.own(copy))?;
+            fence.sync_directory()?;
+        }
+    }
+    Ok(())
 }
 
 /// Checks a copy, and returns it with the length and hashes of its content.
@@ -88,7 +102,7 @@ impl Kept {
 
     /// An earlier epoch kept it.
     pub fn adopt(&mut self, key: Key, linked: Option<Arc<Tracked>>, has_copy: bool, now: Mark) {
-        self.files.insert(key, Item { linked, has_copy, is_doubted: false, last_needed: now });
+        self.files.insert(key, Item { linked, has_copy, last_needed: now, ..Item::default() });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -187,16 +201,25 @@ impl Kept {
         Ok(unnoticed(found, || unlink(&link))?)
     }
 
-    pub fn copy(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) -> Result<()> {
-        if self.files.get(&file.key).is_none_or(|item| !item.has_copy || item.is_doubted) {
+    /// Returns where the copies are. There are two if earlier cuts need an older one.
+    pub fn copy(&mut self, file: &Tracked, open: BorrowedFd, now: Mark) -> Result<Vec<PathBuf>> {
+        let mut copies = vec![path(&self.fence, file.key, Form::Copy)];
+        let item = self.files.entry(file.key).or_default();
+        if item.has_copy && item.copied_before_child.is_some_and(|child| child < now) {
+            let older = self.fence.own(format!("{PREFIX}{}{UNTIL}{now}", file.key));
+            fs::rename(&copies[0], &older)?;
+            copies.insert(0, older);
+            (item.has_copy, item.copied_before_child) = (false, None);
+        }
+        if !item.has_copy {
             let keeping = || format!("keeping {}", Location::shown(open).display());
             let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
             let written = self.write_copy(file, open, &draft);
             written.inspect_err(|_| drop(fs::remove_file(&draft))).with_context(keeping)?;
         }
         let item = self.files.entry(file.key).or_default();
-        (item.has_copy, item.is_doubted, item.last_needed) = (true, false, now);
-        Ok(())
+        (item.has_copy, item.last_needed) = (true, now);
+        Ok(copies)
     }
 
     fn write_copy(&self, file: &Tracked, open: BorrowedFd, draft: &Path) -> io::Result<()> {
@@ -215,8 +238,10 @@ impl Kept {
         self.fence.sync_directory()
     }
 
-    pub fn doubt_copies(&mut self) {
-        self.files.values_mut().for_each(|item| item.is_doubted = true);
+    pub fn will_start_child(&mut self, now: Mark) {
+        for item in self.files.values_mut().filter(|it| it.has_copy) {
+            item.copied_before_child.get_or_insert(now);
+        }
     }
 
     /// Also sweeps up what an earlier launcher left.

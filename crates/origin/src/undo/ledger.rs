@@ -16,7 +16,7 @@ use super::fence::Fence;
 use super::file::{Held, State, Tracked};
 use super::identity::Translation;
 use super::inputs::{Doings, Inputs};
-use super::kept::{Form, Kept};
+use super::kept::Kept;
 use super::log::{Deed, Log, Record};
 use super::saved::{Entry, Key, Location, Mark, is_silly_name};
 use crate::files::{Inode, examine};
@@ -218,8 +218,8 @@ impl Ledger {
     }
 
     pub fn keep_copy(&mut self, file: &Tracked, open: BorrowedFd) -> Result<()> {
-        self.kept.copy(file, open, self.log.mark)?;
-        self.log.want_spare(Some(self.kept.path(file.key, Form::Copy)));
+        let copies = self.kept.copy(file, open, self.log.mark)?;
+        copies.into_iter().for_each(|copy| self.log.want_spare(Some(copy)));
         self.will_do(file, Deed::Copied);
         Ok(())
     }

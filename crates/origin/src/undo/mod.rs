@@ -314,7 +314,8 @@ impl Tracker {
         self.or_halt(|| {
             let mut ledger = self.ledger.lock();
             let needless_links = ledger.prepare_for_child(may_run_again)?;
-            ledger.kept.doubt_copies();
+            let now = ledger.log.mark;
+            ledger.kept.will_start_child(now);
             // Once more if names have changed, to show which directories a child can have met.
             let is_first = !std::mem::replace(&mut ledger.child_ran, true);
             if std::mem::take(&mut ledger.has_names_since_child) || is_first {

@@ -103,9 +103,13 @@ impl<'a> Plan<'a> {
         Plan::of_records(host, fence, image, records)
     }
 
+    fn mark(&self) -> Mark {
+        self.image.map_or(Mark::default(), |image| image.mark)
+    }
+
     /// Those of earlier returns to the same cut are among them, since this one takes them away too.
     fn late_warnings(&self) -> MappedMutexGuard<'_, Vec<String>> {
-        let Mark { epoch, cut } = self.image.map_or(Mark::default(), |image| image.mark);
+        let Mark { epoch, cut } = self.mark();
         MutexGuard::map(self.host.late_warnings.lock(), |all| all.entry((epoch, cut)).or_default())
     }
 
@@ -244,6 +248,7 @@ impl<'a> Plan<'a> {
         source: Option<&mut (dyn Source + '_)>,
         events: Arc<dyn Events>,
     ) -> Result<Restored> {
+        kept::return_to(self.fence, self.mark())?;
         if let Some(image) = self.image.filter(|_| !self.has_log) {
             self.suspect_a_launcher()?;
             let lost = self.do_without_lost_copies()?;
@@ -297,7 +302,7 @@ impl<'a> Plan<'a> {
             restored.translation = Some(translation);
         }
         self.note_launcher(&restored.tracker);
-        log::discard_before(self.fence, self.image.map_or(Mark::default(), |image| image.mark))?;
+        log::discard_before(self.fence, self.mark())?;
         Ok(restored)
     }
 

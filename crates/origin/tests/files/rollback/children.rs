@@ -101,3 +101,27 @@ fn files_that_a_child_made_or_deleted_stop_no_recovery() {
     assert_eq!(job.text("input"), "reads");
     assert_eq!(fs::read_dir(job.at("")).unwrap().count(), 1);
 }
+
+#[test]
+fn a_file_that_a_child_and_then_the_job_changed_returns_to_the_cut() {
+    // Between the two comes no cut, one that is lost, or one that counts.
+    for (cuts, counts) in [(false, false), (true, false), (true, true)] {
+        let mut job = Job::stopped();
+        job.settings.rerun_children = true;
+        job.resume(Vec::new()).unwrap();
+        fs::write(job.at("input"), "reads").unwrap();
+        job.checkpoint();
+        let rename = Change::Rename { from: path("input"), to: path("used"), flags: 0 };
+        job.number(FileCall::Change(rename)).unwrap();
+        run(&job, "printf +child >>used");
+        eventually(|| job.heard.has("checkpoint wanted"));
+        let image = cuts.then(|| job.origin.cut().unwrap().save(&mut job.store).unwrap());
+        job.put(job.open("used", libc::O_WRONLY).unwrap(), b"READS");
+        image.filter(|_| counts).inspect(|image| job.record(image));
+        for _ in 0..2 {
+            job.recover().unwrap();
+            let (name, text) = if counts { ("used", "reads+child") } else { ("input", "reads") };
+            assert_eq!(job.text(name), text);
+        }
+    }
+}
