@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{FileType, Mode, Statx, chmod};
@@ -47,9 +48,7 @@ impl Plan<'_> {
     /// Those above the job's files that it did not make, such as a scheduler's `TMPDIR`.
     pub(super) fn check_parents(&self, events: &dyn Events) -> Result<()> {
         let Some(image) = self.image else { return Ok(()) };
-        let is_planned =
-            |it: &Location| it.ancestors().any(|it| self.names.contains_key(&it.into()));
-        for directory in image.parents.iter().filter(|it| !is_planned(it)) {
+        for directory in image.parents.iter().filter(|it| !self.is_planned(it)) {
             match directory.examine()? {
                 Some(status) => ensure_not_taken(directory, &status, geteuid().as_raw())?,
                 None if is_unmounted(directory, &image.mounts)? => {}
@@ -62,6 +61,26 @@ impl Plan<'_> {
             }
         }
         Ok(())
+    }
+
+    /// We follow no symbolic link, so a name behind a new one would pass for gone, and stay.
+    pub(super) fn check_for_new_links(&self) -> Result<()> {
+        for (name, _) in self.names.iter().filter(|(_, entry)| **entry == Entry::Absent) {
+            ensure!(
+                name.parent().is_none_or(|it| self.is_planned(it))
+                    || name.find()?.is_some()
+                    || name.symlink_metadata().is_err(),
+                "a directory above {} has become a symbolic link; put the directory back, or \
+                 remove that name, which was not there at the checkpoint",
+                name.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the plan has it, or a name above it.
+    fn is_planned(&self, path: &Path) -> bool {
+        path.ancestors().any(|it| self.names.contains_key(&it.into()))
     }
 
     pub(super) fn place_directories(&mut self) -> Result<()> {

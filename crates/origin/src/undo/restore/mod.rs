@@ -270,6 +270,7 @@ impl<'a> Plan<'a> {
         self.is_recovery = last.is_some();
         self.is_alone = self.is_recovery || self.host.is_only_launcher()?;
         self.check_parents(&*events)?;
+        self.check_for_new_links()?;
         self.place_directories()?;
         self.place_adrift(&*events)?;
         self.survivors = self.survey(last.as_deref())?;

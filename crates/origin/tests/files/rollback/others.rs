@@ -146,3 +146,17 @@ fn the_guest_does_not_count_our_link_to_a_symbolic_link() {
     job.checkpoint();
     assert_eq!(fs::symlink_metadata(job.at("twin")).unwrap().nlink(), 1);
 }
+
+#[test]
+fn a_new_file_behind_a_new_symbolic_link_is_not_taken_for_gone() {
+    let mut job = Job::start(Vec::new());
+    fs::create_dir(job.at("results")).unwrap();
+    job.checkpoint();
+    job.put(job.open("results/log", APPEND).unwrap(), b"once");
+    job.kill_launcher();
+    fs::rename(job.at("results"), job.at("roomy")).unwrap();
+    symlink("roomy", job.at("results")).unwrap();
+    assert_fails(job.resume(Vec::new()), "symbolic link");
+    fs::remove_file(job.at("roomy/log")).unwrap();
+    job.resume(Vec::new()).unwrap();
+}
