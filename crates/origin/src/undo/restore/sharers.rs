@@ -3,7 +3,7 @@
 //! Only an earlier launcher that may wake inside a `write` makes new inodes necessary. It has been
 //! replaced, and has nothing left to do but to exit. So if it is on this machine, we end it instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -14,9 +14,10 @@ use rustix::fs::StatxAttributes;
 use rustix::process::{Pid, Signal, geteuid, pidfd_send_signal};
 
 use super::survey::regular;
-use super::{Plan, Wanted};
+use super::{Plan, Wanted, is_left_by_restore};
 use crate::Events;
 use crate::files::Inode;
+use crate::undo::cut::parents;
 use crate::undo::saved::{Key, Location};
 
 /// For a launcher to die. One that is stuck in the kernel does not.
@@ -84,9 +85,37 @@ impl Plan<'_> {
         if self.is_alone {
             return Ok(());
         }
+        self.look_for_unknown_names()?;
         let mut written = self.files.iter().filter(|(_, it)| it.was_ever_written());
         if written.any(|(key, wanted)| self.must_keep_inode(*key, wanted)) {
             self.is_alone = self.end_earlier_launchers(events)?;
+        }
+        Ok(())
+    }
+
+    /// Others may have linked a file since the cut. Only its count of links tells.
+    fn look_for_unknown_names(&mut self) -> Result<()> {
+        let (mut linked, mut directories) = (BTreeMap::new(), BTreeSet::new());
+        for (&key, survivor) in self.survivors.iter().filter(|(_, it)| it.links > 1) {
+            let wanted = &self.files[&key];
+            if wanted.was_ever_written() && !wanted.is_new() && !wanted.names.is_empty() {
+                let is_kept = self.kept_link(key)?.is_some_and(|it| it.inode == survivor.inode);
+                linked.insert(survivor.inode, (key, survivor.links - u32::from(is_kept)));
+                directories.extend(parents(&survivor.name));
+            }
+        }
+        if linked.is_empty() {
+            return Ok(());
+        }
+        let beside = directories.iter().flat_map(|it| fs::read_dir(&**it)).flatten().flatten();
+        let left = beside.filter(|it| is_left_by_restore(it.file_name().as_encoded_bytes()));
+        let left = left.map(|it| it.path().into()).filter(|it| !self.names.contains_key(it));
+        for name in self.names.keys().cloned().chain(left) {
+            let file = regular(&name)?.and_then(|it| linked.get_mut(&Inode::of_statx(&it)));
+            file.into_iter().for_each(|(_, unknown)| *unknown = unknown.saturating_sub(1));
+        }
+        for (key, unknown) in linked.into_values() {
+            self.files.entry(key).and_modify(|it| it.has_unknown_name = unknown > 0);
         }
         Ok(())
     }

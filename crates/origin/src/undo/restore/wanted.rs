@@ -15,6 +15,8 @@ pub struct Wanted {
     pub may_be_childs: bool,
     /// Its old content is lost, and the user has said that it will do as it is.
     pub is_left_to_user: bool,
+    /// Whether it now has a name that neither the job nor a restore gave it.
+    pub has_unknown_name: bool,
     pub deeds: Vec<Deed>,
     /// Whether all that it has ever done is to append.
     pub is_appended: bool,
@@ -33,6 +35,7 @@ impl Wanted {
             was_named: false,
             is_left_to_user: false,
             may_be_childs: false,
+            has_unknown_name: false,
             deeds,
             later,
         }
@@ -86,7 +89,8 @@ impl Wanted {
     pub fn needs_own_inode(&self) -> bool {
         let is_dropped = self.names.is_empty() && (self.was_named || self.saved.given.is_some());
         let is_written = self.saved.is_written || self.was_written_since();
-        is_written && !is_dropped && self.saved.links as usize > self.names.len()
+        let has_other_names = self.has_unknown_name || self.saved.links as usize > self.names.len();
+        is_written && !is_dropped && has_other_names
     }
 
     pub fn restoring(&self) -> String {
