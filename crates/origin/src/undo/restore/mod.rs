@@ -15,6 +15,7 @@ mod nodes;
 mod patch;
 mod scratch;
 mod sharers;
+mod shorten;
 mod survey;
 mod unlogged;
 mod wanted;

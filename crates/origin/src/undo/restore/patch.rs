@@ -2,16 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, ErrorKind, Seek, SeekFrom};
-use std::os::fd::AsFd;
+use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::thread::sleep;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
-use tessellate_sys::lease::Lease;
 
+use super::shorten::shorten_shared;
 use super::{Plan, Wanted};
 use crate::image::Source;
 use crate::terminal::inode_of;
@@ -21,8 +18,6 @@ use crate::undo::kept::{self, Form, Hashes};
 use crate::undo::log::Deed;
 use crate::undo::saved::{Key, Location};
 use crate::{Events, Trust, disk};
-
-const MOST_TRIES_FOR_LEASE: usize = 20;
 
 /// How a file differs from what it was.
 pub struct Patch {
@@ -128,17 +123,30 @@ impl Plan<'_> {
         source: Option<&mut (dyn Source + '_)>,
         events: &dyn Events,
     ) -> Result<()> {
-        let spare =
-            || self.spare_others_bytes(file, Some(patch), patch.changes_len, (key, wanted), events);
-        let aside = spare()?;
+        let mut aside = None;
+        // Others may go on appending meanwhile.
+        let mut spare = || {
+            match &mut aside {
+                Some(copy) => drop(io::copy(&mut &*file, copy)?),
+                None => {
+                    let loses_end = patch.changes_len;
+                    aside = self.spare_others_bytes(
+                        file,
+                        Some(patch),
+                        loses_end,
+                        (key, wanted),
+                        events,
+                    )?
+                }
+            }
+            anyhow::Ok(())
+        };
+        spare()?;
         if patch.changes_len {
-            let may_be_shared = wanted.is_appended && file.metadata()?.len() > 0;
-            let lease = may_be_shared.then(|| have_alone(file));
-            // Others went on appending meanwhile.
-            let mut aside = aside.map_or_else(spare, |it| Ok(Some(it)))?;
-            aside.as_mut().map(|copy| io::copy(&mut &*file, copy)).transpose()?;
-            file.set_len(patch.len)?;
-            drop(lease);
+            match wanted.is_appended && file.metadata()?.len() > 0 {
+                true => shorten_shared(file, patch.len, spare)?,
+                false => spare().and_then(|()| Ok(file.set_len(patch.len)?))?,
+            }
             aside.map(disk::sync).transpose()?;
         }
         for &index in &patch.surplus {
@@ -223,15 +231,4 @@ impl Plan<'_> {
         self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
         Ok(copy)
     }
-}
-
-/// No call cuts a file only if it has not grown. `None` if somebody keeps it open.
-fn have_alone(file: &File) -> Option<Lease<'_>> {
-    for _ in 0..MOST_TRIES_FOR_LEASE {
-        match Lease::take(file.as_fd()) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(1)),
-            taken => return taken.ok(),
-        }
-    }
-    None
 }

@@ -1,0 +1,97 @@
+//! Taking the end off a file while others may be appending to it.
+//!
+//! No call cuts a file only if it has not grown. So we keep others out with a lease, or, if one has
+//! the file open, take out a range of known bytes, which leaves whatever follows in the file.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
+use rustix::io::Errno;
+use tessellate_sys::lease::Lease;
+
+use crate::disk;
+use crate::files::reopen_as_owner;
+
+const MOST_TRIES_FOR_LEASE: usize = 20;
+const MOST_TRIES_FOR_PADDING: usize = 100;
+
+/// `spare` keeps what is worth keeping, up to the file's present end.
+pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<()>) -> Result<()> {
+    let lease = have_alone(file);
+    if lease.is_none() && len > 0 && can_collapse(file) {
+        for _ in 0..MOST_TRIES_FOR_PADDING {
+            let end = file.metadata()?.len();
+            spare()?;
+            match collapse(file, len, end) {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                // The disk may be full.
+                Err(_) => break,
+            }
+        }
+    }
+    spare()?;
+    Ok(file.set_len(len)?)
+}
+
+/// `None` if somebody keeps it open.
+fn have_alone(file: &File) -> Option<Lease<'_>> {
+    for _ in 0..MOST_TRIES_FOR_LEASE {
+        match Lease::take(file.as_fd()) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(1)),
+            taken => return taken.ok(),
+        }
+    }
+    None
+}
+
+/// No file system takes out a single byte, but those that know the call say so differently.
+fn can_collapse(file: &File) -> bool {
+    let ask = || fallocate(file, FallocateFlags::COLLAPSE_RANGE, i32::MAX as u64, 1);
+    !disk::may_be_remote(file) && ask() == Err(Errno::INVAL)
+}
+
+/// Takes out the bytes from `len` to `end`. Returns false if the file has grown beyond that.
+///
+/// Only whole blocks can go, and not the last. So what stays of the block at `len` is first put in
+/// a new last block, which then takes that one's place.
+fn collapse(file: &File, len: u64, end: u64) -> io::Result<bool> {
+    let block = fstatvfs(file)?.f_bsize;
+    if end <= len || block == 0 {
+        return Err(ErrorKind::InvalidInput.into());
+    }
+    let (from, to) = ((len - 1) / block * block, end.next_multiple_of(block));
+    let mut stays = vec![0; (len - from) as usize];
+    file.read_exact_at(&mut stays, from)?;
+    // If it lands too late, only empty lines are set aside with others' bytes.
+    let padding = vec![b'\n'; (to - end) as usize + stays.len()];
+    fallocate(file, FallocateFlags::KEEP_SIZE, end, padding.len() as u64)?;
+    let mut appender = File::from(reopen_as_owner(file, OFlags::WRONLY | OFlags::APPEND)?);
+    if appender.write(&padding)? < padding.len() {
+        return Err(ErrorKind::StorageFull.into());
+    } else if appender.stream_position()? != end + padding.len() as u64 {
+        return Ok(false);
+    }
+    file.write_all_at(&stays, to)?;
+    fallocate(file, FallocateFlags::COLLAPSE_RANGE, from, to - from)?;
+    Ok(true)
+}
+
+#[test]
+fn only_the_end_goes_whatever_the_lengths() {
+    let text = Vec::from_iter((0..20_000_u32).map(|it| (it % 251) as u8));
+    for len in [1, 4095, 4096, 4097, 8192] {
+        for end in [len + 1, 12_288, 20_000] {
+            let mut other = tempfile::NamedTempFile::new().unwrap();
+            other.write_all(&text[..end]).unwrap();
+            shorten_shared(&other.reopen().unwrap(), len as u64, || Ok(())).unwrap();
+            assert!(std::fs::read(other.path()).unwrap() == text[..len], "{end} to {len}");
+        }
+    }
+}
