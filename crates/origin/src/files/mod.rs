@@ -129,7 +129,9 @@ impl Files {
             has_locks: false.into(),
             kept_open: Mutex::default(),
             idle_terminal: Mutex::default(),
-            disks: rollback.as_ref().map_or_else(Disks::new, |it| it.tracker.disks.clone()),
+            disks: rollback
+                .as_ref()
+                .map_or_else(|| Disks::new(false), |it| it.tracker.disks.clone()),
             gauges: Default::default(),
             rollback,
             tables: RwLock::new(HashMap::from([(process, Arc::new(Mutex::new(table)))])),

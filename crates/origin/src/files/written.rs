@@ -54,7 +54,8 @@ impl Files {
     pub(super) fn has_opened_to_write(&self, file: &Description) {
         let is_regular = matches!(file.kind, Kind::Regular(_));
         if let Some(name) = is_regular.then(|| Location::of(file)).flatten() {
-            self.disks.note_file(file.inode.device, &name);
+            let is_synced_whole = self.tracker().is_none_or(|it| it.fence.is_durable);
+            self.disks.note_file(file.inode.device, &name, is_synced_whole);
             if self.rollback.is_none() {
                 self.disks.names.lock().add(name);
             }

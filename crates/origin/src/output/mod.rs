@@ -67,6 +67,8 @@ pub struct Disks {
     doubt: Mutex<Option<Doubt>>,
     /// Held throughout a sync, since one that was given up may still be under way.
     lost: Mutex<Option<LostWrite>>,
+    /// The devices whose old failures are behind us. `None` once any failure may be the job's.
+    cleared: Mutex<Option<BTreeSet<u64>>>,
     /// The devices that were mounted before the job began. It may want to unmount any other.
     older: BTreeSet<u64>,
 }
@@ -80,13 +82,25 @@ struct Doubt {
 }
 
 impl Disks {
-    pub fn new() -> Arc<Disks> {
+    /// `has_written` says whether the job may have written something before now.
+    pub fn new(has_written: bool) -> Arc<Disks> {
         let (names, places, own, childrens, has_strayed, doubt, lost) = Default::default();
         let older = other::mounted_devices();
-        Arc::new(Disks { names, places, own, childrens, has_strayed, doubt, lost, older })
+        let cleared = (!has_written).then(BTreeSet::new).into();
+        Arc::new(Disks { names, places, own, childrens, has_strayed, doubt, lost, cleared, older })
     }
 
-    pub fn note_file(&self, device: u64, name: &Location) {
+    /// For just before the job first writes there. A sync tells of any failure that none has told of,
+    /// however old, and nothing else uses that news up.
+    fn clear_old_failures(&self, device: u64, directory: &File) {
+        let mut cleared = self.cleared.lock();
+        if cleared.as_mut().is_some_and(|it| it.insert(device)) {
+            let _ = syncfs(directory);
+        }
+    }
+
+    /// `is_synced_whole` says whether [`Disks::sync_own`] may follow.
+    pub fn note_file(&self, device: u64, name: &Location, is_synced_whole: bool) {
         if let Some(directory) = name.parent().filter(|_| !name.is_kernels()) {
             self.places.lock().entry(device).or_insert_with(|| directory.into());
             if !self.own.lock().contains_key(&device) {
@@ -94,6 +108,9 @@ impl Disks {
                 let is_of_use =
                     |it: &File| self.older.contains(&device) && !disk::may_be_remote(it);
                 let listener = open_place(directory).filter(is_of_use);
+                if let Some(listener) = listener.as_ref().filter(|_| is_synced_whole) {
+                    self.clear_old_failures(device, listener);
+                }
                 self.own.lock().entry(device).or_insert(listener);
             }
         }
@@ -148,10 +165,13 @@ impl Disks {
                 // A server refuses other people's writes all the time, and the news waits for a sync.
                 if disk::may_be_remote(&directory) {
                     let _ = syncfs(&directory);
+                } else if self.older.contains(&device) {
+                    self.clear_old_failures(device, &directory);
                 }
                 self.older.contains(&device).then_some(directory)
             });
         }
+        *self.cleared.lock() = None;
     }
 
     /// It waits meanwhile, and may yet fail. It may be renaming a directory `from` that.

@@ -379,7 +379,9 @@ impl<'a> Plan<'a> {
             fence: self.fence.clone(),
             ledger: ledger.into(),
             appends: Appends::new(self.fence.clone()),
-            disks: crate::output::Disks::new(),
+            disks: crate::output::Disks::new(
+                self.image.is_some() || self.host.settings.was_adopted,
+            ),
             moved_offsets: Default::default(),
             save_ended: Default::default(),
             syncs: Default::default(),
