@@ -58,7 +58,7 @@ pub struct Disks {
     places: Mutex<BTreeMap<u64, PathBuf>>,
     /// One on each local disk where the program has written, opened before it did. A closed file
     /// forgets a failed write once anybody has been told of it, or when it leaves the cache.
-    own: Mutex<BTreeMap<u64, Option<File>>>,
+    own: Mutex<BTreeMap<u64, Option<Arc<File>>>>,
     /// Where a child has been seen to write, or was given a file to.
     childrens: Mutex<BTreeMap<u64, Disk>>,
     /// A child has written by a path that we do not follow.
@@ -111,7 +111,7 @@ impl Disks {
                 if let Some(listener) = listener.as_ref().filter(|_| is_synced_whole) {
                     self.clear_old_failures(device, listener);
                 }
-                self.own.lock().entry(device).or_insert(listener);
+                self.own.lock().entry(device).or_insert(listener.map(Arc::new));
             }
         }
     }
@@ -121,9 +121,9 @@ impl Disks {
         self.own.lock().values_mut().for_each(|it| *it = None);
     }
 
-    /// For the exit. Fails if any write has, on a local disk where the program has written.
-    pub fn sync_own(&self) -> Result<()> {
-        let own = std::mem::take(&mut *self.own.lock());
+    /// Fails if any write has, on a local disk where the program has written.
+    pub fn sync_own(&self) -> Result<(), LostWrite> {
+        let own = self.own.lock().clone();
         for directory in own.into_values().flatten() {
             let lost = |error| LostWrite::at(&Location::shown(&directory), &error);
             disk::sync_file_system(&directory).map_err(lost)?;

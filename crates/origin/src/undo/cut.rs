@@ -255,6 +255,7 @@ pub fn parents<'a>(
 
 impl FilesCut {
     pub fn save(mut self, sink: &mut dyn Sink) -> Result<SavedFiles> {
+        let has_changes = !self.changed.is_empty();
         self.tracker.sync_if_many(self.changed.iter().map(|(file, _)| file))?;
         while let Some((file, blocks)) = self.changed.last() {
             let saved = self.image.files.get_mut(&file.key).expect("it was described");
@@ -272,6 +273,9 @@ impl FilesCut {
         }
         self.writers.iter().for_each(|writer| self.tracker.ask_of_writes(writer));
         self.tracker.check_syncs()?;
+        if has_changes {
+            self.tracker.ask_disks()?;
+        }
         self.tracker.sync_unknown_writes()?;
         self.tracker.fence.sync_directories(&self.unsynced)?;
         self.accept_changes_to_closed_inputs();

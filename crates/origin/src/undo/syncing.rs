@@ -55,6 +55,16 @@ impl Tracker {
         }
     }
 
+    /// A closed file may have forgotten a lost write, and a later epoch would never hear of it.
+    pub(super) fn ask_disks(&self) -> Result<()> {
+        if self.fence.is_durable
+            && let Err(lost) = self.disks.sync_own()
+        {
+            self.halt(lost.to_string());
+        }
+        self.check()
+    }
+
     fn halt_for_lost_write(&self, file: impl AsFd, error: &io::Error) {
         let what = "a write that the program was told had succeeded has failed";
         self.halt(format!("{}: {what}: {error}", Location::shown(file).display()));

@@ -2,10 +2,6 @@
 # Promise: README.md: an unmodified program runs as it does on Linux.
 # Shows: Another process's write to a local disk has failed before the job began, and nobody has synced that whole file system since. The disk is well again.
 #   The job should give 0. It halts at its exit, or at the first checkpoint after a child. The halt uses the news up, so the next job is not harmed.
-# Cause: `syncfs` tells of any failure that no `syncfs` has told of, however old, and `output/mod.rs` takes it for one that may be the job's.
-# Tried: Only an earlier `syncfs` can clear the news. In the background it would use up that of the job's own first writes too, and otherwise every job's
-#   first write or child would wait for all that others have written to the disk. Passing over the error is `late-write-error-of-a-child-is-unheard`.
-# Seen: with the fixes of that case and of `closed-file-forgets-a-write-error`.
 # Limit: 90
 needs_root; needs mkfs.ext4 unshare
 [ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -m bash -c '. "$lib/lib.sh"; . "$here/case.sh"'

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags, fcntl_add_seals, fstat, memfd_create};
 
-use super::patch::Patch;
+use super::patch::{Patch, sync_restored};
 use super::survey::{Survivor, regular};
 use super::{Plan, Wanted};
 use crate::files::{Description, Inode, Kind, reopen, reopen_as_owner};
@@ -139,7 +139,7 @@ impl Plan<'_> {
             }
         }
         let built = self.build(key, wanted, source.as_deref_mut(), events);
-        if built.as_ref().is_err_and(is_for_lack_of_room)
+        if built.as_ref().err().and_then(errno).is_some_and(disk::is_full)
             && self.make_room(key, wanted, source.as_deref_mut(), events)?
         {
             return self.build(key, wanted, source, events).map(Some);
@@ -203,10 +203,14 @@ impl Plan<'_> {
         let open = |access| staged.way.open().and_then(|it| reopen_as_owner(it, access));
         let (true, Ok(file)) = (is_safe, open(OFlags::RDONLY)) else { return Ok(None) };
         let file = File::from(file);
-        let patch = self.compare(&file, key, wanted)?;
+        let patch = match self.compare(&file, key, wanted) {
+            // A failed write may have left blocks that cannot be read.
+            Err(error) if errno(&error) == Some(libc::EIO) => return Ok(None),
+            patch => patch?,
+        };
         if patch.is_empty() {
             // An attempt that was cut short may have written it.
-            disk::sync(&file)?;
+            sync_restored(&file)?;
             return Ok(Some(staged));
         } else if open(OFlags::RDWR).is_err() {
             return Ok(None);
@@ -318,8 +322,8 @@ impl Plan<'_> {
     }
 }
 
-fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
-    error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some_and(disk::is_full)
+fn errno(error: &anyhow::Error) -> Option<i32> {
+    error.downcast_ref().and_then(std::io::Error::raw_os_error)
 }
 
 pub fn has_directory(name: &Location) -> Result<bool> {

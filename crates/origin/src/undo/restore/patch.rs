@@ -153,8 +153,7 @@ impl Plan<'_> {
             file.write_all_at(&vec![0; block_len(index, patch.len)], index * BLOCK)?;
         }
         self.fetch(patch, (key, wanted), source, |at, bytes| file.write_all_at(bytes, at * BLOCK))?;
-        // A network file system reports a failed write only now.
-        Ok(disk::sync(file)?)
+        Ok(sync_restored(file)?)
     }
 
     /// Writes only the blocks that the file does not have already.
@@ -231,4 +230,9 @@ impl Plan<'_> {
         self.fence.sync_directories(&aside.parent().map(Location::from).into_iter().collect())?;
         Ok(copy)
     }
+}
+
+/// A write may be refused only now. It stays in the cache, where the next attempt must not find it.
+pub fn sync_restored(file: &File) -> io::Result<()> {
+    disk::sync(file).inspect_err(|_| _ = fadvise(file, 0, None, Advice::DontNeed))
 }
