@@ -26,6 +26,8 @@ pub struct Renaming {
     loser: Option<Arc<Tracked>>,
     /// The file that it moves or alters, and where that will be.
     subject: Option<(Arc<Tracked>, Location)>,
+    /// The name that it moves onto another of the same file, which should do nothing.
+    idle_name: Option<Location>,
     /// The name that it makes, if that has just been logged as absent.
     new_name: Option<Location>,
 }
@@ -120,7 +122,10 @@ impl Ledger {
         match is_exchange {
             true => self.will_move(to, from, renaming).map(drop),
             false => self.will_unlink(to, renaming),
-        }
+        }?;
+        let both = renaming.subject.as_ref().zip(renaming.loser.as_ref());
+        renaming.idle_name = both.filter(|(a, b)| a.0.key == b.key).map(|_| from.clone());
+        Ok(())
     }
 
     /// The name is about to stop leading to what it does.
@@ -165,7 +170,16 @@ impl Ledger {
             && accessat(CWD, &**directory, rights, AtFlags::EACCESS).is_err()
     }
 
-    pub fn has_renamed(&mut self, Renaming { gained, loser, subject, .. }: Renaming) -> Result<()> {
+    pub fn has_renamed(&mut self, renaming: Renaming) -> Result<()> {
+        let Renaming { gained, loser, subject, idle_name, .. } = renaming;
+        if let Some(name) = idle_name
+            && name.find()?.is_none()
+        {
+            // A restore would make them true links, and then the same call would do nothing.
+            let name = name.display();
+            self.irreversible(format!("moved {name} over a link that overlayfs keeps apart"));
+            self.log.flush()?;
+        }
         for (file, name) in gained.into_iter().filter(|(file, name)| name.leads_to(file.inode)) {
             // Only to forget the name that it had.
             file.find();
