@@ -5,7 +5,7 @@
 **Cause.** Linux has no call that cuts a file only if its length is unchanged.
 
 **Fix.** The launcher holds a lease on the file from that look until the cut, so whoever opens it waits. None is granted while another has it open: see
-`line-appended-by-holder-before-the-cut-is-lost`, which is open.
+`line-appended-by-holder-before-the-cut-is-lost`.
 
 **Test.** `tests/bugs/cases/line-appended-just-before-the-cut-is-lost`.
 

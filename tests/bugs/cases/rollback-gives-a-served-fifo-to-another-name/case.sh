@@ -2,8 +2,6 @@
 # Promise: docs/files-and-failures.md: names that the job touched return.
 # Shows: another process serves the FIFO b. After its checkpoint the job links that over the FIFO a. After a rollback a has the served one, and b a new one.
 #   It came with the fix of `rollback-keeps-a-later-link-of-a-fifo`.
-# Cause: `place_all` leaves a shared inode to the first name in order.
-# Left to try: first note the names that still lead to the inode that they had at the cut, and let those keep it. That passed by hand.
 here=$here/../rollback-parts-older-links-of-a-fifo
 . "$here/steps.sh"
 mkfifo a b; exec 5<>b

@@ -1,7 +1,7 @@
 # Class: wrong answer
 # Promise: docs/failures.md: "A failure costs time, and never the right answer"
 # Shows: overlayfs treats two hard links of its lower layer as two files, once either is changed. The job renames one over the other. A rollback brings both back as true
-#   hard links, so the rename then does nothing.
+#   hard links, so the rename would then do nothing. The job halts instead, if it is seen that such a rename did something.
 # Cause: both names show one inode, so the ledger takes them for one file. No call can put a name back in the lower layer.
 # Tried: opening both names for writing before a rename is logged, so that overlayfs parts them first. This case then holds, but that was not kept: it changes
 #   files before the log has them, even if the rename fails, and the `close` would release the job's `fcntl` locks. It also leaves out `unlink`, and files that

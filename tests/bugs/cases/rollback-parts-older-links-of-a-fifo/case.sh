@@ -1,8 +1,6 @@
 # Class: wrong answer
 # Promise: docs/files-and-failures.md: names that the job touched return.
 # Shows: a FIFO has two names from before the job, which removes one after its checkpoint. After a rollback they are two FIFOs. So with sockets and symbolic links.
-# Cause: a restore knows only the names that the job touched, and makes such a file anew.
-# Left to try: keep a link to it in the undo directory, as for a regular file.
 . "$here/steps.sh"
 mkfifo a; ln a b
 change_and_go_back missing
