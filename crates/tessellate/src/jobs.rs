@@ -105,7 +105,7 @@ fn shown(directory: &Path) -> String {
     below.unwrap_or(directory).display().to_string()
 }
 
-/// It follows no link, since one in an undo directory leads to `/`.
+/// It follows no link, since an undo directory may keep the program's own.
 fn bytes_in(path: &Path) -> u64 {
     match fs::symlink_metadata(path) {
         Ok(it) if it.is_dir() => entries(path).map(|entry| bytes_in(&entry)).sum(),
