@@ -25,3 +25,9 @@ A job's `sendfile` with a signal, a time-out, a socket that does not block and a
 **Held.** Python in a large write, through three refusals in a row, with ignored signals and with a stop in between.
 
 **Broke, and open.** `failed-adoption-cuts-write-to-closed-number` is new. The wait stays, since a signal or a reset is more common than a descriptor closed under a call.
+
+## A second review
+
+**Tried.** Twenty programs, each against its native run: waits for locks, semaphores, signals, queues and FIFOs, transfers on their own pipes, seals and queued signals.
+
+**Broke.** `adopt-drops-message-queue` is fixed. `adopt-cuts-recvmmsg-short` is open. A job also forgets the program's nice value, and that it was a subreaper.

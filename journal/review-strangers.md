@@ -15,3 +15,10 @@ believed none and waited for none. Such a name does keep `resume` from starting.
 ## MUNGE
 
 **Broke, and fixed.** [It was required even if Slurm does without it](bug-unused-munge-stops-slurm-jobs.md).
+
+## A second review
+
+**Tried.** A member of a project's group, against a running job, and a stranger in `/var/tmp`. Ordinary use under `umask 002`, in a setgid project's directory, with a home
+that is a link or is missing, and in a user namespace. The cases of five groups were run below a directory that a group can write, where the fence goes through a descriptor. NFS was not tried.
+
+**Broke, and fixed.** `planted-undo-directory-is-used`, `stranger-switches-off-the-machines-witness`, and [a refusal that left a directory](bug-refusal-leaves-a-directory.md).

@@ -63,6 +63,8 @@ impl JobDir {
     /// For a job whose launcher may be paused, and so still hold the lock.
     pub fn enter(path: &Path) -> Result<JobDir> {
         tessellate_sys::revalidate_paths([path]);
+        // A refusal must make nothing. The second check is for what is new.
+        JobDir::check(path)?;
         let made = ours::make_directory(path).and_then(|()| check_job_dir(path));
         let writable = made.and_then(|()| Ok(access(path, Access::WRITE_OK)?));
         let opened = writable.and_then(|()| Directory::open(path)).map(JobDir);
@@ -276,4 +278,21 @@ fn send(mut client: UnixStream, answer: &impl serde::Serialize) -> Result<()> {
 fn check_exists(node: NodeId, nodes: usize) -> Result<()> {
     ensure!(node.index() < nodes, "there is no {node}: the job has {nodes}, numbered from 0");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn nothing_is_made_in_a_place_that_is_refused() {
+        let scratch = tempfile::tempdir().unwrap();
+        let place = scratch.path().join(crate::DEFAULT_JOB_DIRS);
+        fs::create_dir(&place).unwrap();
+        fs::set_permissions(&place, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(JobDir::enter(&place.join("job")).is_err());
+        assert!(!place.join("job").exists());
+    }
 }
