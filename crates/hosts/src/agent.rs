@@ -144,7 +144,7 @@ impl Agent {
         thread::spawn(move || {
             for reply in receive(&reader) {
                 match reply {
-                    Reply::Signalled(signal) => drop(signal_hook::low_level::raise(signal)),
+                    Reply::Signalled(signal) => tessellate_sys::inbox::post(signal),
                     reply => drop(to_replies.send(reply)),
                 }
             }

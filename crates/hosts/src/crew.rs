@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use signal_hook::low_level::raise;
 use tempfile::NamedTempFile;
 use tessellate_net::Credentials;
 
@@ -86,7 +85,7 @@ impl Crew {
         let terms = Terms { access, credentials, signals, places };
         Ok(Crew(match Agent::connect()? {
             Some(agent) => Keeper::Outside(agent, terms),
-            None => Keeper::Here(Tethers::new(terms, Arc::new(|signal| drop(raise(signal))))),
+            None => Keeper::Here(Tethers::new(terms, Arc::new(tessellate_sys::inbox::post))),
         }))
     }
 

@@ -135,7 +135,7 @@ impl Driver {
     /// For when an epoch's threads are about to run.
     pub fn begin_running(&mut self, job: &Arc<Job>) -> Result<()> {
         if !std::mem::replace(&mut self.forwards_signals, true) {
-            signals::listen(self.board.clone(), self.stop_rule.clone())?;
+            signals::listen(self.board.clone(), self.stop_rule.clone());
         }
         self.false_starts = 0;
         self.proven = self.board.scene.lock().names.clone();

@@ -34,9 +34,7 @@ impl Outlets {
         // Before anything is changed.
         site.job_dir.as_deref().map(JobDir::check).transpose()?;
         // A process that is being adopted is better off if we die, and so let it go.
-        if site.adoptee.is_none() {
-            signals::listen_while_starting(site.stop_signals.clone())?;
-        }
+        signals::listen_while_starting(site.adoptee.is_none().then(|| site.stop_signals.clone()))?;
         Ok(Outlets {
             started: Instant::now(),
             stats: site.stats.as_deref().map(StatsFile::create).transpose()?,

@@ -1,21 +1,20 @@
 //! Signals from outside. Most are the program's; some stop the job so that it can go on later.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, process, thread};
 
 use anyhow::Result;
 use libc::{
-    SIGABRT, SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGIO, SIGPIPE, SIGPROF, SIGPWR, SIGQUIT, SIGSTKFLT,
-    SIGTERM, SIGURG, SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH, SIGXCPU,
+    SIGABRT, SIGALRM, SIGCONT, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGIO, SIGPIPE, SIGPROF, SIGPWR,
+    SIGQUIT, SIGSTKFLT, SIGSYS, SIGTERM, SIGTRAP, SIGURG, SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH,
+    SIGXCPU,
 };
 use parking_lot::Mutex;
-use signal_hook::iterator::exfiltrator::WithRawSiginfo;
-use signal_hook::iterator::{Handle, SignalsInfo};
-use signal_hook::low_level::emulate_default_handler;
 use tessellate_origin::ignored_signals;
 use tessellate_sys::Alarm;
 use tessellate_sys::child::Sent;
+use tessellate_sys::inbox::{Inbox, act_by_default};
 use tessellate_types::{Checkpoint, Tid};
 
 use crate::board::{Board, SIGNAL_SPREAD, Wish};
@@ -23,12 +22,13 @@ use crate::tell_user;
 
 /// What others send to a process in order to tell it something. So are the real-time signals.
 #[rustfmt::skip]
-const HEARD: [i32; 17] = [
+const HEARD: [i32; 22] = [
     SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGCONT, SIGWINCH,
     SIGABRT, SIGIO, SIGPROF, SIGPWR, SIGSTKFLT, SIGURG, SIGVTALRM, SIGXCPU,
+    SIGILL, SIGTRAP, SIGFPE, SIGPIPE, SIGSYS,
 ];
 
-/// Those of them that ask it to end.
+/// Those that ask it to end.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 
 /// The exit status of a job that a scheduler has stopped. Workflow engines try again after it.
@@ -85,66 +85,74 @@ pub fn is_told_to_end(board: Arc<Board>, status: u8) -> impl Fn() -> bool + Send
     }
 }
 
-/// A process has one set of handlers, and so one of these.
-static LISTENER: Mutex<Listener> =
-    Mutex::new(Listener { handle: None, early: Vec::new(), job: None });
+/// A process has one set of pending signals, and so one of each of these. Signals are taken from the
+/// inbox only under the listener's lock.
+static INBOX: OnceLock<Inbox> = OnceLock::new();
+static LISTENER: Mutex<Listener> = Mutex::new(Listener { early: Vec::new(), stage: Stage::Deaf });
 
 struct Listener {
-    handle: Option<Handle>,
     /// For the program, which has yet to run.
     early: Vec<Sent>,
-    job: Option<(Arc<Board>, Option<StopRule>)>,
+    stage: Stage,
 }
 
-fn heard() -> impl Iterator<Item = i32> {
-    HEARD.into_iter().chain(libc::SIGRTMIN()..Alarm::signal())
+enum Stage {
+    /// Each signal does what it does to any process.
+    Deaf,
+    /// There is nothing to save, and one of these ends the launcher as it would a job.
+    Starting(Vec<i32>),
+    Holding,
+    Running(Arc<Board>, Option<StopRule>),
 }
 
-/// From now until [`listen`], there is nothing to save, and one of `stop_signals` ends the launcher
-/// as it would a job. Other signals are kept for the program.
-pub fn listen_while_starting(stop_signals: Vec<i32>) -> Result<()> {
-    catch(stop_signals, &ENDING)
+/// Call it before any thread that lasts is started. Until [`listen`], one of `stop_signals` ends the
+/// launcher, and most others are kept for the program. With `None`, signals act as ever until [`hold`].
+pub fn listen_while_starting(stop_signals: Option<Vec<i32>>) -> Result<()> {
+    LISTENER.lock().stage = stop_signals.map_or(Stage::Deaf, Stage::Starting);
+    if INBOX.get().is_none() {
+        let all = HEARD.into_iter().chain(libc::SIGRTMIN()..Alarm::signal());
+        let opened = Inbox::open(&Vec::from_iter(all))?;
+        let inbox = INBOX.get_or_init(|| opened);
+        thread::Builder::new().name("signals".into()).spawn(|| {
+            loop {
+                inbox.wait();
+                catch_up();
+            }
+        })?;
+    }
+    Ok(())
 }
 
 /// Keeps every signal for [`listen`].
-pub fn hold() -> Result<()> {
-    catch(Vec::new(), &[])
-}
-
-fn catch(stop_signals: Vec<i32>, fatal: &'static [i32]) -> Result<()> {
-    if LISTENER.lock().handle.is_some() {
-        return Ok(());
-    }
-    // Those that are ignored must stay so in the processes that start the nodes.
-    let is_wanted = |&it: &i32| !ignored_signals().contains(it) || stop_signals.contains(&it);
-    let mut signals = SignalsInfo::<WithRawSiginfo>::new(heard().filter(is_wanted))?;
-    LISTENER.lock().handle = Some(signals.handle());
-    thread::Builder::new().name("signals".into()).spawn(move || {
-        for sent in signals.forever().map(Sent::from) {
-            let mut listener = LISTENER.lock();
-            match &listener.job {
-                Some((board, rule)) => hear(board, rule.as_ref(), sent),
-                None if stop_signals.contains(&sent.signal) => {
-                    tell_user("stopped before the job was running");
-                    process::exit(status_after(sent.signal).into());
-                }
-                None if fatal.contains(&sent.signal) => drop(emulate_default_handler(sent.signal)),
-                None => listener.early.push(sent),
-            }
-        }
-    })?;
-    Ok(())
+pub fn hold() {
+    LISTENER.lock().stage = Stage::Holding;
 }
 
 /// From now on, signals are for this job.
-pub fn listen(board: Arc<Board>, rule: Option<StopRule>) -> Result<()> {
-    hold()?;
+pub fn listen(board: Arc<Board>, rule: Option<StopRule>) {
     let mut listener = LISTENER.lock();
-    heard()
-        .try_for_each(|signal| listener.handle.iter().try_for_each(|it| it.add_signal(signal)))?;
     listener.early.drain(..).for_each(|sent| hear(&board, rule.as_ref(), sent));
-    listener.job = Some((board, rule));
-    Ok(())
+    listener.stage = Stage::Running(board, rule);
+}
+
+/// Returns when all signals that have been sent so far have been dealt with.
+pub fn catch_up() {
+    let Listener { early, stage } = &mut *LISTENER.lock();
+    while let Some(sent @ Sent { signal, .. }) = INBOX.get().and_then(Inbox::take) {
+        match stage {
+            // That comes of a write of our own.
+            _ if signal == SIGPIPE && sent.sender == process::id() as i32 => {}
+            Stage::Running(board, rule) => hear(board, rule.as_ref(), sent),
+            Stage::Starting(stop_signals) if stop_signals.contains(&signal) => {
+                tell_user("stopped before the job was running");
+                process::exit(status_after(signal).into());
+            }
+            Stage::Deaf => act_by_default(signal),
+            Stage::Starting(_) if ENDING.contains(&signal) => act_by_default(signal),
+            _ if ignored_signals().contains(signal) => {}
+            _ => early.push(sent),
+        }
+    }
 }
 
 fn hear(board: &Arc<Board>, rule: Option<&StopRule>, sent: Sent) {
@@ -169,8 +177,8 @@ fn hear(board: &Arc<Board>, rule: Option<&StopRule>, sent: Sent) {
 /// A signal that stops the job may be sent to all of its processes. A forked child must then stop
 /// with its parent, and not die.
 pub fn pass_to_child(board: Arc<Board>, child: Tid, sent: Sent) {
-    let rule = LISTENER.lock().job.as_ref().and_then(|(_, rule)| rule.clone());
-    if !rule.is_some_and(|rule| rule.signals.contains(&sent.signal)) {
+    let stops = |rule: &StopRule| rule.signals.contains(&sent.signal);
+    if !matches!(&LISTENER.lock().stage, Stage::Running(_, Some(rule)) if stops(rule)) {
         return board.signal(Some(child), sent);
     }
     thread::spawn(move || {

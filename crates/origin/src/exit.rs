@@ -34,6 +34,10 @@ impl Origin {
         Ok(self.0.await_descendants(status, is_to_stop))
     }
 
+    pub fn has_ended(&self) -> bool {
+        *self.0.is_retired.read()
+    }
+
     /// As [`Origin::retire`], but what the children wrote still counts.
     fn shut(&self) {
         self.end_calls();

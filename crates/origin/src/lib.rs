@@ -69,6 +69,8 @@ pub trait Events: Send + Sync {
     fn wants_checkpoint(&self) {}
     /// A process outside the job has signalled a forked child. Nothing has been done about it.
     fn child_signalled(&self, _child: Tid, _sent: Sent) {}
+    /// Returns when the signals that have come to the launcher so far have been passed on.
+    fn await_signals(&self) {}
     /// The job cannot go on, and nothing that it does from now on counts.
     fn halt(&self, why: &str) {
         self.warn(why);

@@ -31,6 +31,7 @@ mod file_view;
 pub mod first_signals;
 pub mod frozen;
 pub mod idle;
+pub mod inbox;
 pub mod interrupt;
 pub mod lease;
 pub mod limits;

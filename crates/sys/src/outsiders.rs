@@ -33,6 +33,7 @@ pub fn answer_only_to_parent(command: &mut Command) {
     let parent = process::id();
     let prepare = move || {
         ignore(&SIGNALS);
+        crate::signals::replace_mask(0);
         // SAFETY: it takes no pointer.
         checked(unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) })?;
         if parent_id() == parent { Ok(()) } else { Err(io::Error::from_raw_os_error(libc::ESRCH)) }

@@ -6,7 +6,8 @@ use tessellate_report::{BUSY, Live, Node, time};
 use crate::board::Board;
 
 pub fn diagnose(board: &Board, live: &Live) -> Option<String> {
-    if live.state != "running" {
+    // The nodes are let go when the program ends, though its children may go on for long.
+    if live.state != "running" || board.job().is_some_and(|job| job.origin().has_ended()) {
         return None;
     }
     // A lock may be held for long by a thread that is at work, or is waiting for its input.

@@ -47,6 +47,9 @@ impl Job {
             let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
+                if sighting.usage == Use::Signal {
+                    return job.upgrade().iter().for_each(|job| job.expect_signal(sighting.thread));
+                }
                 if !may_matter(sighting.path.as_ref()) && sighting.usage != Use::Seek {
                     return tracker.disks.child_may_write_anywhere();
                 }
@@ -121,6 +124,7 @@ impl Rollback {
                 let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
                 self.will_list(place, &program, searches);
             }
+            Use::Signal => {}
             Use::Make if found.is_some() => {}
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
             Use::Make | Use::Write | Use::Replace => {

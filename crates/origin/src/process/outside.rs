@@ -172,6 +172,13 @@ impl crate::Job {
         senders.push(sender);
     }
 
+    /// From a command's own descendant, which may have gone before its signal is heard.
+    pub(crate) fn expect_signal(&self, pid: i32) {
+        if self.running_sender(pid).is_none() {
+            self.note_sender(Sender { pid, id: Tid(pid), ended: Some(Instant::now()) });
+        }
+    }
+
     pub(super) fn running_sender(&self, pid: i32) -> Option<Tid> {
         self.senders.lock().iter().find(|it| it.pid == pid && it.ended.is_none()).map(|it| it.id)
     }

@@ -7,18 +7,21 @@ use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::io::ioctl_fionread;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::reserved::{receive, send, send_file};
-use super::{Exit, kill, reap, set_group};
+use super::reserved::{News, receive, send, send_file};
+use super::{Exit, await_input, kill, reap, set_group};
 
 /// A process that has not answered by then may have been stopped.
 const PATIENCE: Duration = Duration::from_secs(1);
+const LISTENER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
@@ -48,11 +51,35 @@ pub(super) struct Line {
     turn: Mutex<()>,
     /// Whoever adds to these cannot wait for a turn.
     to_reap: Mutex<Vec<i32>>,
+    /// From before news is read until the listener comes back for more.
+    has_news_in_hand: AtomicBool,
 }
 
 impl Line {
     pub fn new(pid: i32, socket: UnixStream) -> Arc<Line> {
-        Arc::new(Line { pid, socket, turn: Mutex::default(), to_reap: Mutex::default() })
+        let (turn, to_reap, has_news_in_hand) = Default::default();
+        Arc::new(Line { pid, socket, turn, to_reap, has_news_in_hand })
+    }
+
+    pub fn listen(&self) -> io::Result<News> {
+        self.has_news_in_hand.store(false, SeqCst);
+        while await_input([self.socket.as_fd()])
+            .is_err_and(|it| it.kind() == ErrorKind::Interrupted)
+        {}
+        self.has_news_in_hand.store(true, SeqCst);
+        receive(&self.socket)
+    }
+
+    /// Returns when the news so far has been acted on, unless the listener has gone.
+    fn await_listener(&self) {
+        let began = Instant::now();
+        let is_behind = || {
+            ioctl_fionread(&self.socket).is_ok_and(|it| it > 0)
+                || self.has_news_in_hand.load(SeqCst)
+        };
+        while is_behind() && began.elapsed() < LISTENER_PATIENCE {
+            std::thread::sleep(began.elapsed() / 4);
+        }
     }
 
     /// Nothing else is sent until the result is dropped.
@@ -97,9 +124,13 @@ impl Process {
     /// For one of a reserved parent's that has ended. `None` if it is no longer that parent's to tell.
     pub(super) fn ask_for_exit(&self) -> Option<Exit> {
         loop {
-            match self.parent.as_ref()?.upgrade()?.ask(Question::ExitOf(self.pid)) {
+            let parent = self.parent.as_ref()?.upgrade()?;
+            match parent.ask(Question::ExitOf(self.pid)) {
                 Err(error) if is_shortage(&error) => std::thread::sleep(PATIENCE / 10),
-                answer => return answer.ok().map(|(exit, _)| exit),
+                // The parent has passed on any signal from it first, but to another thread.
+                answer => {
+                    return answer.ok().map(|(exit, _)| exit).inspect(|_| parent.await_listener());
+                }
             }
         }
     }

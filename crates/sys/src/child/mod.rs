@@ -17,7 +17,8 @@ use std::{io, mem, ptr};
 
 pub use family::{Mark, Reaper};
 pub use helper::ask_at_a_distance;
-use helper::{await_input, close_all_but, fork_helper};
+pub(crate) use helper::await_input;
+use helper::{close_all_but, fork_helper};
 pub use line::{Bell, Process};
 pub use observer::Observer;
 pub use path_calls::{Sighting, Use};
@@ -37,18 +38,6 @@ pub struct Sent {
     pub sender: i32,
     pub uid: u32,
     pub value: u64,
-}
-
-impl From<libc::siginfo_t> for Sent {
-    fn from(info: libc::siginfo_t) -> Sent {
-        let plain = Sent { signal: info.si_signo, code: info.si_code, ..Sent::default() };
-        if info.si_code > 0 {
-            return plain;
-        }
-        // SAFETY: the kernel fills the whole union, and these are plain numbers.
-        let (sender, uid, value) = unsafe { (info.si_pid(), info.si_uid(), info.si_value()) };
-        Sent { sender, uid, value: value.sival_ptr as u64, ..plain }
-    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

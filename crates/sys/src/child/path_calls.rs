@@ -33,6 +33,8 @@ pub enum Use {
     Make,
     /// Takes the name away, or gives it to another file.
     Replace,
+    /// Sends a signal. It has no path.
+    Signal,
 }
 
 pub const DEBUGGER: &str = "was a debugger, or like one";
@@ -74,6 +76,9 @@ pub fn sightings(thread: i32, call: Call) -> Result<Vec<Sighting>, &'static str>
         SYS_unlinkat => vec![(Replace, a, b)],
         SYS_rename => vec![(Replace, CWD, a), (Replace, CWD, b)],
         SYS_renameat | SYS_renameat2 => vec![(Replace, a, b), (Replace, c, d)],
+        SYS_kill | SYS_rt_sigqueueinfo if b != 0 => {
+            return Ok(vec![Sighting { thread, usage: Signal, path: OsString::new() }]);
+        }
         SYS_chroot | SYS_pivot_root | SYS_mount | SYS_move_mount | SYS_setns => {
             return Err("had a view of the files of its own");
         }

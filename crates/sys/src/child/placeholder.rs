@@ -2,10 +2,9 @@
 //! of its children's processes, until it is given a program.
 
 use std::ffi::{CString, c_char};
-use std::fs::File;
-use std::io::{self, IoSliceMut, Read};
+use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::ptr;
 
@@ -17,10 +16,11 @@ use serde::Serialize;
 use super::line::{Order, Question};
 use super::reserved::{Failure, News, ONE_DESCRIPTOR, Settings, receive, send};
 use super::{
-    Sent, await_input, close_all_but, exit, kill, limits, reap, set_group,
-    take_stop_or_continuation, wait,
+    await_input, close_all_but, exit, kill, limits, reap, set_group, take_stop_or_continuation,
+    wait,
 };
 use crate::checked;
+use crate::inbox::Inbox;
 use crate::signals::replace_mask;
 
 const SIGSET_BYTES: usize = 8;
@@ -112,15 +112,10 @@ fn end(was_killed: bool, status: i32) -> ! {
 
 /// Returns when an order has come, and no signal is pending.
 fn pass_news_on(socket: &UnixStream) -> io::Result<()> {
-    // SAFETY: the pointer is to a signal set of the size that we name, and the descriptor is new.
-    let mut signals = unsafe {
-        let made =
-            libc::syscall(libc::SYS_signalfd4, -1, &u64::MAX, SIGSET_BYTES, libc::SFD_NONBLOCK);
-        File::from_raw_fd(checked(made)? as i32)
-    };
+    let signals = Inbox::of_blocked(u64::MAX)?;
     let mut has_order = false;
     loop {
-        let signals_sent = std::iter::from_fn(|| take_signal(&mut signals));
+        let signals_sent = std::iter::from_fn(|| signals.take());
         // The origin makes its own for the children.
         let signals_sent = signals_sent.filter(|it| it.signal != libc::SIGCHLD || it.code <= 0);
         let stops = std::iter::from_fn(|| take_stop_or_continuation(None));
@@ -132,15 +127,6 @@ fn pass_news_on(socket: &UnixStream) -> io::Result<()> {
         }
         [has_order, _] = await_input([socket.as_fd(), signals.as_fd()])?;
     }
-}
-
-fn take_signal(signals: &mut File) -> Option<Sent> {
-    let mut record = [0; size_of::<libc::signalfd_siginfo>()];
-    signals.read_exact(&mut record).ok()?;
-    // SAFETY: it is a plain C struct of that size, for which any bytes are valid.
-    let info: libc::signalfd_siginfo = unsafe { std::mem::transmute(record) };
-    let (signal, code, sender) = (info.ssi_signo as i32, info.ssi_code, info.ssi_pid as i32);
-    Some(Sent { signal, code, sender, uid: info.ssi_uid, value: info.ssi_ptr })
 }
 
 /// Each goes straight to its place, so there need be no room for a second set.

@@ -93,7 +93,7 @@ impl Reserved {
 
     /// `None` if it has been killed, or its bell has gone.
     pub fn listen(&self) -> Option<News> {
-        receive(&self.line.socket).ok()
+        self.line.listen().ok()
     }
 
     /// For after [`News::Ready`].

@@ -29,11 +29,12 @@ pub struct Shields {
 
 impl Shields {
     pub fn raise(&mut self, thread: Tracee, call: &Call) {
-        let Call::Native(number, [_, action, _, _, mask, _]) = *call else { return };
+        let Call::Native(number, [file, action, _, _, mask, _]) = *call else { return };
         if number == SYS_rt_sigaction && action != 0 {
             self.choosing.push(thread);
         }
         if (FRAGILE.contains(&number) || number == SYS_epoll_pwait && mask == 0)
+            && !(number == SYS_read && is_in_proc(thread, file))
             && let Ok(own) = thread.signal_mask()
         {
             let ignored = *self.ignored.entry(thread).or_insert_with(|| ignored_by(thread));
@@ -61,6 +62,11 @@ impl Shields {
         self.masks.remove(&thread);
         self.ignored.remove(&thread);
     }
+}
+
+/// There it could read its own mask, and it waits for nothing.
+fn is_in_proc(thread: Tracee, file: u64) -> bool {
+    fs::read_link(format!("/proc/{}/fd/{file}", thread.0)).is_ok_and(|it| it.starts_with("/proc"))
 }
 
 fn ignored_by(thread: Tracee) -> u64 {

@@ -63,6 +63,10 @@ impl Events for OriginEvents {
         });
     }
 
+    fn await_signals(&self) {
+        signals::catch_up();
+    }
+
     fn child_signalled(&self, child: Tid, sent: Sent) {
         self.board
             .upgrade()

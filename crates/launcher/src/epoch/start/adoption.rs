@@ -52,7 +52,7 @@ pub fn adopt(
     let manifest =
         Manifest { cluster: plan.cluster.clone(), time: job.mesh.now(), origin: saved, nodes };
     // To die of one now would leave the original stopped, or the job without a launcher.
-    signals::hold()?;
+    signals::hold();
     adoptee.hand_over(|| scribe.commit(FIRST, &Stage::Running(&manifest)))?;
 
     driver.board.tally.lock().note_commit(&manifest);

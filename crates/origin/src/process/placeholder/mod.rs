@@ -182,6 +182,8 @@ fn watch(job: &Arc<Job>, id: Tid, pid: i32, started: Started) {
             event => job.update(|table| table.report(id, child_event(&event))),
         }
     };
+    // On Linux, a signal that it has sent is pending before its end is known.
+    job.events.await_signals();
     let cpu = CpuTimes { user: exit.user_cpu, system: exit.system_cpu };
     job.files.child_has_ended(pid);
     job.zombies.lock().insert(id, started.into_zombie());
