@@ -144,6 +144,17 @@ impl Tracee {
         (head as u8 == AT_ENTRY).then_some(if head >> 32 == X86_64 { call } else { Call::Foreign })
     }
 
+    /// For one that is about to make a call, which then does nothing but fail.
+    pub fn fail_call(self, errno: i32) -> io::Result<()> {
+        for (register, value) in [(libc::ORIG_RAX, -1), (libc::RAX, -i64::from(errno))] {
+            // SAFETY: it takes only numbers.
+            checked(unsafe {
+                libc::ptrace(libc::PTRACE_POKEUSER, self.0, 8 * register as usize, value)
+            })?;
+        }
+        Ok(())
+    }
+
     pub fn signal_mask(self) -> io::Result<u64> {
         let mut mask = 0_u64;
         // SAFETY: the pointer is to a live set of the size that we name.

@@ -20,6 +20,8 @@ use crate::{Job, start_thread};
 const OF_THE_MACHINE: &str = "/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/lib \
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share/locale /usr/share/zoneinfo /var/lib/sss /var/run";
 
+const TRESPASS: &str = "a child's use of the program's files as /proc/PID/fd/N is not supported";
+
 impl Job {
     /// Follows a process that is about to get its program. Only a job with a directory can be given
     /// its command again, so no other pays for that.
@@ -47,8 +49,10 @@ impl Job {
             let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
-                if sighting.usage == Use::Signal {
-                    return job.upgrade().iter().for_each(|job| job.expect_signal(sighting.thread));
+                match (sighting.usage, job.upgrade()) {
+                    (Use::Signal, Some(job)) => return job.expect_signal(sighting.thread),
+                    (Use::Trespass, Some(job)) => return job.events.warn(TRESPASS),
+                    _ => {}
                 }
                 if !may_matter(sighting.path.as_ref()) && sighting.usage != Use::Seek {
                     return tracker.disks.child_may_write_anywhere();
@@ -124,7 +128,7 @@ impl Rollback {
                 let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
                 self.will_list(place, &program, searches);
             }
-            Use::Signal => {}
+            Use::Signal | Use::Trespass => {}
             Use::Make if found.is_some() => {}
             Use::Write if found.as_ref().is_some_and(|it| !it.is_file()) => {}
             Use::Make | Use::Write | Use::Replace => {

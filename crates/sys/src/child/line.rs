@@ -12,16 +12,18 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::ioctl_fionread;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::reserved::{News, receive, send, send_file};
-use super::{Exit, await_input, kill, reap, set_group};
+use super::{Exit, kill, reap, set_group};
 
 /// A process that has not answered by then may have been stopped.
 const PATIENCE: Duration = Duration::from_secs(1);
 const LISTENER_PATIENCE: Duration = Duration::from_secs(3);
+const STOP_POLL: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
@@ -53,19 +55,29 @@ pub(super) struct Line {
     to_reap: Mutex<Vec<i32>>,
     /// From before news is read until the listener comes back for more.
     has_news_in_hand: AtomicBool,
+    is_known_to_be_stopped: AtomicBool,
 }
 
 impl Line {
     pub fn new(pid: i32, socket: UnixStream) -> Arc<Line> {
-        let (turn, to_reap, has_news_in_hand) = Default::default();
-        Arc::new(Line { pid, socket, turn, to_reap, has_news_in_hand })
+        let (turn, to_reap, has_news_in_hand, is_known_to_be_stopped) = Default::default();
+        Arc::new(Line { pid, socket, turn, to_reap, has_news_in_hand, is_known_to_be_stopped })
     }
 
+    /// `SIGSTOP` is the one signal that the process cannot tell of, so we look for its effect.
     pub fn listen(&self) -> io::Result<News> {
         self.has_news_in_hand.store(false, SeqCst);
-        while await_input([self.socket.as_fd()])
-            .is_err_and(|it| it.kind() == ErrorKind::Interrupted)
-        {}
+        let has_news = || {
+            let mut watched = [PollFd::new(&self.socket, PollFlags::IN)];
+            poll(&mut watched, STOP_POLL.try_into().ok().as_ref()).is_ok_and(|count| count > 0)
+        };
+        while !has_news() {
+            if !self.is_known_to_be_stopped.load(SeqCst) && is_stopped(self.pid) {
+                self.is_known_to_be_stopped.store(true, SeqCst);
+                return Ok(News::Stopped);
+            }
+        }
+        self.is_known_to_be_stopped.store(false, SeqCst);
         self.has_news_in_hand.store(true, SeqCst);
         receive(&self.socket)
     }
@@ -136,6 +148,11 @@ impl Process {
     }
 }
 
+fn is_stopped(pid: i32) -> bool {
+    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    stat.rsplit(|&byte| byte == b')').next().is_some_and(|rest| rest.starts_with(b" T"))
+}
+
 fn is_shortage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
 }
@@ -164,6 +181,10 @@ pub struct Bell {
 impl Bell {
     /// It leads to [`News::Ready`](super::News::Ready). Keep the result until the `exec` has returned.
     pub fn ring(&self) -> io::Result<impl Sized> {
+        // The program may have let the child go on, which the kernel never hears of.
+        if self.line.is_known_to_be_stopped.load(SeqCst) {
+            kill(self.line.pid, libc::SIGCONT)?;
+        }
         self.line.order(&Order::Start)
     }
 

@@ -47,6 +47,8 @@ pub struct Settings {
 pub enum News {
     /// Someone has sent this to its pid.
     Signal(Sent),
+    /// Someone has sent it `SIGSTOP`.
+    Stopped,
     /// Its child with this pid has stopped or gone on.
     Child(i32, Event),
     /// The bell has been rung. From now on signals stay pending, for the program.

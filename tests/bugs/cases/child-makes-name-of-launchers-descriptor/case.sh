@@ -2,9 +2,7 @@
 # Promise: as on Linux
 # Shows: a command makes the name /proc/$PPID/fd/N for itself, where N is not among the low numbers that the launcher keeps clear: here, the first 64.
 #   The command opens the launcher's descriptor N, which is another file.
-# Cause: the program's pid is the launcher's, whose own descriptors must have some number below the same limit.
-# Tried: the launcher's first thread, which /proc shows, could have an empty table of its own. But it would have to block every signal, so those would interrupt
-#   other threads' calls, and `lsof` would no longer see the job's files. That was not built.
+# Seen: at 455349fc.
 # Limit: 60
 ulimit -n 1024 || unsure "cannot set the limit"
 build job

@@ -117,7 +117,12 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
             }
             None => return,
             Some(News::Signal(sent)) if is_in_use => job.pass_on(id, sent),
-            Some(News::Signal(_)) => {}
+            // It is not repeated after a rollback, since the `SIGCONT` that follows may not be.
+            Some(News::Stopped) if is_in_use => {
+                let sent = Sent { signal: libc::SIGSTOP, ..Sent::default() };
+                job.update(|table| table.post_from_outside(id, sent));
+            }
+            Some(News::Signal(_) | News::Stopped) => {}
             Some(News::Child(pid, event)) => job.update(|table| {
                 job.running_sender(pid).inspect(|&child| table.report(child, child_event(&event)));
             }),
