@@ -3,10 +3,13 @@
 # Shows: the program reads one line of `seq 1000000 && touch done`, a checkpoint is taken, and the program closes the pipe.
 #   On Linux, and at b3363f6, the command dies of SIGPIPE. Here it has made its file, and its status is 0.
 # Cause: the fix of no-checkpoint-while-child-runs lets such a command finish (crates/origin/src/files/feeds).
-# Tried: two ways to mend it at the close were weighed, and neither was built. The status that Linux would give cannot be known: there `seq` dies of signal 13,
-#   a shell around it exits with 141, Python with 1, and `seq 1000000; true` with 0. A halt comes after the file is committed, and would hit each program that harmlessly stops reading.
-#   Whether the program will read on is not known at the checkpoint, and a checkpoint cannot hold a running command.
-#   So the other choice is the old bug. pipe(7) tells programs not to rely on a pipe's capacity.
+# Tried: no fix keeps the checkpoint. A program that will read on and one that will not are the same until then, a checkpoint cannot hold a running
+#   command, and this one has not ended until it has made its file. Three ways round that were weighed, and none was built:
+#   - The tracer holds a command that has run ahead at its first change to a file. By then `seq` has ended with 0, and `seq && touch` and `seq; touch` have
+#     made the same calls, though Linux makes the file only for the second. So a kill at the close is wrong for one, and going on for the other.
+#     And `sort`, which deletes its scratch files as it writes, would keep every checkpoint from being taken.
+#   - A halt at the close comes after the file is committed, would come again at each resume, and hits programs that harmlessly stop reading.
+#   - Without the spool, every job that reads from a command is lost with its first node. pipe(7) tells programs not to rely on a pipe's capacity.
 # Limit: 120
 build job; mv "$dir/job" "$dir/program"
 "$ts" run -n 2 --job-dir "$dir/job" -- "$dir/program" "$dir/go" >out & job=$!

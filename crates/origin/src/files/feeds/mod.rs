@@ -93,10 +93,10 @@ impl Files {
     pub fn let_writers_finish(&self, mark: Mark, most_bytes: u64) -> Result<()> {
         let mut pipes = self.pipes_only_read()?;
         holders::keep_only_written(&mut pipes, mark)?;
-        pipes.iter().try_for_each(|old| self.feed(old, most_bytes))
+        pipes.chunk_by(is_same_pipe).try_for_each(|olds| self.feed(olds, most_bytes))
     }
 
-    /// Those of the job's own that it has open once, for reading, and in no epoll set.
+    /// Those of the job's own that it has open only for reading, and in no epoll set, by inode.
     fn pipes_only_read(&self) -> Result<Vec<Arc<Description>>> {
         let Rollback { host, .. } = self.rollback.as_ref().expect("checkpoints are on");
         let mut open = Vec::new();
@@ -115,11 +115,13 @@ impl Files {
                 && host.streams.number_of(file.inode).is_none()
                 && !watched.contains(&file.inode.number)
         };
-        let alone = open.chunk_by(|a, b| a.inode == b.inode).filter(|it| it.len() == 1).flatten();
-        Ok(alone.filter(|it| is_meant(it)).cloned().collect())
+        let pipes = open.chunk_by(is_same_pipe).filter(|ends| ends.iter().all(|it| is_meant(it)));
+        Ok(pipes.flatten().cloned().collect())
     }
 
-    fn feed(&self, old: &Arc<Description>, most_bytes: u64) -> Result<()> {
+    /// `olds` are of one pipe. There are several if the guest has opened it again, as `/dev/fd/N`.
+    fn feed(&self, olds: &[Arc<Description>], most_bytes: u64) -> Result<()> {
+        let old = &olds[0];
         let Rollback { tracker, .. } = self.rollback.as_ref().expect("checkpoints are on");
         let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         // One read must get all that the old pipe could hold. If it cannot, checkpoints have to wait.
@@ -130,19 +132,30 @@ impl Files {
         let disk = fstatvfs(&spool)?;
         let most_bytes = most_bytes.min(disk.f_bavail * disk.f_frsize / DISK_SHARE);
         let source = reopen(old, OFlags::RDONLY | OFlags::NONBLOCK)?;
-        fcntl_setfl(&reader, fcntl_getfl(old)?)?;
 
-        let new = Description::new(reader)?;
-        *new.unread.lock() = old.unread.lock().clone();
-        let _ = new
-            .former
-            .set(Former { flags: old.shown_flags()?, path: Some(old.shown_path()?.into()) });
+        let copy = |old: &Arc<Description>| {
+            let end = reopen(&reader, OFlags::RDONLY | OFlags::NONBLOCK)?;
+            fcntl_setfl(&end, fcntl_getfl(old)?)?;
+            let new = Description::new(end)?;
+            *new.unread.lock() = old.unread.lock().clone();
+            let path = Some(old.shown_path()?.into());
+            let _ = new.former.set(Former { flags: old.shown_flags()?, path });
+            Ok(new)
+        };
+        let news = olds.iter().map(copy).collect::<Result<Vec<_>>>()?;
         let known = Attributes::of(&examine(old)?, &self.translation()).identity;
-        Arc::make_mut(&mut tracker.ledger.lock().translation).assign(new.as_fd(), known)?;
+        Arc::make_mut(&mut tracker.ledger.lock().translation).assign(reader.as_fd(), known)?;
 
-        self.tables.read().values().for_each(|table| table.lock().replace_all(old, &new));
-        let feed = LoadedFeed::fresh(spool, source, most_bytes).start(new.inode, writer, tracker);
+        for (old, new) in olds.iter().zip(&news) {
+            self.tables.read().values().for_each(|table| table.lock().replace_all(old, new));
+        }
+        let feed =
+            LoadedFeed::fresh(spool, source, most_bytes).start(news[0].inode, writer, tracker);
         self.feeds.all.lock().insert(self.feeds.next.fetch_add(1, Relaxed), feed);
         Ok(())
     }
+}
+
+fn is_same_pipe(a: &Arc<Description>, b: &Arc<Description>) -> bool {
+    a.inode == b.inode
 }
