@@ -1,10 +1,44 @@
-//! Tells whether a process has ended, to whoever shares its kernel.
+//! What `/proc` says of a process, and whether it has ended, to whoever shares its kernel.
 
+use std::fmt::Display;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io, process};
 
 use rustix::process::getuid;
+
+/// The fields of a process's `stat` that follow its name, which may hold any bytes.
+pub struct Stat(String);
+
+impl Stat {
+    /// `process` is a pid, or "self".
+    pub fn of(process: impl Display) -> Option<Stat> {
+        let bytes = fs::read(format!("/proc/{process}/stat")).ok()?;
+        Some(Stat(String::from_utf8_lossy(bytes.rsplit(|&it| it == b')').next()?).into()))
+    }
+
+    /// By its number in proc(5).
+    fn field(&self, number: usize) -> &str {
+        self.0.split_whitespace().nth(number - 3).unwrap_or_default()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.field(3) == "T"
+    }
+
+    /// Its parent, process group and session. Each is zero if it is outside our pid namespace.
+    pub fn relatives(&self) -> [i32; 3] {
+        [4, 5, 6].map(|number| self.field(number).parse().unwrap_or(0))
+    }
+
+    /// Its own, and that of the children that it has waited for.
+    pub fn cpu_times(&self) -> [Duration; 2] {
+        const TICK_MS: u64 = 10;
+        let ticks = |number| self.field(number).parse().unwrap_or(0_u64);
+        [14, 16].map(|user| Duration::from_millis(TICK_MS * (ticks(user) + ticks(user + 1))))
+    }
+}
 
 /// Names this kernel, namespace and user. `/proc` may hide another user's processes.
 pub fn pid_space() -> Option<u64> {

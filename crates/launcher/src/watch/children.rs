@@ -4,9 +4,7 @@ use std::fs;
 
 use tessellate_origin::Origin;
 use tessellate_report::Children;
-
-/// The unit of CPU time in `/proc`.
-const TICK_S: f64 = 0.01;
+use tessellate_sys::process::Stat;
 
 struct Process {
     pid: i32,
@@ -46,11 +44,7 @@ fn with_descendants(pids: &[i32]) -> Vec<Process> {
 }
 
 fn read(pid: i32) -> Option<Process> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let after_name = Vec::from_iter(stat.rsplit(')').next()?.split_whitespace());
-    // By the numbers in proc(5).
-    let field = |number: usize| after_name.get(number - 3)?.parse::<i64>().ok();
-    let seconds = |user, system| Some((field(user)? + field(system)?) as f64 * TICK_S);
-    let parent = field(4)? as i32;
-    Some(Process { pid, parent, own_cpu_s: seconds(14, 15)?, reaped_cpu_s: seconds(16, 17)? })
+    let stat = Stat::of(pid)?;
+    let [own_cpu_s, reaped_cpu_s] = stat.cpu_times().map(|it| it.as_secs_f64());
+    Some(Process { pid, parent: stat.relatives()[0], own_cpu_s, reaped_cpu_s })
 }

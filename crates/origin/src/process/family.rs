@@ -6,12 +6,13 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, stat};
 use rustix::io::ioctl_fionread;
 use tessellate_sys::child::{self, Mark, Reaper};
+use tessellate_sys::process::Stat;
 use tessellate_types::OWN_FAILURE;
 
 use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
@@ -22,8 +23,6 @@ use crate::{Job, start_thread};
 const MOST_IDLE: Duration = Duration::from_secs(20);
 const MOST_IDLE_OWING_WORK: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
-/// The unit of times in `/proc`.
-const TICK: Duration = Duration::from_millis(10);
 
 pub struct Family {
     pub mark: Mark,
@@ -56,13 +55,8 @@ impl Family {
 
     /// That of those that live, with all that they have waited for.
     pub fn cpu_time(&self) -> Duration {
-        let ticks = |pid| {
-            let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-            let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
-            Some(fields.split_whitespace().skip(11).take(4).flat_map(str::parse::<u32>).sum())
-        };
         let living = self.mark.living().unwrap_or_default();
-        living.into_iter().filter_map(ticks).map(|count: u32| TICK * count).sum()
+        living.into_iter().filter_map(Stat::of).flat_map(|it| it.cpu_times()).sum()
     }
 
     /// For when a child has ended, before the table hears of it. Until then the table answers for it.

@@ -1,12 +1,13 @@
 //! What the guest's process takes over from the launcher's.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use rustix::process;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tessellate_linux::Errno;
 use tessellate_linux::calls::{Caller, Description, SigSet, TimerId};
+use tessellate_sys::process::Stat;
 use tessellate_types::{Tid, Usage};
 
 use super::signals::Pending;
@@ -52,10 +53,7 @@ pub fn ignored_signals() -> SigSet {
 /// The parent, process group and session. Each is zero if it is outside our pid namespace, which
 /// `rustix` cannot represent.
 fn relatives() -> [Tid; 3] {
-    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
-    let after_name = stat.rsplit(')').next().unwrap_or_default();
-    let mut ids = after_name.split_whitespace().skip(1).map(str::parse);
-    [(); 3].map(|()| Tid(ids.next().and_then(Result::ok).unwrap_or(0)))
+    Stat::of("self").map(|it| it.relatives()).unwrap_or_default().map(Tid)
 }
 
 pub fn effective_ids() -> [u32; 2] {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reserved::{News, receive, send, send_file};
 use super::{Exit, kill, reap, set_group};
+use crate::process::Stat;
 
 /// A process that has not answered by then may have been stopped.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -72,7 +73,9 @@ impl Line {
             poll(&mut watched, STOP_POLL.try_into().ok().as_ref()).is_ok_and(|count| count > 0)
         };
         while !has_news() {
-            if !self.is_known_to_be_stopped.load(SeqCst) && is_stopped(self.pid) {
+            if !self.is_known_to_be_stopped.load(SeqCst)
+                && Stat::of(self.pid).is_some_and(|it| it.is_stopped())
+            {
                 self.is_known_to_be_stopped.store(true, SeqCst);
                 return Ok(News::Stopped);
             }
@@ -146,11 +149,6 @@ impl Process {
             }
         }
     }
-}
-
-fn is_stopped(pid: i32) -> bool {
-    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
-    stat.rsplit(|&byte| byte == b')').next().is_some_and(|rest| rest.starts_with(b" T"))
 }
 
 fn is_shortage(error: &io::Error) -> bool {
