@@ -39,3 +39,14 @@ A disk that others fill while a spooled command runs now halts the job, with the
 
 **Changed tests.** The eleven cases that were closed or added for these fixes all fail at b3363f6, and the 27 original cases hold. `child-sees-launchers-high-descriptors` now accepts a halt, but only with status 125,
 the remedy, and no name that led astray. What the halt does not catch is open as `child-makes-name-of-launchers-descriptor`.
+
+## Tracing, and the end of a job
+
+**Held.** Each was compared with a native run, in a job with a directory: `strace`, `strace -p` and `gdb` as commands, `unshare` and set-user-id programs, all also as a user who is not root. So did a command that makes itself undumpable,
+`execve` from a thread, job control, 1,000 inherited descriptors, 20 queued real-time signals, and `recv`, `recvmsg`, `readv`, `sendmsg`, `writev`, `accept` and an `eventfd` whose descriptor was replaced while they waited.
+Yama was only reasoned about: at scope 1 the placeholder names the launcher as its tracer, which covers the observer, and at 2 or 3 the job goes on untraced.
+
+**Broke, and is fixed.** `started-program-outlives-the-job`, `grandchilds-signal-stops-the-job`, `traced-command-sees-signals-blocked`, `forked-child-cannot-be-stopped-by-command` and `no-checkpoint-while-reopened-pipe-is-fed`.
+
+**Open.** `commands-rare-signal-misses-program`, and more kinds of pipe in `no-checkpoint-while-child-computes`. These have no case: `ps` shows a stopped, traced command as `t` and not `T`,
+`/proc/$PPID/cwd` is the launcher's directory, and a limit on file locks that the program has lowered is replaced by the job's mark.

@@ -6,7 +6,7 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, stat};
@@ -172,25 +172,32 @@ impl Job {
         Some(if is_cut_off { OWN_FAILURE } else { status })
     }
 
-    /// Whether it has input left to read, or a file of its own to fill. The job's own streams do not
-    /// count, since every child inherits them, and nor does a log.
+    /// Whether it has input left to read, or output left to write. The job's own streams count only
+    /// if it waits for them, since every child inherits them. A log does not count.
     fn owes_work(&self, pid: i32) -> bool {
         let link = |number| format!("/proc/{pid}/fd/{number}");
         let inode = |number| stat(link(number)).ok().map(|it| Inode::of(&it));
-        let is_own = |number, kind, launchers: BorrowedFd| {
-            let Ok(found) = stat(link(number)) else { return false };
-            let own = Inode::of(&found);
-            FileType::from_raw_mode(found.st_mode) == kind
-                && !fstat(launchers).is_ok_and(|it| Inode::of(&it) == own)
-                && self.files.rollback.iter().all(|it| it.host.streams.number_of(own).is_none())
+        let is_a = |kind, number| {
+            stat(link(number)).is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == kind)
         };
-        let unread = || {
-            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            open(link(0), flags, Mode::empty()).and_then(ioctl_fionread).unwrap_or(0)
+        let is_jobs = |number, launchers: BorrowedFd| {
+            let is_held =
+                |it| self.files.rollback.iter().any(|by| by.host.streams.number_of(it).is_some());
+            inode(number) == fstat(launchers).ok().map(|it| Inode::of(&it))
+                || inode(number).is_some_and(is_held)
+        };
+        let waits_in = fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap_or_default();
+        let has_input = || match is_jobs(0, io::stdin().as_fd()) {
+            true => waits_in.ends_with("pipe_read"),
+            false => {
+                let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+                open(link(0), flags, Mode::empty()).and_then(ioctl_fionread).is_ok_and(|it| it > 0)
+            }
         };
         let is_log =
             || inode(1) == inode(2) || open_flags(pid, 1).is_ok_and(|it| it & libc::O_APPEND != 0);
-        is_own(0, FileType::Fifo, io::stdin().as_fd()) && unread() > 0
-            || is_own(1, FileType::RegularFile, io::stdout().as_fd()) && !is_log()
+        waits_in.ends_with("pipe_write")
+            || is_a(FileType::Fifo, 0) && has_input()
+            || is_a(FileType::RegularFile, 1) && !is_jobs(1, io::stdout().as_fd()) && !is_log()
     }
 }

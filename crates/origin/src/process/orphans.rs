@@ -13,7 +13,7 @@ use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
 use super::table::{Fate, Process, Role, Table};
 use crate::Job;
 
-/// How long they may be idle. It is longer while they wait for commands, such as `sleep` in a loop.
+/// How long they may be idle. It is longer while there are commands, which they may be waiting for.
 const MOST_IDLE: Duration = LOOK;
 const MOST_IDLE_WITH_COMMANDS: Duration = Duration::from_secs(30);
 
@@ -52,8 +52,7 @@ impl Table {
             if now < next_look {
                 return Some(next_look);
             }
-            let mut commands = self.children.values().filter(|it| it.running_pid().is_some());
-            let (cpu, most_idle) = match commands.any(|it| it.parent.is_some()) {
+            let (cpu, most_idle) = match self.has_running_child() {
                 true => (self.cpu_time(cpu) + family.cpu_time(), MOST_IDLE_WITH_COMMANDS),
                 false => (self.cpu_time(cpu), MOST_IDLE),
             };

@@ -1,7 +1,7 @@
 # Class: lost data
 # Promise: as on Linux, where a child outlives its parent
 # Shows: a forked child sleeps through the 5 s after the program's end, and would then have written a file. It is killed with a warning, and the status is 0.
-#   So is a started program that is idle for 20 s, has no input left to read, and has no file of its own as its standard output.
+#   So is a started program that is idle for 20 s, and shows none of the signs of unfinished work that docs/children.md lists.
 # Cause: crates/origin/src/process/patience.rs cannot tell it from a watchdog that will never end, and no child may outlive the job.
 # Tried: no fix is possible. Up to any limit on the wait, this child and a watchdog do the same: nothing. So one rule must serve both, and each breaks a promise.
 #   With no limit the watchdog's job never ends. With status 125 it can never succeed. To let them run on was built, and undone: see
