@@ -23,7 +23,14 @@ pub fn mprotect(cx: &mut Context, start: Addr, len: u64, flags: u64) -> SysResul
     }
 
     let contents = Contents::of(cx.machine, span);
-    shared_files::in_turn(cx, contents.mappings(), |cx| change(cx, &contents, prot))
+    if contents.mappings().all(|it| it.file().is_none()) {
+        return change(cx, &contents, prot);
+    }
+    shared_files::in_turn_if(cx, true, |cx| {
+        // Another thread may have changed the rights in its own turn, and have stored since.
+        let contents = Contents::of(cx.machine, span);
+        change(cx, &contents, prot)
+    })
 }
 
 /// As on Linux, what lies before a hole is changed although the call fails.
