@@ -149,6 +149,8 @@ impl Origin {
         });
         let timekeeper = job.clone();
         start_thread("origin-time", move || timekeeper.keep_time());
+        let watcher = Arc::downgrade(&job);
+        start_thread("origin-mappings", move || Job::watch_mapped_files(watcher));
         Origin(job)
     }
 
@@ -235,7 +237,7 @@ impl Origin {
 
     /// Whether a thread that has just arrived on a node must be poked.
     pub fn has_pending(&self, thread: Tid) -> bool {
-        self.0.table.lock().has_pending(thread)
+        self.0.owes_reading(thread) || self.0.table.lock().has_pending(thread)
     }
 
     /// The programs and libraries that the guest has mapped, by id. Data files have empty paths: to
@@ -294,12 +296,16 @@ impl Job {
         cancel: Option<&Cancel>,
     ) -> Served {
         let (loans, news) = (&self.files.loans, self.files.news_in(caller, &call));
-        if news.is_some() && cancel.is_none() && loans.has_read_ahead() {
+        let bearing = self.bearing_of(caller, &call, news.is_some());
+        if cancel.is_none() && (bearing.is_some() || news.is_some() && loans.has_read_ahead()) {
             return Served::WouldWait(call);
         }
-        let served = self.carry_out(asker, caller, call, cancel);
+        let mut served = self.carry_out(asker, caller, call, cancel);
         if let Some(news) = news.filter(|_| cancel.is_some()) {
             loans.recall_stale(news);
+        }
+        if let (Some(bearing), Served::Done(Ok(reply))) = (bearing, &mut served) {
+            self.follow_up(caller.thread, bearing, reply);
         }
         served
     }

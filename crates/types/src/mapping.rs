@@ -72,8 +72,13 @@ pub struct Mapping {
 
 impl Mapping {
     /// Whether a page shows its file until it is first stored to, and is then a copy.
+    pub fn is_private_file(self) -> bool {
+        self.file().is_some() && self.sharing == Sharing::Private
+    }
+
+    /// The same, and it may be stored to now.
     pub fn copies_on_write(self) -> bool {
-        self.file().is_some() && self.sharing == Sharing::Private && self.prot.covers(Prot::WRITE)
+        self.is_private_file() && self.prot.covers(Prot::WRITE)
     }
 
     pub fn anonymous(prot: Prot) -> Mapping {

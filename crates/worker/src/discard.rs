@@ -1,6 +1,9 @@
 //! Destroying the pages of a span, wherever they are.
 
+use std::time::Duration;
+
 use tessellate_protocol::coherence::{Goal, Need, Outcome};
+use tessellate_protocol::mapping::Asker;
 use tessellate_types::{Extent, NodeId, PageSet, Span};
 
 use crate::directory::Directory;
@@ -12,6 +15,28 @@ use crate::messages::{PeerReply, Question, Search, unpack};
 /// Up to this many extents are assumed to be touched. For more, it pays to ask their homes.
 const FEW_EXTENTS: u64 = 4;
 const DISCARDS_IN_FLIGHT: usize = 256;
+const DROP_RETRY: Duration = Duration::from_micros(50);
+
+/// This node's share of [`Discarder::drop_clean`]. It answers once it has caught every page unused.
+pub fn drop_copies(link: &'static Link, memory: &'static Memory, span: Span, asker: Asker) {
+    let mut left = Vec::from_iter(Extent::covering(span).map(|it| (it, it.pages_in(span))));
+    let mut attempt = move || {
+        left.retain_mut(|(extent, pages)| {
+            *pages = memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, *pages));
+            !pages.is_empty()
+        });
+        left.is_empty()
+    };
+    if attempt() {
+        return link.reply(asker, PeerReply::Ack);
+    }
+    link.spawn("drop-copies", move || {
+        while !attempt() {
+            std::thread::sleep(DROP_RETRY);
+        }
+        link.reply(asker, PeerReply::Ack)
+    });
+}
 
 pub struct Discarder {
     pub link: &'static Link,

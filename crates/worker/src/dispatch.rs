@@ -8,10 +8,11 @@ use tessellate_net::{Lane, Loss, Mesh, Receiver};
 use tessellate_protocol::Ticket;
 use tessellate_protocol::mapping::Asker;
 use tessellate_sys::interrupt;
-use tessellate_types::{Extent, NodeId};
+use tessellate_types::NodeId;
 use tessellate_wire::{Answer, Down, Order, ToLauncher, ToWorker};
 
 use crate::cores::{Poller, Service};
+use crate::discard::drop_copies;
 use crate::eviction::{adopt, still_to_come};
 use crate::link::Queries;
 use crate::mailbox::Mail;
@@ -213,13 +214,7 @@ fn answer(node: &Node, asker: Asker, question: Question) {
             node.link.reply(asker, PeerReply::Usage(node.accounting.lifetime_usage()))
         }
         Question::Mapping(request) => on_peer(node, me, Peer::Mapping(asker, request)),
-        Question::DropSpares(span) => {
-            for extent in Extent::covering(span) {
-                let pages = extent.pages_in(span);
-                node.memory.step(extent, |shard, host| shard.drop_spares(host, extent, pages));
-            }
-            node.link.reply(asker, PeerReply::Ack)
-        }
+        Question::DropSpares(span) => drop_copies(node.link, node.memory, span, asker),
         Question::Touched(span) => {
             node.directory.list_touched(asker, span, vec![Search::of(me, span)])
         }

@@ -233,6 +233,16 @@ pub enum FileCall {
     BeginSweep,
     /// These files were in that list. Any other is closed, unless a thread is about to map it.
     EndSweep(Vec<FileId>),
+    /// Gets the mapped `Files` that other processes have changed.
+    ListChanged,
+    /// The same, from a thread that is alone, and will drop their shared copies.
+    TakeChanged,
+    /// Gets the `Files` whose private mappings the caller must bring up to date, in its turn.
+    TakeBehind,
+    /// It has found none of this file.
+    NoteNotPrivate(FileId),
+    /// The caller could not be alone, and wants its errand again.
+    ReadFilesLater,
 }
 
 /// What the origin asked for when it handed a call back.

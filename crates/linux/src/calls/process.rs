@@ -273,6 +273,8 @@ pub enum Errand {
     ReadClocks,
     /// Another thread has set its mask of cores.
     ForgetAffinity,
+    /// A mapped file has changed, and its mappings have not.
+    ReadFiles,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

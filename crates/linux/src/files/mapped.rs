@@ -20,8 +20,8 @@ use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, 
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    CHUNK, Call, Caller, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap,
-    ProcessCall, Reply,
+    Call, Caller, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap, ProcessCall,
+    Reply,
 };
 use crate::context::query;
 use crate::{Errno, Machine};
@@ -87,7 +87,15 @@ pub fn copies(
     caller: Caller,
     which: Copies,
 ) -> Result<Vec<FileId>, Errno> {
-    Ok(answer!(ask(machine, caller, FileCall::ListCopies(which))?, FileReply::Files(all) => all))
+    list(machine, caller, FileCall::ListCopies(which))
+}
+
+pub fn list(
+    machine: &mut dyn Machine,
+    caller: Caller,
+    call: FileCall,
+) -> Result<Vec<FileId>, Errno> {
+    Ok(answer!(ask(machine, caller, call)?, FileReply::Files(all) => all))
 }
 
 /// For a call that fails only once the job has ended.
@@ -148,6 +156,11 @@ pub fn forget(machine: &mut dyn Machine, caller: Caller, region: Region) {
     View::of(region).inspect(|view| view.forget(machine, caller));
 }
 
+/// Brings a private mapping up to date with its file. The caller has its turn.
+pub fn follow(machine: &mut dyn Machine, caller: Caller, region: Region) -> Result<(), Errno> {
+    View::any(region).map_or(Ok(()), |view| view.follow(machine, caller))
+}
+
 /// Waits until the files of the shared mappings in `span` are on disk, as `MS_SYNC` does.
 pub fn sync_mapped(machine: &mut dyn Machine, caller: Caller, span: Span) -> Result<(), Errno> {
     for view in views(machine, span) {
@@ -198,7 +211,7 @@ pub(super) fn settle(
     }
     let copies = copies.into_iter().filter(|_| overlap.changes);
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
-        machine.discard_unchanged(view.span.page_aligned());
+        view.follow(machine, caller)?;
     }
     // Then its next call need not come back.
     if of_file.is_empty() {
@@ -245,13 +258,6 @@ impl View {
     /// The part that lies before the end of the file.
     fn backed(self, machine: &mut dyn Machine, caller: Caller) -> Result<Option<View>, Errno> {
         Ok(self.clip(&(0..ask_number(machine, caller, FileCall::MappedLen(self.file))?)))
-    }
-
-    fn chunks(self) -> impl Iterator<Item = View> {
-        // No page lies in two.
-        let starts =
-            (self.offset / CHUNK * CHUNK..self.offset + self.span.len()).step_by(CHUNK as usize);
-        starts.filter_map(move |start| self.clip(&(start..start + CHUNK)))
     }
 
     /// Saves all of the pages that it lies in.
@@ -317,16 +323,30 @@ impl View {
         }
     }
 
+    /// For a private mapping. As on Linux, even its stores go if the file now ends before their page.
+    fn follow(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
+        let pages = self.span.page_aligned();
+        machine.discard_unchanged(pages);
+        let len = ask_number(machine, caller, FileCall::MappedLen(self.file))?;
+        if let Some(beyond) = self.clip(&(len.next_multiple_of(PAGE_SIZE)..u64::MAX)) {
+            machine.discard(beyond.span.page_aligned());
+        }
+        Ok(())
+    }
+
     /// Writable pages are patched, not dropped: other threads may be storing beside these bytes.
     fn refresh(self, machine: &mut dyn Machine, caller: Caller) -> Result<(), Errno> {
-        let mut end_of_file = self.span.start;
-        for chunk in self.backed(machine, caller)?.into_iter().flat_map(View::chunks) {
+        let backed = self.backed(machine, caller)?;
+        let end_of_file = backed.map_or(self.span.start, |view| view.span.end);
+        let touched = backed.map(|view| machine.maybe_touched(view.span.page_aligned()));
+        for piece in touched.into_iter().flatten() {
+            let bytes = self.offset_of(piece.start)..self.offset_of(piece.end);
+            let Some(chunk) = backed.and_then(|view| view.clip(&bytes)) else { continue };
             let (View { file, offset, .. }, len) = (chunk, chunk.span.len());
             let call =
                 FileCall::ReadMapped { file, offset, len, is_shared: false, will_be_saved: false };
             let bytes = mapped_bytes(machine.call(caller, Call::File(call)))?;
             chunk.patch(machine, caller, offset, &bytes)?;
-            end_of_file = chunk.span.end;
         }
         let rest_of_page = self.span.end.min(end_of_file.page_ceil()) - end_of_file;
         // This fails if the file now ends before the page, and then there is nothing to clear.

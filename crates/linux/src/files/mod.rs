@@ -21,8 +21,8 @@ mod timer;
 mod wait;
 
 pub use mapped::{
-    MappedFile, copies, forget, map, mapped_bytes, read_mapped, remapped, review_direct,
-    sync_mapped, tell, turn, will_copy, write_back, write_back_region,
+    MappedFile, copies, follow, forget, list, map, mapped_bytes, read_mapped, remapped,
+    review_direct, sync_mapped, tell, turn, will_copy, write_back, write_back_region,
 };
 pub use own_use::{access, announce, close, open, pread, status};
 

@@ -119,6 +119,10 @@ fn relocate(
     };
 
     if is_copied {
+        // A page that was copied would no longer follow its file.
+        if mapping.is_private_file() {
+            cx.machine.discard_unchanged(old);
+        }
         if mapping.prot == Prot::NONE {
             cx.machine.protect(old, Prot::READ)?;
         }

@@ -80,6 +80,39 @@ pub fn read_files_afresh(cx: &mut Context) -> SysResult<()> {
     drop_copies(cx, Copies::Doubted, FileCall::NoteDropped)
 }
 
+/// Drops the pages that their files have left behind. Returns whether it could.
+pub fn read_changed_files(cx: &mut Context) -> bool {
+    let caller = cx.caller();
+    let list = |cx: &mut Context, call| files::list(cx.machine, caller, call).unwrap_or_default();
+    let is_alone = !list(cx, FileCall::ListChanged).is_empty();
+    let outcome = alone_if(cx, is_alone, |cx| {
+        in_turn_if(cx, true, |cx| {
+            let changed = if is_alone { list(cx, FileCall::TakeChanged) } else { Vec::new() };
+            let (all, small) =
+                (cx.machine.regions(USER_SPACE), list(cx, FileCall::ListCopies(Copies::Small)));
+            for file in changed {
+                let of_file = all.iter().filter(|it| shares(it.mapping, &[file]));
+                if drop_saved(cx, of_file.copied(), true)? && small.contains(&file) {
+                    files::tell(cx.machine, caller, FileCall::MakeDirect(file));
+                }
+            }
+            for file in list(cx, FileCall::TakeBehind) {
+                let is_private = |it: Mapping| it.is_private_file() && it.file() == Some(file);
+                let views = Vec::from_iter(all.iter().filter(|it| is_private(it.mapping)));
+                for &&view in &views {
+                    let followed = files::follow(cx.machine, caller, view);
+                    insist(cx, followed);
+                }
+                if views.is_empty() {
+                    files::tell(cx.machine, caller, FileCall::NoteNotPrivate(file));
+                }
+            }
+            Ok(())
+        })
+    });
+    outcome.inspect_err(|_| files::tell(cx.machine, caller, FileCall::ReadFilesLater)).is_ok()
+}
+
 /// Takes or releases a lock, under which another process may use the file's mappings in its turn.
 /// The call may be made again.
 pub fn around_lock(

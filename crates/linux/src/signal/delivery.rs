@@ -5,6 +5,7 @@ use tessellate_types::{Addr, Exception};
 use super::frame;
 use crate::calls::{Ending, Errand, ProcessCall, SigAction, SigInfo, SigSet, Taken};
 use crate::context::{Context, Stop, SysResult};
+use crate::memory::read_changed_files;
 use crate::process::{end_process, separate};
 use crate::time::tell_clocks;
 
@@ -40,7 +41,9 @@ pub fn deliver_pending(cx: &mut Context) -> SysResult<()> {
                 cx.thread.signals.recheck();
             }
             Some(Errand::ForgetAffinity) => cx.thread.signals.recheck(),
-            Some(Errand::Stop) | None => {}
+            // It is poked again, and must first let another thread stop it.
+            Some(Errand::ReadFiles) if !read_changed_files(cx) => return Ok(()),
+            Some(Errand::ReadFiles | Errand::Stop) | None => {}
         }
         if let Some((info, action)) = signal {
             deliver(cx, info, action, None)?;

@@ -172,6 +172,17 @@ impl Request<'_> {
             AccessMapped { file, offset, ref access } => self.access_directly(file, offset, access),
             ReviewDirect { file, must_copy } => self.review_direct(file, must_copy),
             ListCopies(which) => self.list_copies(which),
+            ListChanged => Ok(FileReply::Files(mapped.watch.lock().changed())),
+            TakeChanged => Ok(FileReply::Files(mapped.take_changed(&self.files.sharers))),
+            TakeBehind => Ok(FileReply::Files(mapped.watch.lock().take_behind())),
+            NoteNotPrivate(file) => {
+                mapped.note_not_private(file);
+                Ok(DONE)
+            }
+            ReadFilesLater => {
+                self.job.ask_to_read_files(self.caller.thread);
+                Ok(DONE)
+            }
             NoteDropped(file) => {
                 mapped.note_dropped(file);
                 Ok(DONE)

@@ -35,6 +35,10 @@ impl Sharers {
         Search::recent(&mut self.0.lock()).of(inode).next().is_some()
     }
 
+    pub fn has_writer(&self, inode: Inode) -> bool {
+        Search::recent(&mut self.0.lock()).of(inode).any(|it| it.is_writable)
+    }
+
     /// Whether a store could leave the file's times as they are. The first through a new mapping does not.
     pub fn may_store_unseen(&self, inode: Inode, status: &Stat) -> bool {
         let is_clear = |search: &Search| {

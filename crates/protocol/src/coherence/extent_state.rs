@@ -131,6 +131,15 @@ impl<C> ExtentState<C> {
         spare | unpopulateded
     }
 
+    pub fn drop_copies<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
+        // Whoever has pinned an unpopulated page may have read its neighbours' content too.
+        if self.pins.iter().any(|pin| pin.pages.overlaps(self.has.unpopulated())) {
+            return pages;
+        }
+        self.drop_spares(cx, pages);
+        (pages & self.in_use()) - self.has.dirty()
+    }
+
     pub fn drop_unwritten<H: Host<Content = C>>(
         &mut self,
         cx: &mut Context<H>,

@@ -206,6 +206,17 @@ impl<C> Shard<C> {
         self.with_extent(host, extent, |state, cx| state.drop_spares(cx, pages))
     }
 
+    /// The same, for when the pages' file has changed. Returns those that may still come to hold its
+    /// old content, for which this must be done again.
+    pub fn drop_copies(
+        &mut self,
+        host: &mut impl Host<Content = C>,
+        extent: Extent,
+        pages: PageSet,
+    ) -> PageSet {
+        self.with_extent(host, extent, |state, cx| state.drop_copies(cx, pages))
+    }
+
     /// Of the `pages` that have no other copy and that nobody here is using, makes those unpopulated
     /// again that `as_mapped` finds to be just what their mapping would fill them with. Returns those.
     pub fn drop_unwritten(

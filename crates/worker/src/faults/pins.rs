@@ -320,7 +320,7 @@ impl Pinner {
         let region = memory.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
 
         // Clean pages can be evicted, and be read again once the program has written to their file.
-        let is_worth_refilling = region.mapping.copies_on_write()
+        let is_worth_refilling = region.mapping.is_private_file()
             || is_large_input(region, link.plan.memory_budget_bytes);
 
         let (region, want, content) = match region.mapping.backing {

@@ -29,7 +29,8 @@ pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
     let budget_bytes = memory.frames.marks.budget * PAGE_SIZE;
     let mut held = memory.survey(|extent, has, at| {
         let input = memory.cached_mappings.pages(extent, |it| is_large_input(it, budget_bytes));
-        let pages = has.held - has.clean - input;
+        let private = memory.cached_mappings.pages(extent, |it| it.mapping.is_private_file());
+        let pages = has.held - has.clean - input - (private - has.owned);
         has.owned.overlaps(pages).then_some((Reverse(at), extent, pages))
     });
     held.sort_unstable();

@@ -1,9 +1,6 @@
 # Class: wrong answer
 # Promise: as on Linux, where all who map a file shared see each other's stores
 # Shows: another process changes a page of a large file that the program has read through a shared mapping. The program goes on seeing the old bytes.
-# Cause: only a small file's mapping is direct (origin/src/files/mapped/direct.rs). Any other is a copy, read again only after a child or a lock.
-# Tried: a direct access takes some 20 microseconds, which no large file can bear. And nothing tells us in time that another process has stored:
-#   that need alter no time, and a lease is refused while the program has the file open to write.
 # Control: the native run, which is checked first.
 # Limit: 120
 build job

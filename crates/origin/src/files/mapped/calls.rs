@@ -31,6 +31,14 @@ impl Request<'_> {
         if shared && matches!(reply, FileReply::Mappable { file: Some(_), writable: true }) {
             self.job.table.lock().saves_at_end = true;
         }
+        if let FileReply::Mappable { file: Some(id), .. } = reply
+            && shared
+            && !mapped.is_direct(id)
+            && { mapped.watch.lock().includes(id) }
+            && self.files.sharers.has_writer(file.inode)
+        {
+            mapped.distrust_times(id);
+        }
         // Changes that began earlier will not bring the mapping up to date, so they must end first.
         let mut changing = mapped.changing.lock();
         while changing.values().any(|inode| *inode == file.inode) {
@@ -52,6 +60,7 @@ impl Request<'_> {
         let Some(Mapped { reader, writer: Some(writer), .. }) = mapped else {
             return Err(Errno::EACCES.into());
         };
+        self.files.mapped.begin_own_change(self.caller.thread, id);
         let mut baselines = self.files.mapped.baselines.lock();
         let stored = read_once(&reader, Position::At(offset), bytes.len())?;
         let mode = Mode::from_raw_mode(fstat(&writer)?.st_mode);
@@ -67,6 +76,7 @@ impl Request<'_> {
             };
             let mut now = theirs.to_vec();
             for run in changes {
+                self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
                 now[run.clone()].copy_from_slice(&ours[run.clone()]);
                 let (to, new) = (Position::At(at + run.start as u64), &ours[run]);
                 if self.files.write(&writer, to, new)? < new.len() as u64 {
@@ -165,6 +175,7 @@ impl Request<'_> {
         ids.retain(|_, id| files.contains_key(id));
         self.files.mapped.direct.lock().retain(|id, _| files.contains_key(id));
         self.files.mapped.patched.lock().retain(|id| files.contains_key(id));
+        self.files.mapped.watch.lock().retain(|id| files.contains_key(id));
         *survivors = files.len();
         Ok(DONE)
     }
@@ -191,6 +202,9 @@ impl Request<'_> {
         let overlap = Overlap { file, bytes: bytes()?, changes, was_copied, is_direct };
         if self.settled.as_ref() != Some(&overlap) {
             return Err(Stop::Overlaps(overlap));
+        }
+        if changes {
+            mapped.begin_own_change(thread, file);
         }
         if changes && !is_direct {
             mapped.patched.lock().insert(file);

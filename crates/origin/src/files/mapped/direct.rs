@@ -28,6 +28,7 @@ const LARGEST_IN_DEMAND: u64 = 16 << 20;
 /// After so many accesses it is asked whether the file may be copied, and then ever less often.
 const FIRST_REVIEW: u64 = 1024;
 const LONGEST_REVIEW_GAP: u64 = 64 << 10;
+const POLLS_PER_ACCESS: u64 = 32;
 /// So many accesses have taken ten seconds at least.
 const COSTLY: u64 = 500_000;
 
@@ -37,8 +38,9 @@ pub struct Direct {
     /// The words on which the job's threads wait.
     waiters: Arc<Mutex<Vec<u64>>>,
     accesses: u64,
-    /// Repeated loads of one word, which are not among those.
+    /// Repeated loads of one word, few of which are among those.
     polls: u64,
+    total: u64,
     reviewed_at: u64,
     last_load: Option<u64>,
 }
@@ -58,11 +60,13 @@ impl Direct {
         Ok(self.view.insert(Arc::new(view)).clone())
     }
 
-    /// Returns whether a review is due. A thread that polls one word is waiting for somebody.
+    /// Returns whether a review is due. A thread that polls one word may be waiting for somebody, so
+    /// that counts for less.
     fn count(&mut self, load: Option<u64>) -> bool {
         let is_polling = std::mem::replace(&mut self.last_load, load) == load && load.is_some();
-        self.accesses += u64::from(!is_polling);
         self.polls += u64::from(is_polling);
+        self.total += 1;
+        self.accesses += u64::from(!is_polling || self.polls.is_multiple_of(POLLS_PER_ACCESS));
         self.accesses >= self.reviewed_at + self.reviewed_at.clamp(FIRST_REVIEW, LONGEST_REVIEW_GAP)
     }
 }
@@ -116,7 +120,7 @@ impl Request<'_> {
         }
         let is_due = direct.count(matches!(access, Load(_)).then_some(offset));
         let (view, waiters) = (direct.view(&writer, offset)?, direct.waiters.clone());
-        let is_costly = direct.accesses + direct.polls == COSTLY;
+        let is_costly = direct.total == COSTLY;
         drop(all);
         if is_costly {
             self.warn_of_cost(id, &writer);
@@ -127,20 +131,22 @@ impl Request<'_> {
         let bytes = match *access {
             Load(len) => load(&view, offset, len.into()),
             Store(ref bytes) => {
-                self.store(&writer, &view, offset, bytes.len(), || store(&view, offset, bytes))?;
+                self.store(id, &writer, &view, offset, bytes.len(), || {
+                    store(&view, offset, bytes)
+                })?;
                 Vec::new()
             }
             Exchange { len, expected, new } => {
                 let change = |old| (old == expected).then_some(new);
                 let len = len.into();
-                self.store(&writer, &view, offset, len, || {
+                self.store(id, &writer, &view, offset, len, || {
                     found = update(&view, offset, len, change)
                 })?;
                 number(found)
             }
             Add { len, amount } => {
                 let (len, change) = (len.into(), |old: u64| Some(old.wrapping_add(amount)));
-                self.store(&writer, &view, offset, len, || {
+                self.store(id, &writer, &view, offset, len, || {
                     found = update(&view, offset, len, change)
                 })?;
                 number(found)
@@ -161,6 +167,7 @@ impl Request<'_> {
 
     fn store(
         &self,
+        id: FileId,
         writer: &Description,
         view: &FileView,
         offset: u64,
@@ -180,6 +187,7 @@ impl Request<'_> {
             self.job.events.halt(&format!("cannot save a shared mapping to its file: {error}"));
             return Err(Stop::Interrupted);
         }
+        self.files.mapped.watch.lock().note_stored(self.caller.thread, id);
         stored.map(drop)
     }
 
@@ -203,6 +211,7 @@ impl Request<'_> {
         if may_stay() {
             return Ok(FileReply::IsDirect(true));
         }
+        mapped.restamp(id, true);
         let direct = mapped.direct.lock().remove(&id);
         // A futex's waiters may always be woken early. They wait again where the copy is.
         while let Some(Direct { view: Some(view), waiters, .. }) = &direct

@@ -4,6 +4,7 @@
 mod baselines;
 mod calls;
 mod direct;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
@@ -22,6 +23,7 @@ use tessellate_types::{FileId, Tid};
 
 pub use self::baselines::Baselines;
 use self::direct::Direct;
+use self::watch::Watch;
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
 use super::request::Outcome;
@@ -53,6 +55,8 @@ pub struct MappedFiles {
     change_ended: Condvar,
     /// Those whose mappings may not yet show a change that their size does.
     patched: Mutex<BTreeSet<FileId>>,
+    /// No other lock is taken under it.
+    pub watch: Mutex<Watch>,
 }
 
 #[derive(Default)]
@@ -120,6 +124,7 @@ impl MappedFiles {
             Kind::Device if file.is_memory_device(ZERO_DEVICE) => None,
             _ => return Err(Errno::ENODEV.into()),
         };
+        id.inspect(|&id| self.start_watching(id, !shared));
         Ok(FileReply::Mappable { file: id, writable })
     }
 
@@ -207,13 +212,16 @@ impl MappedFiles {
     pub fn restore(&self, files: BTreeMap<FileId, Mapped>, next: u32, direct: &[FileId]) {
         *self.direct.lock() = direct.iter().map(|&id| (id, Direct::default())).collect();
         let ids = files.iter().map(|(&id, mapped)| (mapped.reader.inode, id)).collect();
+        let all = Vec::from_iter(files.keys().copied());
         *self.known.write() = Known { ids, files, next, ..Known::default() };
+        all.into_iter().for_each(|id| self.start_watching(id, true));
     }
 
     pub fn clear(&self) {
         *self.known.write() = Known::default();
         self.direct.lock().clear();
         *self.baselines.lock() = Baselines::default();
+        *self.watch.lock() = Watch::default();
     }
 
     fn get(&self, id: FileId) -> Option<Mapped> {
@@ -252,6 +260,7 @@ impl MappedFiles {
     }
 
     pub fn end_change(&self, thread: Tid) {
+        self.end_own_change(thread);
         if self.changing.lock().remove(&thread).is_some() {
             self.change_ended.notify_all();
         }
@@ -262,6 +271,7 @@ impl MappedFiles {
         let baselines = will_be_saved.then(|| self.baselines.lock());
         let bytes = read_once(&file, Position::At(offset), len as usize)?;
         baselines.into_iter().for_each(|mut it| it.note_read(id, offset, &bytes));
+        self.watch.lock().note_read(id, bytes.len() as u64);
         Ok(FileReply::Bytes(bytes.into()))
     }
 }
@@ -276,6 +286,11 @@ fn keep(file: &Arc<Description>, access: OFlags) -> Outcome<Arc<Description>> {
         }
         Err(_) => Ok(file.clone()),
     }
+}
+
+fn is_code(file: &Description) -> bool {
+    let mut magic = [0; 4];
+    rustix::io::pread(file, &mut magic, 0).is_ok() && magic == *b"\x7fELF"
 }
 
 fn is_allocator(file: &Description) -> bool {
@@ -293,9 +308,7 @@ fn copy(file: &Description) -> Outcome<Arc<Description>> {
 impl Files {
     pub fn mapped_code(&self) -> Vec<PathBuf> {
         let path = |Mapped { reader, was_shared, .. }: &Mapped| {
-            let mut magic = [0; 4];
-            rustix::io::pread(reader, &mut magic, 0).ok()?;
-            reader.path().ok().filter(|_| magic == *b"\x7fELF" && !was_shared)
+            reader.path().ok().filter(|_| is_code(reader) && !was_shared)
         };
         let (known, next) = self.mapped.all();
         let paths = (0..next).map(|id| known.get(&FileId(id)).and_then(path).unwrap_or_default());

@@ -1,0 +1,10 @@
+# A private mapping missed writes while it was being read
+
+**Showed.** A writable private mapping kept its old bytes after `pwrite`, if another thread was fetching the page.
+
+**Cause.** Nodes dropped only those clean pages and copies that nobody was using at that moment.
+
+**Fix.** A node now answers only once it has caught each page unused. One gap is left by reading: a sharer that has yet to drop a widely read page may supply it
+to a node that already has.
+
+**Test.** `tests/bugs/cases/private-mapping-misses-writes-while-it-is-read`.

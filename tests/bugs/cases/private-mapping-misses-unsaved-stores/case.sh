@@ -1,0 +1,16 @@
+# Class: wrong answer
+# Promise: as on Linux, where a page of a private mapping shows the file until the program stores to that page
+# Shows: such a page does not show a store to a large shared mapping of the file until that is saved, as by `msync`. And a page that a forked child
+#   has stored to, in its own copy, stops following the file in its parent. The status is 0.
+# Cause: a store to a shared mapping that is a copy is seen by nobody, so the two mappings would have to share their pages. And a child that runs in
+#   its parent's place stores to the parent's page, which is put back but is no longer clean (worker/src/faults/undo.rs).
+# Tried: direct stores and saves now reach private mappings. To keep a large file direct for their sake would make each access take 20 microseconds.
+#   To refuse the second mapping would stop programs that write a file through one and only then read it through the other.
+# Control: the native run, which is checked first.
+# Limit: 120
+build job
+[ "$(timeout 20 "$dir/job")" = nn ] || unsure "it fails natively"
+found=$(timeout 60 "$ts" run --nodes 2 -- "$dir/job")
+status=$?
+[ "$status:$found" = 0:nn ] && holds "it did as it does natively"
+bug "status $status, and it read '$found', for 'nn'"
