@@ -97,6 +97,11 @@ impl Mapping {
         self.shared_file().is_some() && self.prot.covers(Prot::WRITE)
     }
 
+    /// Whether the pages that nobody has stored to can always be read from its file again.
+    pub fn follows_file(self) -> bool {
+        self.file().is_some() && !self.stores_to_file()
+    }
+
     /// The file that it shares, if any, and the position of its first byte.
     pub fn shared_file(self) -> Option<(FileId, u64)> {
         match self.backing {

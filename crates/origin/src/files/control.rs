@@ -136,12 +136,16 @@ impl Request<'_> {
             libc::SEEK_HOLE => SeekFrom::Hole(offset as u64),
             _ => return Err(Errno::EINVAL.into()),
         };
+        // Stores to a mapping fill holes.
+        if matches!(to, SeekFrom::Data(_) | SeekFrom::Hole(_)) {
+            self.settle(file.kind, false, || Ok(offset as u64..u64::MAX))?;
+        }
         if to != SeekFrom::Current(0) {
             self.files.will_move_offset(&file)?;
         }
         let before = file.restored_listing.lock().as_ref().map(|_| fs::tell(&file));
         let offset = fs::seek(&file, to)?;
-        if !matches!(to, SeekFrom::Start(_) | SeekFrom::Current(_)) {
+        if matches!(to, SeekFrom::End(_)) {
             self.settle_size(file.kind)?;
         }
         if before.is_some_and(|before| before != Ok(offset)) {

@@ -9,7 +9,6 @@ use tessellate_linux::Interrupted;
 use tessellate_linux::calls::{Call, Caller, FileReply, Reply};
 use tessellate_linux::files::{mapped_bytes, read_mapped};
 use tessellate_policy::contention::Streak;
-use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::{Goal, Need, NoRoom, Outcome, PinSet};
 use tessellate_trace::{self as trace, Event};
 use tessellate_types::{Access, Addr, Backing, Extent, FileId, Page, PageSet, Prot, Region};
@@ -319,9 +318,8 @@ impl Pinner {
         let (link, memory, extent) = (self.link, self.memory, page.extent());
         let region = memory.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
 
-        // Clean pages can be evicted, and be read again once the program has written to their file.
-        let is_worth_refilling = region.mapping.is_private_file()
-            || is_large_input(region, link.plan.memory_budget_bytes);
+        // Clean pages can be evicted, and be read again once their file has changed.
+        let is_worth_refilling = region.mapping.follows_file();
 
         let (region, want, content) = match region.mapping.backing {
             Backing::Zeroes => {

@@ -5,9 +5,8 @@ use std::collections::VecDeque;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tessellate_policy::is_large_input;
 use tessellate_protocol::coherence::Goal;
-use tessellate_types::{Extent, PAGE_SIZE, PageSet};
+use tessellate_types::{Extent, PageSet};
 
 use crate::link::Link;
 use crate::memory::Memory;
@@ -26,11 +25,9 @@ const POLL: Duration = Duration::from_micros(250);
 ///
 /// A page that its file can supply again stays too, since to be fetched for writing would end that.
 pub fn held_hottest_first(memory: &Memory) -> Vec<(Extent, PageSet)> {
-    let budget_bytes = memory.frames.marks.budget * PAGE_SIZE;
     let mut held = memory.survey(|extent, has, at| {
-        let input = memory.cached_mappings.pages(extent, |it| is_large_input(it, budget_bytes));
-        let private = memory.cached_mappings.pages(extent, |it| it.mapping.is_private_file());
-        let pages = has.held - has.clean - input - (private - has.owned);
+        let input = memory.cached_mappings.pages(extent, |it| it.mapping.follows_file());
+        let pages = has.held - (input - has.dirty()) - has.clean;
         has.owned.overlaps(pages).then_some((Reverse(at), extent, pages))
     });
     held.sort_unstable();
