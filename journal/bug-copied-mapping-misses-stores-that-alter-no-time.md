@@ -1,8 +1,8 @@
 # A copied mapping missed stores that altered no time
 
-**Showed.** Another process stored twice to one page of a large mapped file. The program saw only the first store.
+**Showed.** Another process stored to a large mapped file, and the program went on seeing the old bytes.
 
-**Cause.** Linux alters a file's time only at the first store to a page that is clean.
+**Cause.** Linux alters a file's time only at the first store to a page that is clean, and on tmpfs not always then.
 
 **Fix.** While `/proc` shows that another process has the file mapped to write, it counts as [changed](bug-copied-mapping-misses-other-processes-stores.md) at
 every look.

@@ -1,15 +1,17 @@
 # Class: wrong answer
 # Promise: as on Linux, where all who map a file shared see each other's stores
-# Shows: another process stores twice to a page of a large file that the program has mapped shared. Only the first store alters the file's time, and the
-#   program misses the second.
+# Shows: another process stores to a large file that the program has mapped shared. On tmpfs that alters no time, and the program misses it.
 # Control: the native run, which is checked first.
 # Limit: 120
 build job
+data=$(mktemp -p /dev/shm) || unsure "needs /dev/shm"
+trap 'rm -f "$data"' EXIT
 attempt() {
-  rm -f data ready go && truncate -s 1M data
-  "$dir/job" store &
+  rm -f mapped ready go && printf o >"$data" && truncate -s 1M "$data"
+  "$dir/job" "$data" store &
   local other=$!
-  found=$(timeout 40 "$@" "$dir/job")
+  within 20 test -e mapped || unsure "it did not start"
+  found=$(timeout 40 "$@" "$dir/job" "$data")
   ends 20 $other || unsure "it did not end"
 }
 

@@ -1,3 +1,4 @@
+// job FILE: reads the mapped file, waits, and reads it again. job FILE store: changes it meanwhile.
 #include <fcntl.h>
 #include <stdio.h>
 #include <sys/mman.h>
@@ -5,17 +6,16 @@
 static void await(const char *name) {
   while (access(name, F_OK)) usleep(10000);
 }
-int main(int count, char **_) {
-  volatile char *view = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open("data", O_RDWR), 0);
-  if (count > 1) {
-    *view = 'o';
+int main(int count, char **words) {
+  volatile char *view = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[1], O_RDWR), 0);
+  char first = *view;
+  if (count > 2) {
+    creat("mapped", 0600);
     await("ready");
     *view = 'n';
     return creat("go", 0600) < 0;
   }
-  while (!*view) usleep(10000);
-  putchar(*view);
   creat("ready", 0600);
   await("go");
-  putchar(*view);
+  printf("%c%c", first, *view);
 }

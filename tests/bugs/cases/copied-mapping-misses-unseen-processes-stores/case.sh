@@ -2,7 +2,7 @@
 # Promise: as on Linux, where all who map a file shared see each other's stores
 # Shows: as copied-mapping-misses-stores-that-alter-no-time, but the launcher cannot see the other process in /proc, as if it were another user's.
 # Cause: a large mapping is a copy. It is dropped when the file's size or time changes, or if a process is seen to have it mapped to write
-#   (origin/src/files/mapped/watch.rs). Only the first store to a page alters the time. For the same reason others see the program's stores only once
+#   (origin/src/files/mapped/watch.rs). At most the first store to a page alters the time. For the same reason others see the program's stores only once
 #   they are saved, and no instruction is atomic between them.
 # Tried: a direct access takes some 20 microseconds, which no large file can bear. Hashing the content finds such stores, but is affordable only for
 #   small files. A lease is refused while the program has the file open to write.
@@ -12,11 +12,14 @@ needs unshare
 unshare -rpf --mount-proc true || unsure "needs namespaces"
 here=$here/../copied-mapping-misses-stores-that-alter-no-time
 build job
+data=$(mktemp -p /dev/shm) || unsure "needs /dev/shm"
+trap 'rm -f "$data"' EXIT
 attempt() {
-  rm -f data ready go && truncate -s 1M data
-  "$dir/job" store &
+  rm -f mapped ready go && printf o >"$data" && truncate -s 1M "$data"
+  "$dir/job" "$data" store &
   local other=$!
-  found=$(timeout 40 "$@" "$dir/job")
+  within 20 test -e mapped || unsure "it did not start"
+  found=$(timeout 40 "$@" "$dir/job" "$data")
   ends 20 $other || unsure "it did not end"
 }
 
