@@ -73,3 +73,14 @@ Broke, and undone: marking a file only when a private mapping loses the right to
 `private-mapping-misses-writes-beside-a-writable-one` is open again, and its case now checks that too.
 
 The tests of an old directory wait for events, and again need two reports within 5 s of each other.
+
+## Variants of the first cases
+
+**Held.** 39 ways to end, move, replace or truncate a writable shared mapping, small and large, against Linux. Eight ways to replace a mapping under readers.
+
+**Broke, and fixed.** 21 ways to change a file were tried under 12 kinds of mapping, at three sizes. That and reading found
+[lost stores when two threads call `mprotect`](bug-racing-mprotects-lose-stores.md), [pages that outlived a truncation](bug-private-mapping-keeps-truncated-pages.md),
+[stores that were taken for holes](bug-mapped-stores-are-taken-for-holes.md) and [a hole that filled the memory](bug-hole-in-mapped-file-fills-memory.md).
+
+**Only read.** Another process's change is missed by the watch if it falls within one of the program's own changes to that file, or in the same tick of the
+file's clock. A long `write` to a file with a writable shared mapping still brings all of those pages into memory.

@@ -27,6 +27,7 @@ mod vsyscall;
 pub use adopted::{NativeThread, RSEQ_CPU, RSEQ_NO_CPU};
 pub use errno::Errno;
 pub use machine::{Cluster, Interrupted, Machine, Place, WaitEnd};
+pub use process::cores_in;
 pub use restart::Restart;
 pub use signal::StackRecord;
 pub use table::{compatibility_page, unsupported_call};

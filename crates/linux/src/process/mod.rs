@@ -15,7 +15,7 @@ mod stand_in;
 mod wait;
 
 pub(crate) use exit::{end_process, leave};
-pub(crate) use schedule::cores_in;
+pub use schedule::cores_in;
 pub(crate) use separate::separate;
 pub(crate) use stand_in::{StandIn, dispatch};
 

@@ -79,13 +79,25 @@ pub fn cpuinfo(cluster: &Cluster) -> String {
 
 /// All of `count` CPUs, as a range.
 pub fn list(count: u32) -> String {
-    if count == 1 { "0".into() } else { format!("0-{}", count - 1) }
+    list_of(&Vec::from_iter(0..count))
+}
+
+pub fn list_of(cores: &[u32]) -> String {
+    let runs = cores.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        only => only[0].to_string(),
+    });
+    Vec::from_iter(runs).join(",")
 }
 
 /// Some of `count` CPUs, as words of hexadecimal with the highest first.
 pub fn mask(members: Range<u32>, count: u32) -> String {
+    mask_of(|core| members.contains(&core), count)
+}
+
+pub fn mask_of(is_member: impl Fn(u32) -> bool, count: u32) -> String {
     let word = |index: u32| {
-        let bits = (0..32).filter(|bit| members.contains(&(index * 32 + bit)));
+        let bits = (0..32).filter(|bit| is_member(index * 32 + bit));
         let digits = (count - index * 32).min(32).div_ceil(4) as usize;
         format!("{:0digits$x}", bits.map(|bit| 1_u32 << bit).sum::<u32>())
     };

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use rustix::fs::{major, minor};
 use rustix::process::{getegid, geteuid, getgid, getuid};
 use tessellate_linux::calls::Survey;
+use tessellate_linux::cores_in;
 use tessellate_types::{Backing, PAGE_SIZE, Prot, Region, Sharing, Span, Tid};
 
 use super::cpu;
@@ -49,6 +50,15 @@ impl Task {
         request.job.table.lock().parent_of(self.process).0
     }
 
+    /// Those that it has been confined to, if any.
+    fn cores(self, request: &Request) -> Vec<u32> {
+        let table = request.job.table.lock();
+        let mask = table.processes.get(&self.process).and_then(|process| {
+            process.affinities.get(&process.find_thread(self.process, Tid(self.id()))?)
+        });
+        mask.map(|mask| cores_in(mask)).unwrap_or_default()
+    }
+
     fn is_stopped(self, request: &Request) -> bool {
         request
             .job
@@ -81,6 +91,7 @@ impl Task {
             (25, u64::MAX),
             (28, request.files.image.lock().stack_pointer.0),
             (38, libc::SIGCHLD as u64),
+            (39, self.cores(request).first().map_or(0, |&core| core.into())),
             (47, survey.heap.start.0),
         ];
         let field = |number| known.iter().find(|(known, _)| *known == number).map_or(0, |f| f.1);
@@ -99,6 +110,8 @@ impl Task {
     pub fn status(self, request: &Request) -> Outcome<String> {
         let survey = survey(request)?;
         let cpus = request.job.cluster.cpus;
+        let cores = Some(self.cores(request)).filter(|cores| !cores.is_empty());
+        let cores = cores.unwrap_or_else(|| (0..cpus).collect());
         let size = |bytes: u64| format!("{:>8} kB", bytes >> 10);
         let ids = |real, effective| format!("{real}\t{effective}\t{effective}\t{effective}");
         let (mapped, resident) = (mapped_bytes(survey, Prot::NONE), survey.usage.resident_bytes);
@@ -119,8 +132,8 @@ impl Task {
             ("VmData", size(mapped_bytes(survey, Prot::WRITE))),
             ("VmSwap", size(0)),
             ("Threads", self.threads(request).len().to_string()),
-            ("Cpus_allowed", cpu::mask(0..cpus, cpus)),
-            ("Cpus_allowed_list", cpu::list(cpus)),
+            ("Cpus_allowed", cpu::mask_of(|core| cores.contains(&core), cpus)),
+            ("Cpus_allowed_list", cpu::list_of(&cores)),
             ("Mems_allowed_list", "0".into()),
         ];
         Ok(rows.map(|(label, value)| format!("{label}:\t{value}\n")).concat())
