@@ -119,8 +119,15 @@ impl Scribe {
         let Some(mirrors) = &self.mirrors else { return };
         let stores = Vec::from_iter(mirrors.offered().map(|mirror| &*mirror.address));
         let answers = stores.iter().zip(self.client.everywhere(&stores, Routine::List));
-        let mended = answers.map(|(store, it)| mend_ledger(&self.client, store, it.ok()?).ok());
-        self.choose_mirrors(&Vec::from_iter(mended));
+        let mended =
+            Vec::from_iter(answers.map(|(store, it)| mend_ledger(&self.client, store, it?)));
+        self.choose_mirrors(&Vec::from_iter(mended.iter().map(|it| it.clone().ok())));
+        for error in mended.into_iter().filter_map(Result::err) {
+            // Or each step of a commit would wait for it again.
+            if matches!(error, store::Error::At { cause: Cause::Silent, .. }) {
+                self.rest_mirror(&error.into());
+            }
+        }
     }
 
     fn choose_mirrors(&mut self, answers: &[Option<Inventory>]) {
