@@ -4,6 +4,6 @@
 
 **Cause.** The verdict took "no place for a second copy" to mean one machine, which the operator knows of.
 
-**Fix.** That drain fails, and says to keep the node up and have it join again. Its mirror keeps its copy meanwhile.
+**Fix.** That drain is refused before it changes anything. If the other mirrors fail during a drain, it says to keep the node up.
 
 **Test.** `tests/bugs/cases/drain-takes-the-last-mirror`.

@@ -41,6 +41,11 @@ impl Mirrors {
         self.chosen.iter().map(|(_, mirror)| mirror)
     }
 
+    /// The place of the only one that has room, if there is just one.
+    pub fn sole_place(&self) -> Option<usize> {
+        self.chosen.first().filter(|_| self.usable.len() == 1).map(|&(place, _)| place)
+    }
+
     /// Leaves out the one that `complaint` names, since a disk may show room and yet take nothing.
     /// Says whether there are others to try. If not, all get another chance.
     pub fn rest(&mut self, complaint: &str) -> bool {

@@ -108,6 +108,16 @@ impl Scribe {
         self.mirrors.as_ref().is_some_and(|mirrors| mirrors.chosen().next().is_none())
     }
 
+    /// Whether this member's mirror is the only one with room.
+    pub fn has_last_mirror(&self, name: &str) -> bool {
+        let sole = self.mirrors.as_ref().and_then(Mirrors::sole_place);
+        sole.is_some_and(|place| self.members[place].name == name)
+    }
+
+    pub fn is_on_one_machine(&self) -> bool {
+        BTreeSet::from_iter(self.members.iter().map(|it| self.machines.get(&it.store))).len() < 2
+    }
+
     /// Says whether `error` was a mirror's, which the next attempt can do without. Those of workers
     /// come as text.
     pub fn rest_mirror(&mut self, error: &Error) -> bool {

@@ -142,13 +142,7 @@ impl Rounds {
         let name = order.carried_out_on.get().expect("it was carried out");
         let place = self.scribe.members.iter().position(|member| member.name == *name);
         match (&order.wish, place) {
-            (Wish::Drain(_), _) if self.scribe.lacks_mirrors() && self.scribe.members.len() > 1 => {
-                Err(format!(
-                    "{name} runs no threads, but no other node's disk can take the second copy: \
-                     keep it up, and have it join again"
-                ))
-            }
-            (Wish::Drain(_), _) if self.scribe.replica_for(0).is_none() => {
+            (Wish::Drain(_), _) if self.scribe.is_on_one_machine() => {
                 Ok(format!("{name} is drained. One machine is left, and it has the only copy"))
             }
             (Wish::Drain(_), _) if !self.scribe.is_secure() => Err(format!(
@@ -240,6 +234,11 @@ impl Rounds {
             Wish::Drain(name) if !is_member(name) => Err(format!("{name} has left the job")),
             Wish::Drain(name) if self.scribe.members.len() == 1 => {
                 Err(format!("{name} is the last node"))
+            }
+            Wish::Drain(name)
+                if self.scribe.members.len() > 2 && self.scribe.has_last_mirror(name) =>
+            {
+                Err(format!("only the disk of {name} can take the second copy of a checkpoint"))
             }
             Wish::Join(Some(name)) if is_member(name) => {
                 Err(format!("{name} is in the job already"))
