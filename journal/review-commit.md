@@ -34,7 +34,15 @@ The changes to the fault campaign, the recovery model's verdicts, the instructio
 `pause-during-recovery-stalls-a-minute` took 13 s in all, and 17 s with two copies and eight busy loops on one core.
 
 The recovery model keeps a lost directory's launchers out of the next one. That is true of a new path, which is what the documents ask for. Without it, `mirrors-left-behind` finds a checkpoint with too few copies:
-the directory is emptied in place while two old launchers and a salvage all run. That checkpoint was never confirmed. It was not tried on real nodes.
+the directory is emptied in place while two old launchers and a salvage all run. That checkpoint was never confirmed.
+
+The real `--from-copies` does accept the old path, where the old launcher's daemons make their stores again. So the model assumes more than the system ensures. In that trace a launcher that is already deposed
+takes a whole new checkpoint, which its lapsed lease forbids, and the rebuilt record names data that is gone: a refusal, with nothing confirmed lost. On three real nodes, a salvage in place gave the right answer
+with the old launcher running, woken during the salvage, and woken after it. Reading found one real hole, now closed: [the old launcher could overwrite the new record](bug-woken-launcher-overwrites-a-new-record.md).
+
+Seed 7495874 is not mended. A salvage that is cut off from one of three stores fences the other two. One of those is wiped, and a launcher of the old record, which was not lost after all, goes on with it and the third.
+It sweeps what the rebuilt record names, but loses nothing that was confirmed. A real store that restarts empty has a new identity and counts in no quorum, so the disk must be wiped under a live daemon.
+To give that one a new identity too would halt a job of two nodes at the next loss, though the wiped store had all of its copies back.
 
 ## The fixes to mirrors and to the spool's pipe
 
