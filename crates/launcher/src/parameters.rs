@@ -38,7 +38,9 @@ fn is_among(name: &OsStr, patterns: &str) -> bool {
 /// another file too, any will do.
 pub(crate) fn that_differs(earlier: &JobRecord, now: &Recipe, site: &Site) -> Option<OsString> {
     earlier.standing.saved?;
-    if earlier.recipe.output.as_ref().zip(now.output.as_ref()).is_some_and(|(old, new)| old != new)
+    if let (Some(old), Some(new)) = (&earlier.recipe.output, &now.output)
+        && old != new
+        && !is_renumbered([old, new], [&earlier.recipe.env, &now.env])
     {
         return differences(&earlier.recipe.env, &now.env).into_iter().next();
     }
@@ -59,25 +61,28 @@ pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Variabl
 }
 
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
-    let [old_id, new_id] = [before, after].map(|env| value(env, "SLURM_JOB_ID".as_ref()));
     let is_same = |name: &OsStr| match (value(before, name), value(after, name)) {
         (Some(old), Some(new)) if old == new => true,
         // A script that submits itself again adds the same directories once more.
         (Some(old), Some(new)) if name.as_bytes().ends_with(b"PATH") => places(old) == places(new),
-        // As for `SCRATCH=/tmp/$SLURM_JOB_ID`.
-        (Some(old), Some(new)) => {
-            let texts = [Some(old), Some(new), old_id, new_id].map(|it| it?.to_str());
-            let [Some(old), Some(new), Some(old_id), Some(new_id)] = texts else { return false };
-            old_id.len() >= SHORTEST_JOB_ID && old.replace(old_id, new_id) == new
-        }
+        (Some(old), Some(new)) => is_renumbered([old, new], [before, after]),
         _ => false,
     };
     let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
     names.into_iter().filter(|name| may_be_parameter(name) && !is_same(name)).cloned().collect()
 }
 
-/// A shorter one may be a sample's number by chance.
-const SHORTEST_JOB_ID: usize = 5;
+/// Whether the texts differ only by the job's number, as `/tmp/$SLURM_JOB_ID` does.
+fn is_renumbered(texts: [&OsStr; 2], environments: [&[(OsString, OsString)]; 2]) -> bool {
+    /// A shorter one may be a sample's number by chance.
+    const SHORTEST_JOB_ID: usize = 5;
+    let ids = environments.map(|env| value(env, "SLURM_JOB_ID".as_ref())?.to_str());
+    let ([Some(old), Some(new)], [Some(old_id), Some(new_id)]) = (texts.map(OsStr::to_str), ids)
+    else {
+        return false;
+    };
+    old_id.len() >= SHORTEST_JOB_ID && old.replace(old_id, new_id) == new
+}
 
 fn value<'a>(env: &'a [(OsString, OsString)], name: &OsStr) -> Option<&'a OsStr> {
     env.iter().find(|it| it.0 == name).map(|it| &*it.1)

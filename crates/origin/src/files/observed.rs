@@ -147,13 +147,13 @@ impl Rollback {
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
         let finding = match name.symlink_metadata() {
             Ok(found) if found.is_dir() || !self.is_users(&name) => None,
-            Ok(_) => Some(Finding::there(&name, self.is_given(&name))),
+            Ok(_) => Some(Finding::there(&name, self.is_by_the_way(&name))),
             Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
         };
         // The job may write the file behind a link, and that is known by the file's own name.
         let is_link = finding.is_some() && name.is_symlink();
         let target = is_link.then(|| end_of(&name)).flatten().filter(|it| it.is_file());
-        let target = target.map(|it| (Some(Finding::there(&it, self.is_given(&it))), it));
+        let target = target.map(|it| (Some(Finding::there(&it, self.is_by_the_way(&name))), it));
         for (finding, name) in target.into_iter().chain([(finding, name)]) {
             if may_matter(&name) {
                 self.tracker.ledger.lock().inputs.note_search(&name, finding);
@@ -202,9 +202,11 @@ impl Rollback {
         }
     }
 
-    fn is_given(&self, name: &Location) -> bool {
-        name.metadata()
-            .is_ok_and(|it| self.host.given.has(Inode { device: it.dev(), number: it.ino() }))
+    /// Whether its length is likely not to matter. `ls -l` and `du` ask about all that they list.
+    fn is_by_the_way(&self, name: &Location) -> bool {
+        let is_listed = |it: &Path| self.tracker.ledger.lock().inputs.has_listed(&it.into());
+        !self.is_named(name) && name.parent().is_some_and(is_listed)
+            || rustix::fs::stat(&**name).is_ok_and(|it| self.host.given.has(Inode::of(&it)))
     }
 
     pub(super) fn is_named(&self, path: &Path) -> bool {

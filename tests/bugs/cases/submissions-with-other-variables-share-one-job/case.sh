@@ -15,4 +15,9 @@ for option in --stdout-is-log ''; do
   (submit SAMPLE=a SLURM_JOB_ID=70003 WORK=/tmp/70003 OMP_NUM_THREADS=4 PYTHONPATH=/a:/a:/b TART=1 LANG=C) >log 2>"$dir/err"
   [ $?:$(cat log) = 0:a ] && grep -q 'going on from' "$dir/err" || bug "the stopped command did not go on: $(cat "$dir/err")"
 done
+rm -rf "$dir"/{job,gate,err}
+(submit SAMPLE=a SLURM_JOB_ID=70004 BEGAN=1) >out.70004 2>"$dir/err" & job=$!
+within 20 grep -q waiting "$dir/err" && kill $job && ends 20 $job && [ $status = 143 ] || unsure "the job did not stop"
+touch "$dir/gate"
+(submit SAMPLE=a SLURM_JOB_ID=70005 BEGAN=2) >out.70005 || bug "an output that has the job's number made it another job"
 holds "no submission got another's answer"

@@ -117,6 +117,10 @@ impl Inputs {
         (is_named || self.has_room()) && self.searches.note_listing(directory, is_named)
     }
 
+    pub fn has_listed(&self, directory: &Location) -> bool {
+        self.searches.has_listed(directory)
+    }
+
     pub fn forget_listing(&mut self, directory: &Location) {
         self.searches.forget_listing(directory);
     }

@@ -30,8 +30,8 @@ pub enum Finding {
 
 impl Finding {
     /// A log's length is not kept, since it grows by itself.
-    pub fn there(name: &Location, is_given: bool) -> Finding {
-        let is_log = is_given || has_logs_ending(name);
+    pub fn there(name: &Location, is_by_the_way: bool) -> Finding {
+        let is_log = is_by_the_way || has_logs_ending(name);
         Finding::There(
             name.symlink_metadata().ok().filter(|it| it.is_file() && !is_log).map(|it| it.len()),
         )
@@ -85,10 +85,14 @@ impl Searches {
     }
 
     pub fn note_listing(&mut self, directory: &Location, is_named: bool) -> bool {
-        let is_news = !self.listings.contains_key(directory);
+        let is_news = !self.has_listed(directory);
         let new = || (directory.clone(), Listing { names: names_in(directory).into(), is_named });
         self.listings.extend(is_news.then(new));
         is_news
+    }
+
+    pub fn has_listed(&self, directory: &Location) -> bool {
+        self.listings.contains_key(directory)
     }
 
     pub fn forget_listing(&mut self, directory: &Location) {
