@@ -97,7 +97,7 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     if let Some(status) = record.exit_status {
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !has_waited {
-            commit::check_outputs(&record.outputs, status)?;
+            commit::check_outputs(&record, site.job_dir.as_deref(), status)?;
         }
         return Ok(Takeover::TooLate(status));
     }

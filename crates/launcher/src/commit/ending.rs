@@ -1,18 +1,21 @@
 //! Commits the program's exit, and cleans up after it.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
-use tessellate_origin::{Host, Origin, Outputs, Tail, Undelivered};
+use tessellate_origin::{Host, OUTPUT_LIST, Origin, Outputs, Tail, Undelivered};
 use tessellate_store::{Error, Inventory, Reader, Routine};
-use tessellate_types::Checkpoint;
+use tessellate_sys::ours;
+use tessellate_types::{Checkpoint, JobId};
 
 use super::opening::{client, try_reopen};
 use super::{Ending, Opened, Stage, Stored};
+use crate::control::JobDir;
 use crate::pool::{self, Name, Pool};
-use crate::record::{Deposed, JobRecord, Keeper};
+use crate::record::{self, Deposed, JobRecord, Keeper};
 use crate::resume::Unrestorable;
 use crate::{Nodes, tell_user, warn_user};
 
@@ -60,9 +63,16 @@ pub fn conclude_for_another(
 }
 
 /// Whoever saw the last launcher fail may have deleted or emptied them since.
-pub fn check_outputs(outputs: &Outputs, status: u8) -> Result<()> {
+pub fn check_outputs(record: &JobRecord, job_dir: Option<&Path>, status: u8) -> Result<()> {
+    let whole =
+        job_dir.and_then(|it| record::decode(&ours::read(&list_of(it, record.job)).ok()?).ok());
+    let outputs = whole.as_ref().unwrap_or(&record.outputs);
     outputs.check().context(finished(status))?;
     check_complete(outputs, status)
+}
+
+fn list_of(job_dir: &Path, job: JobId) -> PathBuf {
+    JobDir::undo_directory(job_dir, job).join(OUTPUT_LIST)
 }
 
 fn check_complete(outputs: &Outputs, status: u8) -> Result<()> {
@@ -94,8 +104,17 @@ fn commit_tail(
 
 /// Says whether it could.
 fn record_exit(keeper: &Keeper, status: u8, outputs: &Outputs) -> Result<bool> {
+    let abridged = outputs.abridged();
+    if let Some(job_dir) =
+        keeper.job_dir.as_ref().filter(|_| abridged.is_incomplete() && !outputs.is_incomplete())
+    {
+        // Without it, a later launcher only has to halt.
+        let list = list_of(job_dir, keeper.record().job);
+        let made = ours::make_directory(list.parent().expect("it was just joined"));
+        let _ = made.and_then(|()| record::write_whole(&list, record::encode(outputs)));
+    }
     let recorded = unless_deposed(keeper.update(|record| {
-        (record.exit_status, record.outputs) = (Some(status), outputs.abridged());
+        (record.exit_status, record.outputs) = (Some(status), abridged.clone());
     }))?;
     if let Err(error) = &recorded {
         tell_user(format_args!("warning: after the program ended: {error:#}"));

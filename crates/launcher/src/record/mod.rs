@@ -104,10 +104,10 @@ pub fn leave_pointer(site: &Site) -> Result<()> {
 }
 
 /// Whoever reads the file finds the old text or the new, even after a loss of power.
-fn write_whole(path: &Path, text: &str) -> io::Result<()> {
+pub fn write_whole(path: &Path, text: impl AsRef<[u8]>) -> io::Result<()> {
     let directory = path.parent().expect("it is in the job's directory");
     let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-    draft.write_all(text.as_bytes())?;
+    draft.write_all(text.as_ref())?;
     draft.as_file().sync_all()?;
     draft.persist(path)?;
     fs::File::open(directory)?.sync_all()

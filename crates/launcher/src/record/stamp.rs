@@ -30,7 +30,7 @@ impl Stamp {
     }
 
     pub fn write(&self, revision: u64) -> io::Result<()> {
-        super::write_whole(&self.directory.join(&self.name), &revision.to_string())
+        super::write_whole(&self.directory.join(&self.name), revision.to_string())
     }
 
     fn highest(&self) -> Option<u64> {

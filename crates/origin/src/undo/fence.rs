@@ -21,6 +21,8 @@ use crate::disk;
 
 const PREFIX: &str = "epoch-";
 const FINISHED: &str = "finished";
+/// What the job has left, if its record has no room for the list.
+pub const OUTPUT_LIST: &str = "outputs";
 
 pub struct Fence {
     pub epoch: Epoch,
@@ -150,10 +152,12 @@ impl Fence {
         self.check()
     }
 
-    /// The mark stays, for a launcher that wakes after the job has ended.
+    /// The mark and the list stay, for a launcher that comes after the job has ended.
     pub fn clear_directory(&self) -> Result<()> {
         self.spare.lock().remove();
-        let can_go = |name: &String| name != FINISHED && !is_silly_name(name.as_ref());
+        let can_go = |name: &String| {
+            name != FINISHED && name != OUTPUT_LIST && !is_silly_name(name.as_ref())
+        };
         for name in self.list("")?.into_iter().filter(can_go) {
             remove_if_there(&self.held.path.join(name))?;
         }
