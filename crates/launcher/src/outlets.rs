@@ -60,6 +60,7 @@ impl Outlets {
         let outcome = open(&mut pool).and_then(|opened| {
             let trust = commit::trust_in_directory(keeper);
             commit::report_outside(keeper);
+            former.inspect(|_| commit::leave_revision(keeper));
             let host = host(site, keeper, trust)?;
             let standing = keeper.record().standing;
             let is_afresh = site.is_rerun && standing.saved.is_none();
@@ -87,8 +88,10 @@ impl Outlets {
         });
 
         let state = State::after(outcome.as_ref().err());
-        if state == State::Finished {
-            commit::report_outside(keeper);
+        match state {
+            State::Finished => commit::report_outside(keeper),
+            State::Stopped if keeper.is_trusted() => commit::leave_revision(keeper),
+            _ => {}
         }
         let stats = self.stats.filter(|_| state != State::Halted);
         // The program's work is done or saved, so the status stands.

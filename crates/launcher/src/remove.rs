@@ -98,6 +98,7 @@ pub(crate) fn forget(record: &JobRecord, site: &Site) {
         let _ = files.retire(record.job, true);
     }
     StateFiles::remove_spare_log(record.job);
+    commit::Landmark::remove(record);
 }
 
 fn forget_elsewhere(record: &JobRecord, site: &Site) {

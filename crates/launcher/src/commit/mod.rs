@@ -2,6 +2,7 @@
 
 mod bulk;
 mod ending;
+mod landmark;
 mod manifest;
 mod mirrors;
 mod opening;
@@ -15,10 +16,11 @@ pub use ending::{
     check_outputs, conclude, conclude_for_another, forget, is_closed, is_outdated,
     warn_of_leftovers,
 };
+pub use landmark::Landmark;
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
 pub use mirrors::room_in_mirrors;
 pub use opening::{Opened, begin, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;
 pub use scribe::{Lost, Scribe, is_dropped_connection, is_refusal};
-pub use witness::{report_outside, trust_in_directory};
+pub use witness::{leave_revision, report_outside, trust_in_directory};

@@ -10,7 +10,7 @@ use tessellate_protocol::commit::{Salvage, SalvageStep, Unsalvageable};
 use tessellate_store::{Catalog, Client, Ledger, Reader, at_each};
 use tessellate_types::{Epoch, JobId};
 
-use super::witness;
+use super::{Landmark, witness};
 use crate::pool::{self, Name, Pool};
 use crate::record::{self, JobRecord};
 use crate::state_files::{Rank, StateFiles};
@@ -40,7 +40,7 @@ pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<J
     search.look_for(&pool.names());
     let (mut salvage, mut newest) =
         (Salvage::new(search.addresses.keys().cloned().collect()), None::<JobRecord>);
-    let noted = last_noted(job);
+    let (noted, mut highest_fence) = (last_noted(job), None);
     if noted.is_some() || trusts_copies {
         salvage.trust_mirrors();
     }
@@ -55,10 +55,20 @@ pub fn salvage(pool: &Pool, job: Option<JobId>, trusts_copies: bool) -> Result<J
                 noted.1
             );
         }
+        if let (SalvageStep::Ask(_, Some(_)), Some(found)) = (&step, &newest) {
+            ensure!(
+                Landmark::find(found).is_none_or(|it| Some(it.epoch) <= highest_fence)
+                    || trusts_copies,
+                "the job has gone on from what these nodes have, so one may be back from a \
+                 snapshot: name all the nodes that it last ran on, or add --trust-copy"
+            );
+        }
         match step {
             SalvageStep::Ask(stores, fence) => {
                 let stores = Vec::from_iter(stores);
                 let ledgers = search.ask(&stores, fence);
+                highest_fence =
+                    ledgers.iter().flatten().map(|it| it.fence).fold(highest_fence, Ord::max);
                 stores
                     .into_iter()
                     .zip(ledgers)

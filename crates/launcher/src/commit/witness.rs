@@ -18,6 +18,7 @@ use tessellate_store::{Client, Routine, seal};
 use tessellate_sys::ours;
 use tessellate_types::Epoch;
 
+use super::Landmark;
 use crate::record::{BEAT, Deposed, JobRecord, Keeper};
 use crate::state_files::{Entry, Rank, START, StateFiles};
 use crate::{pool, warn_user};
@@ -37,7 +38,8 @@ pub fn check(keeper: &Keeper, witnessed: u64) -> Result<(), Outdated> {
         )));
     }
     let places = [StateFiles::of_user(), StateFiles::of_machine()].into_iter().flatten();
-    let noted = places.map(|files| files.revision(record.job)).max().unwrap_or(0);
+    let noted = places.map(|files| files.revision(record.job));
+    let noted = noted.chain(Landmark::find(&record).map(|it| it.revision)).max().unwrap_or(0);
     if record.revision < noted && !keeper.trusts_copy {
         return Err(Outdated(anyhow!(
             "the job's directory is older than the job's last run, as if from a backup: put the \
@@ -86,6 +88,27 @@ pub fn report_outside(keeper: &Keeper) {
     note_outside(keeper, (!is_over).then(|| keeper.settled_revision()).flatten());
 }
 
+/// For when no program runs. It reaches a launcher on another machine, if one snapshot could take
+/// back every other witness but not the job's output.
+pub fn leave_revision(keeper: &Keeper) {
+    let (record, own) = (keeper.record(), keeper.job_dir.as_deref().and_then(device));
+    if record.stores.iter().any(|name| pool::is_local(name))
+        && record.recipe.checkpoint_every.is_some()
+        && device(record.recipe.working_directory.as_ref()) != own
+        && !StateFiles::of_user().is_ok_and(|it| device(it.directory()) != own)
+        && let Some(revision) = keeper.settled_revision()
+    {
+        let _ = Landmark { revision, ..Landmark::START }.leave(&record);
+    }
+}
+
+/// For one that has been opened. Its nodes may not be those of the last, and so only one may know of both.
+pub fn leave_epoch(record: &JobRecord) {
+    if record.standing.saved.is_some() && !record.stores.iter().any(|name| pool::is_local(name)) {
+        let _ = Landmark { epoch: record.standing.epoch, ..Landmark::START }.leave(record);
+    }
+}
+
 /// The state file must never be ahead of the job's directory, so it is told only what is `settled`.
 fn note_outside(keeper: &Keeper, settled: Option<u64>) {
     static WARNING: Once = Once::new();
@@ -97,6 +120,9 @@ fn note_outside(keeper: &Keeper, settled: Option<u64>) {
         && record.stores.iter().any(|name| pool::is_local(name));
     if holds_stores {
         let _ = note_on_machine(&record, &job_dir, settled);
+    }
+    if record.exit_status.is_some() {
+        Landmark::remove(&record);
     }
     let written = match record.exit_status {
         Some(_) => StateFiles::of_user().and_then(|files| files.retire(record.job, true)),

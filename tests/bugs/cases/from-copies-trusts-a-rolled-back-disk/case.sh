@@ -1,9 +1,6 @@
 # Class: lost data
 # Promise: docs/promises.md, `ConfirmedIsKept`
 # Shows: from-copies-goes-back-past-a-confirmed-checkpoint, where node 0 comes back from a snapshot that keeps its inodes. Hard links stand in for that.
-# Cause: the nodes that answer are then byte for byte those of a job that never got further, and such a majority is promised to go on. No check on them can tell.
-# Tried: a witness outside the nodes. The user's state directory now names the last checkpoint, and that stops it (`from-copies-ignores-the-state-directory`). Here that is lost too.
-#   What is left is the world in which node 0 was never rolled back, and node 2 and the launcher died just after step 1. There docs/failures.md promises to go on, on the same bytes.
 # Control: it holds with CONTROL=1, where node 0 keeps its disk.
 # Limit: 120
 needs python3
@@ -26,6 +23,7 @@ confirmed=$(cat out)
 halt $launcher "${daemons[2]}" "${daemons[0]}"
 rm -rf "$dir/job"
 [ -n "${KEEPS_STATE:-}" ] || rm -rf "$XDG_STATE_HOME"/*
+[ -z "${HAS_NO_LANDMARK:-}" ] || forget_landmarks
 [ -n "${CONTROL:-}" ] || { rm -rf "$dir/s0"; mv "$dir/backup" "$dir/s0"; }
 start_daemon 0; start_daemon 1
 touch "$dir/steps/3"

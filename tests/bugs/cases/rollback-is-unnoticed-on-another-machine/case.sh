@@ -1,8 +1,6 @@
 # Class: wrong answer
 # Promise: the brief, promise 5: "It never mixes pre- and post-crash" state
 # Shows: rolled-back-file-system-leaves-new-names, where the last launcher is on another machine.
-# Cause: no witness is left, and crates/origin/src/undo/absences.rs sees only files that are opened to be added to. A new name cannot be told from one that the user made during the stop.
-# Tried: a witness in /var/tmp, which helps only on the same machine. A mark beside the job's output would do, but is the program's to see, and outlasts a job that is removed.
 # Control: it holds with CONTROL=1, where the file system is not rolled back.
 # Limit: 120
 needs_root; needs mkfs.ext4 unshare
@@ -33,6 +31,7 @@ stop $launcher
 detach; [ -n "${CONTROL:-}" ] || mv "$dir/snapshot" "$dir/disk"; attach
 
 rm -rf /var/tmp/tessellate-state-* # As on another machine.
+[ -z "${HAS_NO_LANDMARK:-}" ] || forget_landmarks
 touch "$dir/steps/end"
 "$ts" resume "$job" >/dev/null &
 ends 40 $! || unsure "the resume was still running after 40 s"

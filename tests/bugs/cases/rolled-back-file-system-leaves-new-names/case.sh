@@ -31,6 +31,7 @@ within 30 has_all_lines || unsure "the job did not write its lines"
 stop $launcher
 detach; [ -n "${CONTROL:-}" ] || mv "$dir/snapshot" "$dir/disk"; attach
 
+forget_landmarks
 touch "$dir/steps/end"
 "$ts" resume "$job" >/dev/null &
 ends 40 $! || unsure "the resume was still running after 40 s"
