@@ -4,7 +4,7 @@
 
 **Cause.** Only the links in a name that was opened were noted. Of a file that was asked about, only its presence was.
 
-**Fix.** A link that the program reads is noted, as a child's is. So is the length of a file in the working directory, or that the command names, unless it looks like a log. In a directory that the job has listed, as `du` does, only what the command names counts.
+**Fix.** A link that the program reads is noted, as a child's is, and one of the user's on the way to a name that it looks for. So is the length of a file in the working directory, or that the command names, unless it looks like a log. In a directory that the job has listed, as `du` does, only what the command names counts.
 
 **Test.** `tests/bugs/cases/rerun-ignores-what-was-only-looked-at`.
 

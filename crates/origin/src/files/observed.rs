@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Component, Path};
 use std::sync::{Arc, mpsc};
 
@@ -143,6 +143,9 @@ impl Rollback {
         let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
         let source = python::source_of(&name).filter(|_| to_read);
         source.inspect(|it| self.note_for_rerun(it));
+        if to_read && name.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+            end_of(&name).inspect(|pipe| self.tracker.will_read_named_pipe(pipe));
+        }
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
         let finding = match name.symlink_metadata() {
@@ -150,6 +153,11 @@ impl Rollback {
             Ok(_) => Some(Finding::there(&name, self.is_by_the_way(&name))),
             Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
         };
+        // What it finds, or does not, depends on where these lead.
+        if finding.is_some() && *name != *path {
+            let links = links_along(path).into_iter().filter(|it| self.is_users(it));
+            self.tracker.add_links(links.collect(), Usage::ByChild);
+        }
         // The job may write the file behind a link, and that is known by the file's own name.
         let is_link = finding.is_some() && name.is_symlink();
         let target = is_link.then(|| end_of(&name)).flatten().filter(|it| it.is_file());

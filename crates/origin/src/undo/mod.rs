@@ -207,6 +207,13 @@ impl Tracker {
         }
     }
 
+    pub fn will_read_named_pipe(&self, name: &Location) {
+        let Ledger { inputs, names, touched, .. } = &mut *self.ledger.lock();
+        if !names.contains_key(name) && !touched.contains(name) && !inputs.is_childs(name) {
+            inputs.named_pipe.get_or_insert(name.clone());
+        }
+    }
+
     pub fn add_links(&self, links: Vec<Location>, usage: Usage) {
         self.with_inputs(|inputs, doings| {
             links.into_iter().for_each(|link| inputs.add_link(link, usage, doings))

@@ -11,6 +11,8 @@ try 125 'echo longer >a' 'size a'
 try 0 'echo more >>run.log; cp b c; mv c b' 'size run.log' 'size b' 'size out' 'size made' 'size to-made' 'run echo more >>made' 'resolve in'
 try 125 'echo longer >b' 'size in'
 try 0 'echo more >>made' 'run ls -l; du -s .'
+mkdir empty full; touch full/settings; ln -s empty at
+try 125 'ln -sfn full at' 'read at/settings'
 arguments=("$dir/far")
 try 125 'echo longer >../far' "size $dir/far"
 holds "it was refused"

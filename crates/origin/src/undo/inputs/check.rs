@@ -91,6 +91,9 @@ impl Inputs {
             changes.filter(|it| !(now.is_launchers)(it.0)),
             &format!(" since the job looked; {REMEDY}"),
         )?;
+        if let Some(pipe) = self.named_pipe.as_ref().filter(|_| is_rerun) {
+            bail!("{} is a pipe, and may not be the same now; {REMEDY}", pipe.display());
+        }
         match self.unseen.as_ref().filter(|_| is_rerun) {
             Some(why) => {
                 bail!("nothing shows that the job's inputs are the same, as {why}; {REMEDY}")

@@ -50,6 +50,8 @@ pub struct Inputs {
     children: Children,
     /// Why the job may have inputs that we do not know of.
     unseen: Option<String>,
+    /// The first that it has read and did not make. Nothing shows what that would carry now.
+    pub named_pipe: Option<Location>,
     /// Names that had appeared when its command was given again. It must look for them once more.
     pub awaited: BTreeSet<Location>,
     /// The scheduler's job that last ran it.
