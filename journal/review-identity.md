@@ -47,3 +47,16 @@ Three tests of an old directory slept 5 s so that the witnesses would hear of a 
 
 **Changed cases.** `rerun-ignores-edit-that-keeps-size-and-time` has only gained a check. `rolled-back-file-system-leaves-new-names` has gained only a private `/var/tmp`, and its variant for another machine is open.
 `rolled-back-file-system-repeats-lines` deletes the new witness, so it still tests the old defence.
+
+## Variants, and Slurm as it is used
+
+**Broke, and fixed.** Wrong answers: `submissions-with-other-variables-share-one-job`, `unnamed-inputs-share-one-job`, `rerun-mistakes-pythons-files`, `rerun-ignores-what-was-only-looked-at`,
+`rerun-ignores-new-version-of-a-used-up-input`, `rerun-ignores-a-named-pipe` and `requeue-empties-the-output-in-slurms-log`. Lost data: `restore-deletes-the-new-version-of-a-linked-input`.
+Refusals: `walk-into-the-jobs-directory-stops-rerun` and `finished-job-with-many-outputs-loses-its-status`.
+
+**Held.** Requeues and resubmissions in a real Slurm, with one log or two. Reruns after `make`, `tar`, `gunzip`, `sed -i`, SQLite and Perl. Inputs by way of `/dev/stdin`, `/dev/fd`, `O_PATH` and a directory's descriptor.
+
+**Seen, and not changed.** The same command goes on after a listed directory has gone whole or has gained a hidden name, and after a change to a file that a child read by way of `/proc/self/cwd`.
+A file that was given with `<>` counts as output, so a resume undoes an edit to it. A here-document that the shell puts in a pipe is refused as any pipe is.
+
+**No bug.** A takeover kills a paused launcher on its own machine if another process has the output open. That launcher could only have woken to halt, and otherwise the other's lines would be lost.
