@@ -65,7 +65,7 @@ pub struct State {
     pub can_be_linked: bool,
     /// While the job has only appended to it.
     pub tail: Option<Tail>,
-    /// In place of that, if it was given open to write anywhere. Others may share its offset.
+    /// In place of that, if it was given open to write anywhere, or the job began at its end.
     pub shared_tail: Option<Tail>,
     pub given: Option<i32>,
     /// Its length and content in the last committed image.
@@ -240,6 +240,7 @@ impl State {
             is_written,
             content: None,
             is_appended: self.tail.is_some(),
+            is_shared: self.shared_tail.is_some(),
             links: self.links,
             given,
             last_name: None,

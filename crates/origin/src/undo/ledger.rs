@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat};
+use rustix::fs::{FileType, OFlags, Statx, fcntl_getfl, makedev, readlinkat, tell};
 use tessellate_types::Segment;
 
 use super::absences::Absences;
@@ -242,7 +242,14 @@ impl Ledger {
             // It has names that we do not know, so a restore has no other way to it.
             self.kept.link(&file, open, self.log.mark)?;
         }
-        let is_first = !file.state.lock().is_written;
+        let appends = fcntl_getfl(open)?.contains(OFlags::APPEND);
+        let mut state = file.state.lock();
+        let (is_first, len) = (!state.is_written, state.status.0);
+        if is_first && !appends && len > 0 && tell(open) == Ok(len) {
+            // So programs append under a lock.
+            state.shared_tail.get_or_insert(Tail::at(len));
+        }
+        drop(state);
         if let Some(name) = name.filter(|name| is_first || !self.names.contains_key(name)) {
             self.touch(&name)?;
         }
@@ -250,7 +257,6 @@ impl Ledger {
         if is_first {
             self.keep_copy(&file, open)?;
         }
-        let appends = fcntl_getfl(open)?.contains(OFlags::APPEND);
         let mut state = file.state.lock();
         let start = (is_first || state.status.0 == 0).then(|| Tail::at(state.status.0));
         let has_been_emptied = !is_first && state.tail.is_none() && start.is_some();

@@ -164,6 +164,8 @@ pub struct SavedFile {
     pub content: Option<Arc<Blocks>>,
     /// Whether the job had only appended to it, as others may do too.
     pub is_appended: bool,
+    /// Whether others may have added to it between the job's writes, though those were no appends.
+    pub is_shared: bool,
     /// How many names it had, whether or not we know them.
     pub links: u32,
     /// The launcher's descriptor that it was given as.

@@ -233,7 +233,7 @@ impl Plan<'_> {
             return self.apply(patch, &file, (key, wanted), source, events);
         }
         let survivor = self.survivors.get(&key).and_then(|it| it.name.as_ref());
-        let has_others = wanted.is_appended || wanted.is_shared();
+        let has_others = self.may_end_in_others_bytes(key, wanted);
         let Some(name) = survivor.or(wanted.names.first()).filter(|_| has_others) else {
             return Ok(());
         };

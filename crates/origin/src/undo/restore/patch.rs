@@ -77,6 +77,12 @@ impl Plan<'_> {
         wanted.is_appended && !has_appended && self.knows_every_write(wanted)
     }
 
+    pub(super) fn may_end_in_others_bytes(&self, key: Key, wanted: &Wanted) -> bool {
+        let has_grown = self.survivors.get(&key).is_some_and(|it| it.len > wanted.saved.len);
+        let is_not_our_doing = !wanted.is_logged && self.knows_every_write(wanted);
+        wanted.is_appended || wanted.is_shared() || has_grown && is_not_our_doing
+    }
+
     /// Whether the log would show any write of the job's since the cut. A directory from the past
     /// has forgotten some, unless the file went back with it.
     pub(super) fn knows_every_write(&self, wanted: &Wanted) -> bool {
@@ -191,7 +197,7 @@ impl Plan<'_> {
         let changed =
             patch.and_then(Patch::first_change).filter(|&at| at < len && is_not_our_doing);
         let start = changed.or((loses_end && tail.would_lose(len, end)).then_some(end));
-        let Some(start) = start.filter(|_| wanted.is_appended || wanted.is_shared()) else {
+        let Some(start) = start.filter(|_| self.may_end_in_others_bytes(key, wanted)) else {
             return Ok(None);
         };
         let Some(name) = Location::of(file) else { return Ok(None) };

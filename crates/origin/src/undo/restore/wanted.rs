@@ -54,9 +54,9 @@ impl Wanted {
         self.later.iter().rev().chain([&self.saved.attributes])
     }
 
-    /// Whether it was given open, as by `>`, so that others may have written between the job's writes.
+    /// Whether others may have written between the job's writes, as after `>`.
     pub fn is_shared(&self) -> bool {
-        self.saved.given.is_some() && !self.is_appended
+        (self.saved.given.is_some() || self.saved.is_shared) && !self.is_appended
     }
 
     pub fn has_copy(&self) -> bool {

@@ -160,3 +160,29 @@ fn a_new_file_behind_a_new_symbolic_link_is_not_taken_for_gone() {
     fs::remove_file(job.at("roomy/log")).unwrap();
     job.resume(Vec::new()).unwrap();
 }
+
+#[test]
+fn what_others_add_is_set_aside_even_if_the_job_seeks_to_the_end() {
+    for (old, writes_since) in [("", false), ("zero ", false), ("zero ", true)] {
+        for is_takeover in [false, true] {
+            let mut job = Job::start(Vec::new());
+            let fd = job.create("results", old.as_bytes());
+            let add = |job: &Job, text: &str| {
+                job.number(FileCall::Seek { fd, offset: 0, whence: libc::SEEK_END }).unwrap();
+                job.put(fd, text.as_bytes());
+            };
+            add(&job, "one ");
+            job.checkpoint();
+            add(&job, "undone ");
+            job.recover().unwrap();
+            job.checkpoint();
+            assert!(set_aside(&job).is_empty());
+            append(&job, "results", "theirs ");
+            writes_since.then(|| add(&job, "undone "));
+            let _paused = is_takeover.then(|| job.take_over(Vec::new()));
+            (!is_takeover).then(|| job.resume(Vec::new()).unwrap());
+            assert_eq!(job.text("results"), format!("{old}one "));
+            assert!(set_aside(&job).concat().starts_with("theirs "), "{old}{writes_since}");
+        }
+    }
+}
