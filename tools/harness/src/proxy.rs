@@ -19,6 +19,7 @@ pub struct Proxy {
 struct State {
     links: Mutex<Vec<Arc<Link>>>,
     holds_replies: AtomicBool,
+    drops_large: AtomicBool,
     flips_owed: AtomicU64,
 }
 
@@ -72,6 +73,11 @@ impl Proxy {
         self.state.holds_replies.store(holds, SeqCst);
     }
 
+    /// As on a path that drops full-sized packets: a large piece never arrives, nor what follows it.
+    pub fn drop_large(&self) {
+        self.state.drops_large.store(true, SeqCst);
+    }
+
     /// Damages the middle of the next large piece that passes.
     pub fn flip_a_bit(&self) {
         self.state.flips_owed.fetch_add(1, SeqCst);
@@ -84,7 +90,12 @@ impl State {
         let (mut buffer, _) = (vec![0; 64 << 10], sink.set_nodelay(true));
         let owes_flip =
             || self.flips_owed.fetch_update(SeqCst, SeqCst, |n| n.checked_sub(1)).is_ok();
+        let mut is_blocked = false;
         while let Ok(count @ 1..) = source.read(&mut buffer) {
+            is_blocked |= count > 1400 && self.drops_large.load(SeqCst);
+            if is_blocked {
+                continue;
+            }
             while from == 1 && self.holds_replies.load(SeqCst) {
                 thread::sleep(Duration::from_millis(5));
             }

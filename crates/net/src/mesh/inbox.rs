@@ -17,6 +17,9 @@ use crate::{Error, decode};
 
 /// Enough to read a whole extent, and what follows it, in one call.
 const READ_BYTES: usize = 512 << 10;
+/// A new connection starts with bytes that may have come before. Up to so many of those prove nothing:
+/// on a path that drops large packets they would come again at every attempt.
+const ECHO_BYTES: u64 = 16 << 10;
 
 /// What the receiving half tells the rest, without a lock. Positions and counts only grow.
 #[derive(Default)]
@@ -25,7 +28,7 @@ pub struct Tally {
     pub received: AtomicU64,
     /// The same, once the handler has returned.
     pub handled: AtomicU64,
-    /// Counts the reads that brought any of the peer's stream.
+    /// Counts the reads that brought any of the peer's stream, other than an echo.
     pub heard: AtomicU64,
     /// Counts the arrivals that the peer is waiting to hear of.
     pub owed: AtomicU64,
@@ -52,13 +55,15 @@ pub struct Feed {
     opener: Option<Cipher>,
     /// Bytes yet to come that an earlier connection brought.
     repeated: u64,
+    /// Where in the stream it began.
+    start: u64,
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
 }
 
 impl Feed {
     pub fn new(number: u32, socket: Arc<TcpStream>, opener: Cipher) -> Feed {
-        Feed { number, socket, opener: Some(opener), repeated: 0, partial: Vec::new() }
+        Feed { number, socket, opener: Some(opener), repeated: 0, start: 0, partial: Vec::new() }
     }
 }
 
@@ -69,6 +74,8 @@ pub struct Inbox {
     stream: Option<([u8; 32], Cipher)>,
     /// Those that have come of a large message.
     pieces: Vec<u8>,
+    /// How far into the stream any connection has got.
+    furthest: u64,
 }
 
 impl Inbox {
@@ -102,11 +109,14 @@ impl Inbox {
         let is_full = buffer.len() == buffer.capacity();
         let mut unread = &mut buffer[..];
         if self.greet(&mut feed, tally, &mut unread)? && !unread.is_empty() {
-            tally.heard.fetch_add(1, Relaxed);
+            let end = tally.received.load(Relaxed) - feed.repeated + unread.len() as u64;
+            let is_echo = end <= self.furthest.min(feed.start + ECHO_BYTES);
+            self.furthest = self.furthest.max(end);
+            tally.heard.fetch_add((!is_echo).into(), Relaxed);
             let skipped = feed.repeated.min(unread.len() as u64);
             (unread, feed.repeated) = (&mut unread[skipped as usize..], feed.repeated - skipped);
             self.open_frames(tally, &mut unread, deliver)?;
-            if skipped > 0 || !unread.is_empty() {
+            if !is_echo && (skipped > 0 || !unread.is_empty()) {
                 // On a slow network the next whole frame can outlast the sender's patience.
                 tally.owed.fetch_add(1, Release);
             }
@@ -134,7 +144,7 @@ impl Inbox {
             // Otherwise it is not the process that we have been talking to.
             let repeated = tally.received.load(Relaxed).checked_sub(position);
             feed.repeated = repeated.filter(|_| *known == key).ok_or(Error::Forged)?;
-            feed.opener = None;
+            (feed.opener, feed.start) = (None, position);
         }
         Ok(true)
     }

@@ -4,7 +4,7 @@
 //! Silence is counted in ticks, not read from a clock, so a pause of this process is one tick.
 //!
 //! A route is silent while we wait for an acknowledgement and nothing at all arrives. Anything
-//! counts, since the acknowledgement may be queued behind it. If only one direction works, the end
+//! new counts, since the acknowledgement may be queued behind it. If only one direction works, the end
 //! that hears nothing is the one to report it. A worker has nobody to report the launcher to, so there
 //! the launcher counts the silence for it.
 //!

@@ -112,6 +112,18 @@ fn a_one_way_partition_is_reported_after_eight_seconds_and_loses_nothing() {
 }
 
 #[test]
+fn a_path_that_drops_only_large_packets_is_reported() {
+    let (members, proxies) = behind_proxies(2);
+    // Its acknowledgement comes again with each new connection.
+    members[0].post(1, Lane::Urgent, 0, &[]);
+    members[1].letter();
+    proxies.iter().for_each(Proxy::drop_large);
+    members[0].post(1, Lane::Urgent, 1, &[0; 4096]);
+    let loss = Loss::Unreachable(Duration::from_secs(8));
+    assert_eq!(members[0].news().err(), Some((NodeId(1), loss)));
+}
+
+#[test]
 fn a_port_where_nothing_listens_is_reported_at_once() {
     let nobody = TcpListener::bind("127.0.9.9:0").unwrap().local_addr().unwrap().to_string();
     let (job, epoch) = (JobId(1), Epoch(1));
