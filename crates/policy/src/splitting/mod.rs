@@ -26,7 +26,9 @@ use std::time::Duration;
 pub(crate) use parts::REACH;
 pub use parts::{PartUse, neighbours};
 pub use stride::{Stride, Strides, Walkers};
-use tessellate_types::{Addr, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, PageSet};
+use tessellate_types::{
+    Addr, EXTENT_PAGES, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, PageSet,
+};
 
 /// A split, a join, and some dozens of misses in between.
 const TRIAL_COST: Duration = Duration::from_millis(8);
@@ -150,10 +152,7 @@ impl Splitting {
         is_bystander: Option<bool>,
         now: JobTime,
     ) -> bool {
-        if now.since(self.swept_at) > MEMORY {
-            self.records.retain(|_, record| now.since(record.waits.last) < MEMORY);
-            self.swept_at = now;
-        }
+        self.sweep(now);
         let record = self.records.entry(addr.page()).or_default();
         if let Some(split_at) = record.split_at.take() {
             record.end_split(now.since(split_at));
@@ -181,6 +180,19 @@ impl Splitting {
         record.evidence >= limit
             || is_renewal
             || record.last_jump_slot.is_some() && level >= TRIAL_COST
+    }
+
+    fn sweep(&mut self, now: JobTime) {
+        if now.since(self.swept_at) > MEMORY {
+            self.records.retain(|_, record| now.since(record.waits.last) < MEMORY);
+            self.swept_at = now;
+        }
+    }
+
+    /// The extent is no longer mapped.
+    pub fn forget(&mut self, extent: Extent) {
+        let pages = extent.page(0)..=extent.page(EXTENT_PAGES - 1);
+        self.records.extract_if(pages, |_, _| true).for_each(drop);
     }
 
     /// A thread has missed a word that it jumps through.
@@ -211,6 +223,7 @@ impl Splitting {
 
     /// Some node has split the page. Every node that uses it judges the trial for itself.
     pub fn on_found_split(&mut self, page: Page, now: JobTime) {
+        self.sweep(now);
         let record = self.records.entry(page).or_default();
         if record.split_at.is_none() {
             record.split_at = Some(now);

@@ -151,3 +151,13 @@ fn an_array_whose_words_are_each_used_once_is_split_only_if_nodes_queue_for_it()
     assert!(Node::new().wait(sweep, MS).is_some_and(|misses| misses > 512));
     assert!(Node::new().wait(sweep, 5 * MS).is_some_and(|misses| misses < 9));
 }
+
+#[test]
+fn pages_that_only_others_split_are_forgotten_too() {
+    let mut node = Node::new();
+    for number in 0..1000 {
+        node.now = node.now + MEMORY / 10;
+        node.policy.on_found_split(Page(number), node.now);
+    }
+    assert!(node.policy.records.len() < 30);
+}

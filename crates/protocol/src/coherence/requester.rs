@@ -153,6 +153,10 @@ impl<C> ExtentState<C> {
         cx: &mut Context<H>,
         ticket: Ticket,
     ) {
+        if let Some(leftover) = self.pins.iter().position(|pin| pin.ticket == ticket) {
+            self.pins.remove(leftover);
+            return;
+        }
         let index = self.transfers.iter().position(|transfer| transfer.discarder == Some(ticket));
         let index = index.expect("parts are discarded for a page");
         let (grant, left) = self.transfers[index].discarding_parts.as_mut().expect("it was split");

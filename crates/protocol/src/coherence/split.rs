@@ -19,11 +19,14 @@
 //! A discard that has destroyed a marker goes on to discard the parts. Only then is it done, so the
 //! page cannot be used again while one of its old parts is left.
 //!
+//! The parts of a page that is whole again are discarded, so that no record of them stays. Nobody
+//! waits for that, but the page keeps a pin until each extent of parts has gone, so it stays whole.
+//!
 //! A marker counts as a frame, and parts as none. No cut is made of a split page.
 
-use tessellate_types::{Addr, Extent, Page, PageSet};
+use tessellate_types::{Addr, EXTENT_PAGES, Extent, Page, PageSet};
 
-use super::extent_state::ExtentState;
+use super::extent_state::{ExtentState, Pin};
 use super::message::{Body, Goal, Need};
 use super::{Context, Host, Shard};
 use crate::Ticket;
@@ -33,6 +36,11 @@ use crate::futex::{FutexRequest, Queue};
 pub fn conversion_needs<H: Host>(page: Page) -> impl Iterator<Item = Need> {
     let units = [(page.extent(), page.as_set())].into_iter().chain(parts_of::<H>(page));
     units.map(|(extent, pages)| Need { extent, goal: Goal::Write, pages, want: PageSet::EMPTY })
+}
+
+/// For the pins that wait for the leftovers of this slot. No host issues a ticket so high.
+fn leftover_ticket(slot: u32) -> Ticket {
+    Ticket(u64::MAX - u64::from(slot))
 }
 
 fn parts_of<H: Host>(page: Page) -> impl Iterator<Item = (Extent, PageSet)> {
@@ -85,6 +93,23 @@ impl<C> Shard<C> {
         true
     }
 
+    /// Ends a conversion, made or not, while the page is still pinned. If the page is whole, what
+    /// this node has of its parts is of no more use.
+    pub fn discard_leftovers<H: Host<Content = C>>(&mut self, host: &mut H, page: Page) {
+        let is_left = |it: &Extent| !(self.holdings(*it).held | self.asked(*it)).is_empty();
+        if self.holdings(page.extent()).split.contains(page.slot())
+            || !page.part_extents().iter().any(is_left)
+        {
+            return;
+        }
+        self.with_extent(host, page.extent(), |state, cx| {
+            let (ticket, pages) = (leftover_ticket(page.slot()), page.as_set());
+            assert!(state.has.writable.covers(pages), "it is not pinned");
+            let pins = cx.discard_parts(ticket, pages);
+            state.pins.extend(std::iter::repeat_n(Pin { ticket, goal: Goal::Read, pages }, pins));
+        });
+    }
+
     /// Whether this node holds the page's marker or any content of its parts.
     pub fn uses_parts(&self, page: Page) -> bool {
         self.holdings(page.extent()).split.contains(page.slot())
@@ -119,6 +144,11 @@ impl<C> ExtentState<C> {
         let content = cx.host.copy(cx.extent, pages);
         self.vacate(cx, pages);
         (content, self.queue.take_pages(pages))
+    }
+
+    /// Whether the parts of a whole page are still being discarded.
+    pub fn has_leftovers(&self) -> bool {
+        self.pins.iter().any(|pin| pin.ticket.0 > leftover_ticket(EXTENT_PAGES as u32).0)
     }
 
     pub fn install_markers<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {

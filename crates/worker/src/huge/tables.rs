@@ -19,12 +19,15 @@ pub fn free_page_tables(memory: &'static Memory) {
         thread::sleep(TICK);
         for block in abandoned.into_iter().filter(|block| WINDOW.covers(*block)) {
             // No page can arrive while these are locked.
-            let shards = lock_block(memory, block);
+            let mut shards = lock_block(memory, block);
             let is_empty = |(shard, group): &(Locked, Vec<Extent>)| {
                 group.iter().all(|&extent| shard.holdings(extent).resident.is_empty())
             };
             if shards.iter().all(is_empty) {
                 memory.window.drop_pages(block);
+                for (shard, group) in &mut shards {
+                    group.iter().for_each(|&extent| shard.splitting().forget(extent));
+                }
             }
         }
     }

@@ -56,18 +56,20 @@ impl Converter<'_> {
         conversion: Conversion,
         pins: &mut PinSet,
     ) -> Result<Option<bool>, Interrupted> {
-        let is_due = self.begin(conversion, pins)?;
-        if is_due != Some(true) {
-            return Ok(is_due);
-        }
-        for need in conversion.needs().skip(1) {
+        let Some(is_due) = self.begin(conversion, pins)? else { return Ok(None) };
+        for need in conversion.needs().skip(1).filter(|_| is_due) {
             if !self.pin(need, pins)? {
                 return Ok(None);
             }
         }
-        Ok(Some(self.memory.step(conversion.page().extent(), |shard, host| match conversion {
-            Conversion::Split(page) => shard.split(host, page),
-            Conversion::Join(page) => shard.join(host, page),
+        Ok(Some(self.memory.step(conversion.page().extent(), |shard, host| {
+            let has_changed = is_due
+                && match conversion {
+                    Conversion::Split(page) => shard.split(host, page),
+                    Conversion::Join(page) => shard.join(host, page),
+                };
+            shard.discard_leftovers(host, conversion.page());
+            has_changed
         })))
     }
 

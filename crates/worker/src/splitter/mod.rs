@@ -185,7 +185,12 @@ impl Splitter {
         let room =
             (MOST_SPLIT_PAGES / 2 / usize::from(self.link.plan.nodes)).saturating_sub(terms.len());
         let mut due = Vec::from_iter(batch.iter().map(|(conversion, _)| *conversion));
-        due.retain(|it| !matches!(it, Split(page) if memory.window.split().contains(*page)));
+        // To fetch a page that has been unmapped since would leave a record of it for good.
+        let is_late = |page: Page| {
+            memory.window.split().contains(page)
+                || memory.cached_mappings.region(page.addr()).is_none()
+        };
+        due.retain(|it| !matches!(it, Split(page) if is_late(*page)));
         due.truncate(due.partition_point(|it| matches!(it, Join(_))) + room);
         let converter = Converter { memory, mailbox, patience: Patience::UntilDone };
         converter.prepare(&mut due);

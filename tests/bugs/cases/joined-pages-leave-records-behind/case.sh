@@ -1,8 +1,10 @@
 # Class: broken promise
 # Promise: as in `unmapped-addresses-leak`: a worker gives back its records of addresses that have been unmapped
 # Shows: pages are split, joined and unmapped, at ever new addresses. The workers grow, outside their budgets.
-# Cause: `Shard::join` leaves the parts held and unpopulated, and a discard goes on to the parts only if it finds a marker.
-#   Fix: discard the parts after a join, while the page is still pinned. That changes the protocol, so the simulator must try it first.
+# Cause: at the end of its term a page is pinned to be joined, even if it has been unmapped, which leaves a record of its extent: 30 a second here.
+# Tried: the parts and the policy's records, which were nearly all of it, are now given back (journal/bug-parts-of-whole-pages-keep-their-records.md).
+#   This case is too short to show that, since buffers and tables grow by 20 MB in the first 40 s. To skip the join where the node has no rights is not safe:
+#   the page may only have been protected, and would stay split without counting against the limit of split pages.
 # Seen: every time.
 build ever-new
 : >"$dir/err"

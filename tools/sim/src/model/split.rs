@@ -80,6 +80,7 @@ impl Step<'_> {
             Conversion::Split(_) => (shard.split(host, page), Mark::Split),
             Conversion::Join(_) => (shard.join(host, page), Mark::Joined),
         });
+        self.call(me, &extents, |shard, host| shard.discard_leftovers(host, page));
         self.driver.note_if(is_done, mark);
         self.driver.note_if(is_done && self.oracle.has_waiters(page), Mark::ConvertedWithWaiters);
         self.end_conversion(me);

@@ -37,7 +37,7 @@ pub fn all() -> Vec<Scenario> {
             .disturbed(split(0))
             .thread(1, [Increment(P), Increment(P)])
             .total(P, 2)
-            .reaching([Joined, Split]),
+            .reaching([Joined, PartsDiscarded, Split]),
         whole("split-in-a-wait", 2)
             .disturbed(split(1))
             .thread(0, announce(P))
