@@ -4,8 +4,9 @@ use tessellate_types::{Addr, Mapping, Prot, Span};
 
 use crate::{Machine, Place};
 
-/// Where a position-independent program goes, with its `brk` heap after it.
-pub const PIE_BASE: Addr = Addr(1 << 32);
+/// Where a position-independent program goes, with its `brk` heap after it. No program that picks
+/// an address for itself would think of this one.
+pub const PIE_BASE: Addr = Addr(0x555_4000_0000);
 
 /// Where Linux looks for room when asked for `MAP_32BIT`.
 pub const LOW_AREA: Span = Span { start: Addr(1 << 30), end: Addr(1 << 31) };

@@ -14,6 +14,10 @@ use super::{Area, Asker, Reply, Request};
 /// Mappings in the commons start here, which leaves the `brk` heap 16 TiB to grow in.
 const COMMONS_FLOOR: Addr = Addr(COMMONS_SPAN.end.0 / 2);
 
+/// An area begins at a round address, which is free on Linux and just what a program that picks its
+/// own would choose. So this much is left for last.
+const ROUND_PART: u64 = 0x55_5540_0000;
+
 /// The true mappings of one node's zones.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Authority {
@@ -148,8 +152,11 @@ impl Authority {
             Area::Commons => Span { start: COMMONS_FLOOR, ..COMMONS_SPAN },
             Area::Own => Span { start: COMMONS_SPAN.end, ..WINDOW },
         };
+        let gaps_in = |bounds| {
+            self.vacant.overlapping(range(bounds)).map(move |gap| span(gap).intersect(bounds))
+        };
         let mut gaps =
-            self.vacant.overlapping(range(bounds)).map(|gap| span(gap).intersect(bounds));
+            gaps_in(Span { start: bounds.start + ROUND_PART, ..bounds }).chain(gaps_in(bounds));
         let align = if len >= Extent::SIZE { Extent::SIZE } else { PAGE_SIZE };
         gaps.find_map(|gap| {
             let room = Span::at(Addr(gap.start.0.next_multiple_of(align)), len);

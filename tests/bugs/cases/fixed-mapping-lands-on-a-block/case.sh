@@ -8,6 +8,7 @@
 #   To halt both only moves the bug: with --no-allocator the block is at 0x200000281000, and that address gives "1 wrong" too. So it does natively
 #   under `setarch -R`. Linux is saved only by chance, and by placing blocks above 64 TiB, where our workers are themselves.
 #   A random start for the heaps would make this case hold nearly always, and leave the wrong answer to chance.
+#   The argument holds only for an address that is already a block's. Round ones were hit too, and no longer are: `fixed-mapping-at-a-round-address`.
 # Seen: at 13fc655, and since. Control: natively.
 build hit
 at=$("$ts" run --nodes 1 -- "$dir/hit") || unsure "the program did not run"
