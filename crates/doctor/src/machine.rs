@@ -14,6 +14,8 @@ use crate::kernel::{self, Verdict};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Machine {
     pub release: String,
+    /// What `uname -v` says.
+    pub build: String,
     /// Nodes with the same one share their memory.
     pub boot_id: String,
     pub kernel: Verdict,
@@ -30,6 +32,7 @@ pub struct Machine {
 pub fn measure(store: Option<&Store>) -> Machine {
     Machine {
         release: read("/proc/sys/kernel/osrelease"),
+        build: read("/proc/sys/kernel/version"),
         boot_id: read("/proc/sys/kernel/random/boot_id"),
         kernel: kernel::verdict(),
         cpu: cpu::detect(),

@@ -12,7 +12,8 @@ fn healthy(number: usize) -> Row {
     let (free_bytes, bytes_per_second) = (380 * GIB, GIB);
     let disk = Disk { machine: name.clone(), free_bytes, is_memory: false, bytes_per_second };
     let machine = Machine {
-        release: "6.14".into(),
+        release: "6.18".into(),
+        build: String::new(),
         boot_id: name.clone(),
         kernel: Ok(Extras { huge_pages: true, fresh_huge_pages: true, batched_drops: true }),
         cpu: tessellate_types::CpuModel { can_mask: true, ..cpu::detect() },
@@ -90,4 +91,19 @@ fn an_untested_kernel_is_a_warning() {
     let on = |release: &str| findings(heap(1), |machine| machine.release = release.into());
     assert!(on("5.14.0-427.el9.x86_64").starts_with("warning: n2: its kernel"));
     assert!(on("6.1.0-61-amd64").starts_with("note"));
+}
+
+#[test]
+fn a_kernel_that_may_skip_a_flush_is_a_warning() {
+    let is_named = |release: &str, build: &str| {
+        let spoil = |it: &mut Machine| (it.release, it.build) = (release.into(), build.into());
+        findings(heap(1), spoil).contains("CVE-2025-37964")
+    };
+    assert!(
+        ["6.6.91", "6.12.96+deb13-amd64", "6.14.0-15-generic"].map(|it| is_named(it, "#1"))
+            == [true; 3]
+    );
+    assert!(["6.6.145", "6.8.0-41-generic", "6.14.7"].map(|it| is_named(it, "#1")) == [false; 3]);
+    assert!(is_named("6.1.0-33-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.133-1 (2025-04-10)"));
+    assert!(!is_named("6.1.0-31-amd64", "#1 SMP PREEMPT_DYNAMIC Debian 6.1.128-1 (2025-02-07)"));
 }
