@@ -14,6 +14,6 @@ pub mod scheduler;
 pub mod spin;
 pub mod splitting;
 
-pub use eviction::{Lap, Watermarks, Worth};
+pub use eviction::{Lap, Urgency, Watermarks, Worth};
 pub use heat::Heat;
 pub use huge::HugeSpeculation;

@@ -182,8 +182,8 @@ fn on_peer(node: &Node, from: NodeId, message: Peer) {
         Peer::Revoke(asker, span) => mappings.on_revoke(asker, span),
 
         Peer::Directory(message) => node.directory.on_message(message),
-        Peer::Offer { asker, pages, stuck } => {
-            link.reply(asker, PeerReply::Adopting(adopt(node.memory, pages, stuck)));
+        Peer::Offer { asker, pages, urgency } => {
+            link.reply(asker, PeerReply::Adopting(adopt(node.memory, pages, urgency)));
         }
         Peer::StillToCome { asker, pages } => {
             link.reply(asker, PeerReply::Adopting(still_to_come(node.memory, pages)));

@@ -3,5 +3,5 @@
 mod watermarks;
 mod worth;
 
-pub use watermarks::Watermarks;
+pub use watermarks::{Urgency, Watermarks};
 pub use worth::{Lap, Worth};

@@ -1,3 +1,18 @@
+use serde::{Deserialize, Serialize};
+
+/// What a node never fills with another's pages, so that its own threads can still fetch theirs.
+const LAST_FRAMES: u64 = 256;
+
+/// How badly a node needs another to take its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    Calm,
+    /// Its threads are waiting for room.
+    Stuck,
+    /// And nobody had any for it, so the job is about to be stopped.
+    Desperate,
+}
+
 /// Levels of a node's memory use, in frames, at which it starts and stops making room.
 #[derive(Clone, Copy, Debug)]
 pub struct Watermarks {
@@ -27,7 +42,11 @@ impl Watermarks {
 
     /// How full a node will make itself with another's pages. Normally it stops short of having to
     /// evict in turn, or pages would circle. For a node whose threads are stuck it goes further.
-    pub fn adoption_limit(self, stuck: bool) -> u64 {
-        if stuck { self.budget - self.budget / 32 } else { self.low() }
+    pub fn adoption_limit(self, urgency: Urgency) -> u64 {
+        match urgency {
+            Urgency::Calm => self.low(),
+            Urgency::Stuck => self.budget - self.budget / 32,
+            Urgency::Desperate => self.budget - LAST_FRAMES.min(self.budget / 32),
+        }
     }
 }

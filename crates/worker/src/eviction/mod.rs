@@ -6,6 +6,7 @@ mod victims;
 use std::thread;
 use std::time::Duration;
 
+use tessellate_policy::Urgency;
 use tessellate_types::PAGE_SIZE;
 
 use self::offers::{Batch, Offloader};
@@ -40,7 +41,11 @@ pub fn evict(link: &'static Link, memory: &'static Memory, stats: &Stats, mailbo
             thread::park();
             continue;
         }
-        let evicted = evictor.round(stuck);
+        let evicted = evictor.round(match (stuck, hopeless_rounds) {
+            (false, _) => Urgency::Calm,
+            (true, 0) => Urgency::Stuck,
+            (true, _) => Urgency::Desperate,
+        });
         stats.evicted_pages.add(evicted);
         if evicted > SCRAPS || evicted > 0 && frames.reserved() <= frames.marks.high() {
             hopeless_rounds = 0;
@@ -49,7 +54,9 @@ pub fn evict(link: &'static Link, memory: &'static Memory, stats: &Stats, mailbo
             evictor.offloader.await_arrivals(0);
             hopeless_rounds += u32::from(stuck);
             if hopeless_rounds == HOPELESS_ROUNDS {
-                let mib = (link.plan.cluster.memory_bytes, frames.marks.budget * PAGE_SIZE);
+                // Not what the program is told it has, which stays as it was when the job began.
+                let all: u64 = link.plan.capacities.iter().map(|it| it.memory_bytes).sum();
+                let mib = (all, frames.marks.budget * PAGE_SIZE);
                 link.fail(format!(
                     "out of memory: the program needs more than the cluster's {} MiB ({} MiB on \
                      this node); add nodes or raise --memory-per-node, or try --no-allocator",
@@ -71,16 +78,16 @@ struct Evictor {
 
 impl Evictor {
     /// Evicts down to the low mark, if it can. Returns how many pages went.
-    fn round(&mut self, stuck: bool) -> u32 {
+    fn round(&mut self, urgency: Urgency) -> u32 {
         let is_choosy = self.link.plan.shortcuts.ranked_eviction;
-        let mut evicted = if is_choosy { self.sweep(Choice::ByWorth, stuck) } else { 0 };
-        if evicted <= SCRAPS && (stuck || !is_choosy) {
-            evicted += self.sweep(Choice::Oldest, stuck);
+        let mut evicted = if is_choosy { self.sweep(Choice::ByWorth, urgency) } else { 0 };
+        if evicted <= SCRAPS && (urgency != Urgency::Calm || !is_choosy) {
+            evicted += self.sweep(Choice::Oldest, urgency);
         }
         evicted
     }
 
-    fn sweep(&mut self, choice: Choice, stuck: bool) -> u32 {
+    fn sweep(&mut self, choice: Choice, urgency: Urgency) -> u32 {
         let memory = self.memory;
         let excess = || memory.frames.reserved().saturating_sub(memory.frames.marks.low());
         let mut victims = Victims::new(memory, choice, &mut self.hand);
@@ -100,7 +107,7 @@ impl Evictor {
                 }
             }
             if !batch.is_empty() {
-                let handed_over = self.offloader.hand_over(&batch, stuck);
+                let handed_over = self.offloader.hand_over(&batch, urgency);
                 anyone_has_room = handed_over > 0;
                 evicted += handed_over;
             }

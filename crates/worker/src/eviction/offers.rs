@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::thread;
 use std::time::Duration;
 
+use tessellate_policy::Urgency;
 use tessellate_protocol::coherence::Goal;
 use tessellate_types::{Extent, NodeId, PageSet};
 
@@ -24,14 +25,14 @@ const ASK_AGAIN: Duration = Duration::from_millis(1);
 pub type Batch = Vec<(Extent, PageSet)>;
 
 /// Starts to take over as many of the offered pages as there is room for, and returns those.
-pub fn adopt(memory: &'static Memory, offered: Batch, stuck: bool) -> Batch {
+pub fn adopt(memory: &'static Memory, offered: Batch, urgency: Urgency) -> Batch {
     // A checkpoint's pause would have to wait for them.
-    if memory.is_draining() && !stuck {
+    if memory.is_draining() && urgency == Urgency::Calm {
         return Batch::new();
     }
     let frames = &memory.frames;
     let adopt = |(extent, pages): (Extent, PageSet)| {
-        let room = frames.marks.adoption_limit(stuck).saturating_sub(frames.reserved());
+        let room = frames.marks.adoption_limit(urgency).saturating_sub(frames.reserved());
         let pages = pages.take(room.try_into().unwrap_or(u32::MAX));
         (extent, memory.take_offer(extent, Goal::Adopt, pages).unwrap_or_default())
     };
@@ -61,15 +62,15 @@ impl Offloader {
     }
 
     /// Returns how many pages another node agreed to take.
-    pub fn hand_over(&mut self, batch: &Batch, stuck: bool) -> u32 {
+    pub fn hand_over(&mut self, batch: &Batch, urgency: Urgency) -> u32 {
         self.await_arrivals(OFFERS_AHEAD);
         let (link, memory, nodes) = (self.link, self.memory, self.link.plan.nodes);
         let in_turn = link.all().cycle().skip(self.last_taker.index()).take(nodes.into());
-        let tries = if stuck { nodes } else { POLITE_OFFERS };
+        let tries = if urgency == Urgency::Calm { POLITE_OFFERS } else { nodes };
         for peer in in_turn.filter(|peer| *peer != link.id).take(tries.into()) {
             self.last_taker = peer;
             let asker = self.mailbox.asker();
-            let taken = self.ask(peer, Peer::Offer { asker, pages: batch.clone(), stuck });
+            let taken = self.ask(peer, Peer::Offer { asker, pages: batch.clone(), urgency });
             if !taken.is_empty() {
                 self.await_departure(&taken);
                 taken

@@ -2,7 +2,7 @@
 
 use tessellate_policy::Lap;
 use tessellate_protocol::coherence::Shard;
-use tessellate_types::{Backing, Extent, PageSet};
+use tessellate_types::{Backing, Extent, Page, PageSet};
 
 use crate::memory::{Driver, Memory};
 use crate::messages::Content;
@@ -91,8 +91,9 @@ fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> P
         pages -= these;
         let drop = |shard: &mut Shard<Content>, host: &mut Driver| {
             // A first look, so that pages in real use keep the right to be written.
-            let here = these & shard.holdings(extent).framed();
-            let zeroes = here - Content::copy(memory.window, extent, here).stored();
+            let here = (these & shard.holdings(extent).framed()).slots();
+            let zeroes = here.filter(|&slot| is_zeroes(memory, extent.page(slot)));
+            let zeroes: PageSet = zeroes.map(PageSet::single).collect();
             shard.drop_unwritten(host, extent, zeroes, |content| zeroes - content.stored())
         };
         if region.mapping.backing == Backing::Zeroes {
@@ -103,6 +104,15 @@ fn drop_zeroes(memory: &'static Memory, extent: Extent, mut pages: PageSet) -> P
         }
     }
     dropped
+}
+
+/// A full node asks this of all its pages in every round, and most give themselves away at once.
+fn is_zeroes(memory: &Memory, page: Page) -> bool {
+    const FIRST_LOOK: usize = 128;
+    let (mut start, zeroes) = ([0; FIRST_LOOK], [0; FIRST_LOOK]);
+    memory.window.copy_out(page.addr(), &mut start);
+    start == zeroes
+        && Content::copy(memory.window, page.extent(), page.as_set()).stored().is_empty()
 }
 
 /// The extents with resident pages, by their last fault.

@@ -3,7 +3,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::Thread;
 
-use tessellate_policy::Watermarks;
+use tessellate_policy::{Urgency, Watermarks};
 use tessellate_protocol::coherence::NoRoom;
 
 /// The node's memory budget. A page is installed only in a frame that was reserved first.
@@ -34,7 +34,7 @@ impl Frames {
         let mut granted = 0;
         let before = self.reserved.fetch_update(Relaxed, Relaxed, |reserved| {
             // The last frames are kept for pages that are needed, not just wanted.
-            let spare = self.marks.adoption_limit(true).saturating_sub(reserved);
+            let spare = self.marks.adoption_limit(Urgency::Stuck).saturating_sub(reserved);
             granted = spare.clamp(least.into(), most.into());
             Some(reserved + granted).filter(|total| *total <= self.marks.budget)
         });

@@ -8,6 +8,7 @@ pub use content::Content;
 pub use directory::{DirectoryMessage, SHARDS, Search, shard_index};
 use serde::{Deserialize, Serialize};
 use tessellate_net::Lane;
+use tessellate_policy::Urgency;
 use tessellate_policy::placement::{Move, Sample};
 use tessellate_protocol::mapping::{self, Asker, Request};
 use tessellate_protocol::{Ticket, coherence};
@@ -32,7 +33,7 @@ pub enum Peer {
     Offer {
         asker: Asker,
         pages: Vec<(Extent, PageSet)>,
-        stuck: bool,
+        urgency: Urgency,
     },
     /// Which of these adopted pages have yet to arrive? Answered like an offer.
     StillToCome {

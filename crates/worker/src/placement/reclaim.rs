@@ -50,7 +50,7 @@ pub fn reclaim(
         let most = PAGES_IN_FLIGHT / u32::from(donors);
         let mut flying = 0;
         for (extent, pages) in pages {
-            if !still_wanted() || frames.reserved() >= frames.marks.adoption_limit(false) {
+            if !still_wanted() || frames.reserved() >= frames.marks.low() {
                 return;
             }
             let asked = fetch(memory, extent, pages);

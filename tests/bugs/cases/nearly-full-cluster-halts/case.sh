@@ -1,8 +1,6 @@
 # Class: lost job
 # Promise: docs/failures.md: a job halts if its nodes "have too little memory"
 # Shows: a heap of 1,016 MiB halts with "out of memory" on four nodes of 256 MiB. A heap that is spread evenly may get further, and then halt after a resume.
-# Cause: `Watermarks::adoption_limit`: a node takes another's pages only up to 31/32 of its budget, and keeps the rest for those that its own threads need.
-#   Fix: make that reserve follow the number of its threads, and show that pages do not then circle for ever.
 # Seen: every time. Control: 980 MiB (part of this case).
 build fill
 run() { "$ts" run --nodes 4 --memory-per-node 256M -- "$dir/fill" $1 2>"$dir/err"; }
