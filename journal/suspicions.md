@@ -54,7 +54,7 @@ It cannot happen now: [a message may be of any size](bug-gathering-a-wide-heap-p
 
 ## A leak after a join
 
-True. With `--split-at-random`, two workers grew by 16 MiB over 51,000 pages that were then unmapped. It is open, as `joined-pages-leave-records-behind`.
+True. With `--split-at-random`, two workers grew by 16 MiB over 51,000 pages that were then unmapped. [Nearly all of that is fixed](bug-parts-of-whole-pages-keep-their-records.md), and the rest is `joined-pages-leave-records-behind`.
 
 ## `malloc_trim` and a heap that has not begun
 
@@ -67,7 +67,26 @@ True, and [fixed](bug-unmapped-user-passes-for-ours.md).
 ## A cluster that is over 98% full
 
 True, but loading is not the cause. On four nodes of 64 MiB, a heap of 246 MiB was stopped and resumed. One of 249 MiB halted after a resume, and so did a run of about that size with no stop.
-It is open, as `nearly-full-cluster-halts`. After a resume on other nodes, the message still gives the first cluster's size.
+It is [fixed](bug-nearly-full-cluster-halts.md), and so is [the size in the message](bug-out-of-memory-names-the-first-cluster.md).
+
+## Nearly full nodes that had not ended
+
+Reproduced, and it is slowness. With a heap of 98% of four nodes, 32 threads had not ended in 100 s, but pages were moving all the while, at 2,000 a second. At 92% they took 6 s, and at 96% 26 s.
+hifiasm was not run again.
+
+## Large packets dropped into one node
+
+True, and worse: the job hung. It is [fixed](bug-large-packets-dropped-into-a-node.md).
+
+## The skipped flush of the TLB (CVE-2025-37964)
+
+By reading, it undermines write protection: a core that misses the flush goes on storing to a page that has been copied. It was not reproduced, for want of such a kernel.
+The fixes in 6.1.139, 6.6.91 and 6.12.29 had two steps in the wrong order, and did not work. "x86/mm: Fix check/use ordering in switch_mm_irqs_off()" mends that in 6.6.145 and 6.12.97.
+We did not find which 6.1 has it. `doctor` now warns by version, which is no fix: a job still runs on such a kernel, since it breaks native programs too and a version proves nothing.
+
+## DIAMOND and RAxML
+
+Not settled: they have not been run again.
 
 ## Three of twelve nodes cut off together
 
