@@ -86,7 +86,8 @@ We did not find which 6.1 has it. `doctor` now warns by version, which is no fix
 
 ## DIAMOND and RAxML
 
-Not settled: they have not been run again.
+Slowness. Each ran on four nodes with `--placement spread` and a checkpoint every second, on an input that takes 3 s or less natively, with the host's load near 170.
+Each was stopped at 240 s and resumed, and ended some 250 s later with the native answer. DIAMOND had made 79,000 misses by the stop, and RAxML 42,000.
 
 ## Three of twelve nodes cut off together
 

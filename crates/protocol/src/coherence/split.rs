@@ -148,7 +148,7 @@ impl<C> ExtentState<C> {
 
     /// Whether the parts of a whole page are still being discarded.
     pub fn has_leftovers(&self) -> bool {
-        self.pins.iter().any(|pin| pin.ticket.0 > leftover_ticket(EXTENT_PAGES as u32).0)
+        self.pins.iter().any(|pin| pin.ticket.0 > leftover_ticket(EXTENT_PAGES).0)
     }
 
     pub fn install_markers<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) {
