@@ -112,6 +112,7 @@ class NodeFaults:
         asker = self.checkpoint_under_way(); self.long_pause(); asker.join()
 
     def pause_all(self):
+        self.dismiss_standby()  # It would rightly take over.
         pids = family(self.launcher.pid) + [p for n in self.nodes for p in n.pids()]
         self.random.shuffle(pids); self.pause(pids, 9, 16); time.sleep(2)
 
