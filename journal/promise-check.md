@@ -29,8 +29,14 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | bed2451 | 492792 | 58 | 313 | 1: L |
 | 91acb7f | 130023 | 13 | 80 | 1: L |
 | cc3de79 | 27067* | 104 | 488 | None |
+| 455349f | 479528* | 91 | 467 | 1: N |
+| 455349f | 81102¶ | 18 | 73 | 6: O (3), P (2) and Q |
+| 455349f | 81103¶ | 17 | 46 | 4: Q |
+| eca23af | 805680† | 28 | 139 | None |
+| eca23af | 805681¶ | 15 | 44 | 4: Q |
+| eca23af | 805682† | 2 | 14 | None |
 
-\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes. § Short trials only, most with a fault at the end.
+\* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes. § Short trials only, most with a fault at the end. ¶ Under Slurm only.
 
 - **A.** `halt`: a restore took an old write error for its own. That was a regression, [since fixed](bug-old-write-error-fails-the-restore.md).
 - **B.** `runs-again-soon`: 10.4 s after the launcher was killed, over ssh, with a load of 2.1. That is `resume-over-ssh-waits-out-a-dead-lease`, which was still open then.
@@ -41,6 +47,11 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
   It now breaks `finishes`. The judge also skipped the output of a job that ended just before its launcher was to be killed. The runs at b3363f6, 4681660 and cc3de79 pass with that judge too.
 - **L.** `one-launcher`: a takeover killed the paused launcher, which was to halt when it woke. The job had only made a file with `O_APPEND` since its checkpoint, and its answer was right.
   The plan of trial 54 broke it again in 8 of 8 runs at 91acb7f, and in none of 8 at b3363f6. That is a regression, from 8f3eda1: `takeover-kills-launcher-over-a-new-file`.
+- **N.** `finishes`, with a load of 5.7: the harness paused everything for 13 s but a standby, which rightly took over. The old launcher then rightly halted. The standby is now dismissed first.
+- **O.** `finishes`, with a load of 1.4: the host's C library was upgraded under the running jobs, which rightly halted and named it.
+- **P.** `slight-faults`, with a load of 1.3: a reset of a node's connections took its `srun` too, and so the node. That is `dropped-srun-connection-loses-the-node`.
+- **Q.** `slurm`, every time, with loads of 1.2 to 4.9: the node that ran the script was lost, and Slurm left the job idle. That is `lost-first-node-leaves-slurm-job-idle`.
+  The first five showed as errors of the harness, which did not expect it. Where it also struck an array's other task, it broke `no-hang` and `no-strays` too.
 
 ## The fault campaign
 
@@ -61,6 +72,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | 91acb7f | 18835, 28 trials, 114 faults | None |
 | cc3de79 | 177723, 28 trials, 117 faults | None |
 | cc3de79 | 468103, 12 trials, 47 faults | 1: M (8) |
+| eca23af | 338790, 24 trials, 119 faults | None |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
@@ -89,6 +101,8 @@ Each held for its own case, and missed a neighbouring one.
 
 - The fault campaign limits every stall, and traces a checkpoint to the epoch in which it was asked for. That found K. `resume --from-copies` always takes just over 10 s,
   since it cannot know that the old launcher is dead, so it has the limit of a silent cut-off.
+- Three tests of an old directory give the witnesses 5 s again, where they had come to accept any one report within 5 s of another. Only a slow sync of the test's own makes that longer.
+  They fail if one report is 6 s late, and pass on a disk that stands still for 3.5 s in every 5.
 - The recovery model fails on every broken promise. Of the million seeds from 7000000, four do: 7123360, 7226084, 7495874 and 7834385. Each has the combination of
   `from-copies-trusts-a-rolled-back-disk`. In 7495874 the old launcher, which was not stopped, deletes the checkpoint of the rebuilt record.
 - The instruction fuzzer holds all seeds to its limit on joins, which is one for four misses. Four of eight new ranges of 12,000 exceed it, with at most 0.27, and none gave a wrong result.
@@ -97,8 +111,12 @@ Each held for its own case, and missed a neighbouring one.
 ## What it has gained, and still lacks
 
 It now has two jobs in one directory, a file system that reports errors only at `close`, a heap that fills its nodes over a shaped link, 1,024 threads, a jump of the clock,
-and a search of the log for the program's data. It has no Slurm. Nothing holds the directory to 300,000 faults a second, searches the metrics for the program's data,
-or has a job halt for a processor's missing feature.
+a search of the log for the program's data, and a real Slurm with requeues, pre-emption and job arrays. Nothing holds the directory to 300,000 faults a second,
+and the refusal of a processor's missing feature is tested only with made-up processors. For the other promises that it cannot see, the tests that
+[the list](../tools/promises/list.md) names were run at 455349f, and passed: `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features`, `wire` and `no-data-in-logs`.
+
+CI runs three short trials, with `scripts/test-promises`. They held in 36 runs of 36, with loads of 2.5 to 9 for each core, in 22 s, or in up to 40 s on four cores.
+All three fail if `checkpoint` only says that it has succeeded.
 
 On that file system, which is FUSE, a checkpoint fails with "Stale file handle" now and then while the program deletes files. The next one succeeds.
 After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s at 1bc97e5, where they took 0.8 s at 25dc5f2. That leaves 2 of the 10 s that are promised.

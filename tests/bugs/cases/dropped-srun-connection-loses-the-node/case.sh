@@ -2,8 +2,8 @@
 # Promise: docs/promises.md, `SlightFaultsOnlyStall`: "A short pause, a dropped connection ... lose no work"
 # Shows: in a real Slurm, the TCP connection between one `srun` and its step is reset. The node is lost for the rest of the allocation, and the job goes
 #   back to its last checkpoint. The answer is right.
-# Cause: that connection is the daemon's standard input and output, and Slurm never makes it again. The daemon takes the end of its input for the order to end
-#   (`Tether::release`). By reading, it is the same over ssh.
+# Cause: that connection is the daemon's standard input and output, and Slurm never makes it again. The `srun` ends, and its step with it.
+#   By reading, it is the same over ssh.
 # Seen: every time. Control: it holds with CONTROL=1, where all of Tessellate's own connections are reset instead.
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip ss salloc /usr/sbin/{slurmd,slurmctld,munged}

@@ -2,7 +2,7 @@
 # Promise: README.md: a Slurm job survives a lost node. docs/launching.md: "If the lost node is the one that runs your script, Slurm ends or requeues the job"
 # Shows: in a real Slurm, a script with `--no-kill`, as the documents advise, loses the node that runs it. Slurm 22.05 only takes that node out of the job, which
 #   stays RUNNING until its time limit, with nothing in it. The checkpoint is kept.
-# Cause: under `--no-kill`, Slurm does not ask whether the lost node had the script. Our daemons end when their `srun` does, so nobody is left to requeue the job.
+# Cause: under `--no-kill`, Slurm does not ask whether the lost node had the script. Our other daemons live on, since their input stays open, but none of them requeues the job.
 # Seen: every time, also with TIME_OUT=1, where Slurm notices the loss by itself. Control: it holds with CONTROL=1, which leaves out `--no-kill`.
 # Limit: 150
 if [ $$ != 1 ]; then
