@@ -7,7 +7,7 @@ use crate::memory::Memory;
 
 /// The loader maps the program before anything else, and somewhere in here.
 const PROGRAM: FileId = FileId(0);
-const PROGRAM_AREA: Span = Span { start: Addr(1 << 20), end: Addr(1 << 33) };
+const PROGRAM_AREA: Span = Span { start: Addr(1 << 20), end: Addr(6 << 40) };
 /// How far up a stack a return address is looked for.
 const STACK_BYTES: u64 = 512;
 
