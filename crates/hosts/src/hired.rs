@@ -5,7 +5,8 @@ use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use std::{env, process, thread};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,10 +18,12 @@ use tessellate_sys::{ours, outsiders, thread as cores};
 
 use crate::orders::{Daemon, Orders, Report, Shelf};
 use crate::proof::{Proof, Vouched};
-use crate::{Host, Interface, mirror};
+use crate::{Host, Interface, mirror, slurm};
 
 /// Only by writing does sshd find out that the launcher's machine is gone.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(10);
+const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
+/// The longest time between two questions to Slurm about a silent launcher.
+const RAREST_QUESTION: Duration = Duration::from_secs(60);
 const USE_OWN_DISKS: &str = "put --job-dir on a file system that all nodes share, or keep \
                              checkpoints on their own disks with --store DIR";
 
@@ -34,11 +37,13 @@ pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallib
     })?;
     let mut signals = Signals::new(&orders.signals)?;
     thread::spawn(move || signals.forever().for_each(|signal| tell(Report::Signalled(signal))));
-    thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+    let (heard, answers) = mpsc::channel();
+    thread::spawn(move || {
+        io::stdin().lines().map_while(Result::ok).for_each(|_| _ = heard.send(()));
         // The kernel kills the workers.
         process::exit(0)
     });
+    thread::spawn(move || watch_launcher(&answers));
     thread::spawn(|| {
         loop {
             thread::sleep(SIGN_OF_LIFE);
@@ -46,6 +51,19 @@ pub fn serve_hired(munge: Option<&Path>, secrets: &[PathBuf]) -> Result<Infallib
         }
     });
     tessellate_node::serve(listener, credentials, store)
+}
+
+/// Slurm does not tell a step that its `srun` has gone, so we go by the answers to signs of life.
+fn watch_launcher(answers: &Receiver<()>) {
+    let mut last = Instant::now();
+    loop {
+        let patience = (last.elapsed() / 4).clamp(2 * SIGN_OF_LIFE, RAREST_QUESTION);
+        match answers.recv_timeout(patience) {
+            Ok(()) => last = Instant::now(),
+            Err(RecvTimeoutError::Timeout) => slurm::end_job_without_script(),
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
 }
 
 fn prepare(proof: &Proof) -> Result<(Orders, Credentials, TcpListener, Option<Store>)> {

@@ -110,23 +110,55 @@ fn fits(pattern: &[u8], name: &[u8], variable: &dyn Fn(&str) -> Option<String>) 
     rests.into_iter().any(|name| fits(after, name, variable))
 }
 
-/// Whether Slurm has chosen to pre-empt this job, and has yet to end it.
-pub fn is_in_grace_time() -> bool {
-    let Some(id) = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation()) else { return false };
+/// What Slurm says of this job, in one line.
+fn own_job() -> Option<String> {
+    let id = env::var_os("SLURM_JOB_ID").filter(|_| is_in_allocation())?;
     let mut scontrol = Command::new("scontrol");
     scontrol.args(["--oneliner", "show", "job"]).arg(&id).env("SLURM_TIME_FORMAT", "%s");
-    let listing = scontrol.stdin(Stdio::null()).output().map(|it| it.stdout).unwrap_or_default();
+    let listing = scontrol.stdin(Stdio::null()).output().ok()?.stdout;
     // The last task of an array has the array's own number, which lists them all.
     let own = format!("JobId={} ", id.display());
-    let listing = String::from_utf8_lossy(&listing);
-    listing.lines().find(|line| line.starts_with(&own)).is_some_and(is_being_preempted)
+    String::from_utf8_lossy(&listing).lines().find(|line| line.starts_with(&own)).map(Into::into)
 }
 
-fn is_being_preempted(job: &str) -> bool {
-    let field = |name| job.split(' ').find_map(|word| word.strip_prefix(name));
-    let time = |name| field(name)?.parse::<u64>().ok();
-    let has_been_chosen = time("PreemptTime=").is_some_and(|it| Some(it) >= time("StartTime="));
-    has_been_chosen && field("JobState=") == Some("RUNNING")
+fn field<'a>(job: &'a str, name: &str) -> Option<&'a str> {
+    job.split(' ').find_map(|word| word.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Whether Slurm has chosen to pre-empt this job, and has yet to end it.
+pub fn is_in_grace_time() -> bool {
+    own_job().is_some_and(|job| {
+        let time = |name| field(&job, name)?.parse::<u64>().ok();
+        let has_been_chosen = time("PreemptTime").is_some_and(|it| Some(it) >= time("StartTime"));
+        has_been_chosen && field(&job, "JobState") == Some("RUNNING")
+    })
+}
+
+/// Under `--no-kill`, Slurm keeps a job that has lost the node with its script, idle, until its
+/// time limit. Does what Slurm does without that option: requeues the job if it may, or ends it.
+pub(crate) fn end_job_without_script() {
+    let Ok(nodes) = env::var("SLURM_JOB_NODELIST") else { return };
+    if let Some(words) = own_job().and_then(|job| ending_without_script(&job, &nodes)) {
+        // Every daemon may ask, and Slurm refuses all but the first.
+        let _ = Command::new(&words[0]).args(&words[1..]).stdin(Stdio::null()).output();
+    }
+}
+
+fn ending_without_script(job: &str, first_nodes: &str) -> Option<Vec<String>> {
+    let field = |name| field(job, name);
+    let has_script = |list| Some(hostlist::expand(list)?.contains(&field("BatchHost")?.into()));
+    let is_batch = field("JobState")? == "RUNNING" && field("BatchFlag")? != "0";
+    if !is_batch || !has_script(first_nodes)? || has_script(field("NodeList")?)? {
+        return None;
+    }
+    let id = match field("ArrayJobId").zip(field("ArrayTaskId")) {
+        Some((array, task)) => format!("{array}_{task}"),
+        None => field("JobId")?.into(),
+    };
+    Some(match field("Requeue")? {
+        "0" => vec!["scancel".into(), id],
+        _ => vec!["scontrol".into(), "requeue".into(), id],
+    })
 }
 
 /// Slurm requeues a job that it ends, and not one that ends by itself in its grace time.
@@ -238,6 +270,20 @@ mod tests {
         let fits = |pattern: &str, name: &str| fits(pattern.as_bytes(), name.as_bytes(), &variable);
         assert!(fits("%N-%5j.%t.out", "n1-00017.0.out") && fits("a%%", "a%"));
         assert!(!fits("%N.out", "result.out") && !fits("%j", "170"));
+    }
+
+    #[test]
+    fn only_a_running_job_that_has_lost_its_script_is_ended() {
+        let ending = |fields: &str| {
+            let usual = "JobState=RUNNING Requeue=1 BatchFlag=1 NodeList=n[2-3] BatchHost=n1";
+            let words = ending_without_script(&format!("JobId=7 {fields} {usual}"), "n[1-3]");
+            words.unwrap_or_default().join(" ")
+        };
+        assert_eq!(ending("Restarts=0"), "scontrol requeue 7");
+        assert_eq!(ending("ArrayJobId=7 ArrayTaskId=2 Requeue=0"), "scancel 7_2");
+        for other in ["NodeList=n[1,3]", "BatchHost=login", "BatchFlag=0", "JobState=PENDING"] {
+            assert_eq!(ending(other), "", "{other}");
+        }
     }
 
     #[test]

@@ -53,8 +53,10 @@ impl Tether {
         let input = Arc::new(process.stdin.take().expect("piped"));
         send(&input, orders);
         let said = serde_json::to_vec(orders)?;
-        // Taken by the first to ask. It must not keep the input open.
-        let mut for_key = Some(Arc::downgrade(&input));
+        // It must not keep the input open.
+        let for_replies = Arc::downgrade(&input);
+        // Taken by the first to ask.
+        let mut for_key = Some(for_replies.clone());
 
         let ((to_answer, answer), (to_complaint, complaint)) = (mpsc::channel(), mpsc::channel());
         thread::spawn(move || to_complaint.send(first_complaint(stderr)));
@@ -75,7 +77,7 @@ impl Tether {
                     Report::Listening(daemon) => drop(to_answer.send(Ok(daemon))),
                     Report::Refused(why) => drop(to_answer.send(Err(Failure::Unfit(why)))),
                     Report::Signalled(signal) => hear(Some(signal)),
-                    Report::Alive => {}
+                    Report::Alive => for_replies.upgrade().iter().for_each(|it| send(it, &())),
                 }
             }
             hear(None);

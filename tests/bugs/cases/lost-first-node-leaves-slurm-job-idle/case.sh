@@ -2,7 +2,6 @@
 # Promise: README.md: a Slurm job survives a lost node. docs/launching.md: "If the lost node is the one that runs your script, Slurm ends or requeues the job"
 # Shows: in a real Slurm, a script with `--no-kill`, as the documents advise, loses the node that runs it. Slurm 22.05 only takes that node out of the job, which
 #   stays RUNNING until its time limit, with nothing in it. The checkpoint is kept.
-# Cause: under `--no-kill`, Slurm does not ask whether the lost node had the script. Our other daemons live on, since their input stays open, but none of them requeues the job.
 # Seen: every time, also with TIME_OUT=1, where Slurm notices the loss by itself. Control: it holds with CONTROL=1, which leaves out `--no-kill`.
 # Limit: 150
 if [ $$ != 1 ]; then
@@ -21,7 +20,8 @@ id=$(sbatch --parsable job) && within 30 test -e waiting && checkpoint || unsure
 
 # The machine is its slurmd, and the slurmstepds whose tasks know it by name.
 parent() { ps -o ppid= -p "$1" | xargs; }
-family() { echo "$1"; for child in $(ps -o pid= --ppid "$1"); do family "$child"; done; }
+# Children go first, or the kernel would wake them as orphans, and an srun would have time to end its step.
+family() { for child in $(ps -o pid= --ppid "$1"); do family "$child"; done; echo "$1"; }
 first=$(squeue -h -j "$id" -o %B) lost=$(cat "$dir/slurmd-$(squeue -h -j "$id" -o %B).pid")
 for pid in $(grep -lzx "SLURMD_NODENAME=$first" /proc/[0-9]*/environ 2>/dev/null | cut -d/ -f3); do
   [ "$(ps -o comm= -p "$(parent "$pid")")" != slurmstepd ] || lost+=" $(family "$(parent "$pid")")"
