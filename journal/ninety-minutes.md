@@ -62,3 +62,9 @@ It came through the two faults that had halted it, and gave the native answer af
 
 **The script's own check still failed**, on one figure of 36. It judges each node alone, and one node's store grew from 11 to 62 MB while its neighbour's fell from 48 to 10. We take that to be the second copy of the first
 node's pages, which moves when the nodes are numbered afresh. The check should allow for that, and we have not changed it.
+
+## The check of one node's disk
+
+At 455349f the script ran for 23 minutes on one loaded machine: four nodes of one core, a fault every 75 s and a checkpoint every 15 s. It gave the native answer after 18 faults, and the check again flagged one store, for 22 to 33 MB.
+This time every sample was looked at. Each store sits at about 19 MB or at about 37, and steps between the two, both ways, at recoveries. The four medians together were 124, 115 and 113 MB in the three thirds.
+So nothing grows, and the check was wrong to follow a machine when the load follows a node's number. It now sorts the nodes by size in each third, and holds each rank to the same limits as before.
