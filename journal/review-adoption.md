@@ -30,4 +30,12 @@ A job's `sendfile` with a signal, a time-out, a socket that does not block and a
 
 **Tried.** Twenty programs, each against its native run: waits for locks, semaphores, signals, queues and FIFOs, transfers on their own pipes, seals and queued signals.
 
-**Broke.** `adopt-drops-message-queue` is fixed. `adopt-cuts-recvmmsg-short` is open. A job also forgets the program's nice value, and that it was a subreaper.
+**Broke.** `adopt-drops-message-queue` is fixed. So, later, was `adopt-cuts-recvmmsg-short`. A job also forgets the program's nice value, and that it was a subreaper.
+
+## The rest of a `sendmmsg`
+
+**Held.** 3 and 200 messages, some empty, over TCP and Unix sockets, with and without a time-out, through over 20 refusals each and through an adoption. So did `recvmmsg`, once it was mended.
+`adopt-cuts-splice-short` is open.
+
+**Changed tests.** The cases that use a timer on CPU time in place of an `eventfd` are as strict: the refusal still comes after the stop. The one for `sendmmsg` is
+stricter, since it checks the bytes and each length. With its FIFO, `adopt-killed-early-disturbs-a-call` still shows both harms.

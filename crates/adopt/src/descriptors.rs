@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result};
 use procfs::process::{FDTarget, Process};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, major, minor};
 use rustix::net::{SocketAddrUnix, SocketType, getpeername, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -127,6 +128,13 @@ pub fn is_blocking_stream(file: &OwnedFd) -> bool {
 pub fn takes_whole_file(file: &OwnedFd) -> bool {
     let kind = fstat(file).map(|it| FileType::from_raw_mode(it.st_mode));
     kind.is_ok_and(|kind| kind.is_file() || !kind.is_fifo() && is_blocking_stream(file))
+}
+
+/// Whether its connection is over. An error that it has is then a real one.
+pub fn has_hung_up(file: &OwnedFd) -> bool {
+    let mut watched = [PollFd::new(file, PollFlags::empty())];
+    poll(&mut watched, Some(&Timespec::default())).is_ok()
+        && watched[0].revents().contains(PollFlags::HUP)
 }
 
 fn is_memory_device(file: &OwnedFd) -> Result<bool> {

@@ -6,10 +6,11 @@ use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
 use libc::{
-    MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, POLLERR, POLLHUP, POLLIN, POLLOUT, mmsghdr, msghdr,
+    MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, MSG_WAITFORONE, POLLERR, POLLHUP, POLLIN, POLLOUT,
+    mmsghdr, msghdr,
 };
 use rustix::fs::fstat;
-use rustix::net::sockopt::{Timeout, socket_timeout};
+use rustix::net::sockopt::{Timeout, socket_error, socket_timeout};
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
 use zerocopy::{FromBytes, IntoBytes};
@@ -62,6 +63,9 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     if number == libc::SYS_sendmmsg && done > 0 && r.r10 as i32 & MSG_DONTWAIT == 0 {
         let file = file().filter(descriptors::is_blocking_stream);
         return file.map_or(Ok(None), |file| mend_messages(original, thread, &file, done));
+    }
+    if number == libc::SYS_recvmmsg && done > 0 {
+        return file().map_or(Ok(None), |file| mend_receipts(original, thread, &file, done));
     }
     let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
     let rest = skip(pieces(original, &form, &r)?, done);
@@ -121,6 +125,37 @@ fn mend_messages(
     send_for(original, thread, &call, entries_at, &[entries.as_bytes(), rest.as_bytes()].concat())?;
     let done = if rest.is_empty() { (count, 0) } else { (count - 1, sent) };
     Ok(Some(Transfer { number: libc::SYS_sendmmsg as u64, done, registers: r }))
+}
+
+/// For a `recvmmsg` that has returned `count`. Linux has left the time that remains in its time-out.
+fn mend_receipts(
+    original: &Original,
+    thread: &mut Frozen,
+    file: &OwnedFd,
+    count: u64,
+) -> io::Result<Option<Transfer>> {
+    let r = thread.registers();
+    let (wanted, flags) = (u64::from(r.rdx as u32), r.r10 as i32);
+    if count >= wanted
+        || flags & (MSG_DONTWAIT | MSG_WAITFORONE) != 0
+        || r.r8 != 0 && read::<[u64; 2]>(original, r.r8)? == [0, 0]
+        || !descriptors::is_blocking_stream(file)
+        || descriptors::has_hung_up(file)
+    {
+        return Ok(None);
+    }
+    // Linux keeps our interruption as the next call's error. Asking for it takes it away.
+    let _ = socket_error(file)?;
+    // Its last message may have come only in part, and must then stay the last.
+    let last = Registers { rsi: r.rsi + (count - 1) * size_of::<Entry>() as u64, ..r };
+    let received = read::<u32>(original, last.rsi + 8 * LENGTH as u64)?.into();
+    let is_part = !skip(pieces(original, &Form::Message, &last)?, received).is_empty();
+    if flags & MSG_WAITALL != 0 && is_part {
+        return Ok(None);
+    }
+    let call = call_on(file, true, [last.rsi + size_of::<Entry>() as u64, wanted - count, r.r10])?;
+    send_for(original, thread, &call, below_stack(&r, 0), &[])?;
+    Ok(Some(Transfer { number: libc::SYS_recvmmsg as u64, done: (count, 0), registers: r }))
 }
 
 fn below_stack(r: &Registers, len: usize) -> u64 {
