@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
 
 use parking_lot::RwLock;
-use rustix::fs::{self, AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
+use rustix::fs::{
+    self, Access, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp,
+};
 use rustix::io::{Errno, Result};
 use rustix::path::Arg;
+use rustix::process::geteuid;
 
 use super::{Inode, magic_link, reopen};
 
@@ -32,6 +35,16 @@ pub fn reopen_as_owner(file: impl AsFd, access: OFlags) -> Result<OwnedFd> {
     let left = status(&Widened::new(), &file, "", AtFlags::EMPTY_PATH)?;
     widened.insert(Inode::of_statx(&left), [left.stx_ctime, known.stx_ctime]);
     opened
+}
+
+/// Whether it is another user's file that we can neither read nor make readable, and so cannot roll back.
+pub fn is_write_only(file: impl AsFd) -> bool {
+    let is_anothers = |it: fs::Stat| {
+        FileType::from_raw_mode(it.st_mode).is_file() && it.st_uid != geteuid().as_raw()
+    };
+    fs::fstat(&file).is_ok_and(is_anothers)
+        && fs::fcntl_getfl(&file).is_ok_and(|it| it & OFlags::ACCMODE == OFlags::WRONLY)
+        && fs::access(magic_link(&file), Access::READ_OK) == Err(Errno::ACCESS)
 }
 
 /// For a link of our own, which moves the file's time of change as it comes and goes.

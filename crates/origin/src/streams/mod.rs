@@ -31,7 +31,7 @@ pub use spool::Spool;
 use self::progress::Progress;
 use self::spool::Full;
 use self::transcript::Transcript;
-use crate::files::{Inode, Kind};
+use crate::files::{Inode, Kind, is_write_only};
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;
@@ -219,6 +219,16 @@ impl Host {
             Some(log) => self.refill_log(fence, number, log, released)?,
             None => None,
         };
+        // Any other file that the shell has emptied gets the whole output again.
+        let is_emptied = |file: &Arc<OwnedFd>| {
+            is_write_only(file) && fstat(file).is_ok_and(|it| (it.st_size as u64) < released)
+        };
+        ensure!(
+            is_log || !real.as_ref().is_some_and(is_emptied),
+            "{} is a file that you may not read, and lacks the {released} bytes that went out \
+             before: add --stdout-is-log if that will do",
+            stream_name(number)
+        );
         let output = HeldOutput::take_over(number, real, fence, saved, released, spool)?;
         output.progress.lock().transcript = transcript;
         ensure!(

@@ -19,7 +19,7 @@ use super::fence::{Fence, remove_if_there};
 use super::file::{BLOCK, Tracked, each_block_with_data};
 use super::saved::{Key, Location, Mark};
 use crate::disk;
-use crate::files::{Inode, forget_times, magic_link, unnoticed};
+use crate::files::{Inode, forget_times, is_write_only, magic_link, unnoticed};
 
 pub const PREFIX: &str = "kept-";
 /// Between a key and a mark: that copy is right for the cuts before the mark.
@@ -213,6 +213,11 @@ impl Kept {
         }
         if !item.has_copy {
             let keeping = || format!("keeping {}", Location::shown(open).display());
+            ensure!(
+                !is_write_only(open),
+                "you may not read {}: have it made readable, or use a file of your own",
+                Location::shown(open).display()
+            );
             let draft = self.fence.own(format!("{PREFIX}{}.draft", file.key));
             let written = self.write_copy(file, open, &draft);
             written.inspect_err(|_| drop(fs::remove_file(&draft))).with_context(keeping)?;

@@ -1,0 +1,12 @@
+# A job halted if its user could not read its output file
+
+**Showed.** Root's shell opened a file of mode 600 as the output of another user's job. The job halted at its first write, with only "Permission denied".
+
+**Cause.** A file is copied before it is first written, and saved with each checkpoint. Both need to read it.
+
+**Fix.** Such a standard output is held like a pipe's, so nothing in it is ever rolled back. A resume into such a file that lacks the earlier output is refused.
+Any other file that can only be written still halts the job before it is changed, and now says why and what to do.
+
+**Cost.** The program sees a pipe there, and its output comes at checkpoints. The user is told so at the start.
+
+**Test.** `tests/bugs/cases/unreadable-output-halts-the-job`.
