@@ -14,6 +14,7 @@ use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
+    site.job_dir.as_deref().map(JobDir::check_place).transpose()?;
     let outlets = Outlets::open(site, JobDir::claim)?;
     let (register, expected) = match &site.job_dir {
         None => (None, Version::NONE),

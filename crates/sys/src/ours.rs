@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use libc::{S_ISVTX, S_IWGRP, S_IWOTH};
+use libc::{S_ISVTX, S_IWGRP, S_IWOTH, S_IXOTH};
 use rustix::fs::{CWD, Mode, OFlags, getxattr, openat, readlinkat};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
@@ -116,6 +116,18 @@ pub fn check_place(path: &Path) -> io::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Refuses a path that any user could take away, by renaming it or a directory above it. One above our
+/// own binary passes: whoever can write that can run what they like as us, wherever the path is.
+pub fn check_above(path: &Path) -> io::Result<()> {
+    let (path, binary) = (std::path::absolute(path)?, std::env::current_exe()?);
+    let existing = path.ancestors().find_map(|it| Some((it, it.canonicalize().ok()?)));
+    let Some((existing, real)) = existing else { return Ok(()) };
+    let above = Vec::from_iter(real.ancestors().skip((existing == path).into()));
+    let is_passable = |it: &&Path| it.metadata().is_ok_and(|it| it.mode() & S_IXOTH != 0);
+    let in_reach = above.into_iter().rev().take_while(is_passable);
+    in_reach.filter(|it| !binary.starts_with(it)).try_for_each(check_place)
 }
 
 /// Reads a file of our own. The owner is that of the very file that is read, whatever others rename.

@@ -13,7 +13,7 @@ use tessellate_linux::calls::{Entry, Fd, FileReply};
 
 use super::request::{Outcome, Request};
 use super::{Description, Inode, Kind, reopen_as_owner};
-use crate::undo::{Location, Tracker, is_left_by_restore};
+use crate::undo::{Location, SHORTCUT, Tracker, is_left_by_restore};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -86,6 +86,9 @@ fn list_once(directory: impl AsFd, room: usize) -> rustix::io::Result<Vec<Entry>
     let mut entries = Vec::new();
     while entries.is_empty() || !real.is_buffer_empty() {
         let Some(entry) = real.next().transpose()? else { break };
+        if entry.file_name().to_bytes().starts_with(SHORTCUT.as_bytes()) {
+            continue;
+        }
         entries.push(Entry {
             inode: entry.ino(),
             next: entry.next_entry_cookie(),

@@ -7,11 +7,14 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, open};
+use rustix::io::fcntl_dupfd_cloexec;
 use tessellate_sys::ours::{self, Held};
 use tessellate_types::Epoch;
 
@@ -20,6 +23,10 @@ use super::spare::Spare;
 use crate::disk;
 
 const PREFIX: &str = "epoch-";
+/// No job's program is shown such a name: in a container, its launcher may have the same id as ours.
+pub const SHORTCUT: &str = ".tessellate-root-";
+/// A tool with our id, in another container, has no descriptor this high.
+const HIGH_NUMBER: i32 = 700;
 const FINISHED: &str = "finished";
 /// What the job has left, if its record has no room for the list.
 pub const OUTPUT_LIST: &str = "outputs";
@@ -35,6 +42,8 @@ pub struct Fence {
     gate: PathBuf,
     /// The way to the root through the gate.
     root: PathBuf,
+    /// Where that way ends, if it takes the shortcut.
+    open_root: Option<OwnedFd>,
 }
 
 impl Fence {
@@ -49,7 +58,8 @@ impl Fence {
         let gate = held.path.join(format!("{PREFIX}{}", epoch.0));
         let root = gate.join(PathBuf::from_iter(directory.iter().map(|_| "..")));
         let (directory, spare) = (directory.to_owned(), Spare::at(spare).into());
-        let fence = Fence { epoch, is_durable, spare, directory, held, gate, root };
+        let mut fence =
+            Fence { epoch, is_durable, spare, directory, held, gate, root, open_root: None };
         match fs::create_dir(&fence.gate) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.with_context(|| format!("making {}", fence.gate.display()))?,
@@ -58,7 +68,32 @@ impl Fence {
             let _ = fs::remove_dir(&fence.gate);
             return Err(error);
         }
+        if fence.held.path != fence.directory {
+            fence.take_shortcut()?;
+        }
         Ok(fence)
+    }
+
+    /// Whoever can move the directory deeper would make a climb from it end in a tree of their own.
+    /// This link leads to the root wherever it is, and nowhere for any other process that walks here.
+    fn take_shortcut(&mut self) -> Result<()> {
+        let is_older = |name: &String| {
+            let epoch = name.split('-').next().and_then(|it| it.parse::<u32>().ok());
+            epoch.is_some_and(|it| it < self.epoch.0)
+        };
+        for name in self.list(SHORTCUT)?.into_iter().filter(is_older) {
+            remove_if_there(&self.own(format!("{SHORTCUT}{name}")))?;
+        }
+        let root = open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let root = fcntl_dupfd_cloexec(&root, HIGH_NUMBER).unwrap_or(root);
+        let (process, number) = (fs::read_link("/proc/self")?, root.as_raw_fd());
+        let target = Path::new("/proc/self/task").join(&process).join(format!("fd/{number}"));
+        let link = self.own(format!("{SHORTCUT}{}-{}-{number}", self.epoch.0, process.display()));
+        // Where none can be made, as on a full disk, the climb must do.
+        if symlink(target, &link).is_ok() || link.is_symlink() {
+            (self.root, self.open_root) = (link, Some(root));
+        }
+        Ok(())
     }
 
     /// Ours is there already, so of two launchers that race, at least one sees the other.
@@ -80,7 +115,7 @@ impl Fence {
     pub fn check(&self) -> Result<()> {
         tessellate_sys::revalidate(&self.directory);
         fs::symlink_metadata(&self.gate).context("another launcher has taken over")?;
-        // A successor would go by the name, and the way to the root depends on it too.
+        // A successor would go by the name.
         let inode = |path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
         let is_in_place =
             self.held.path == self.directory || inode(&self.held.path) == inode(&self.directory);
@@ -170,5 +205,32 @@ pub fn remove_if_there(path: &Path) -> io::Result<()> {
     match if is_gate { fs::remove_dir(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_fence_that_others_move_deeper_leads_to_the_same_names_until_it_is_taken_over() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [home, deeper, file] = ["job", "a/b/job", "file"].map(|it| scratch.path().join(it));
+        fs::set_permissions(&scratch, fs::Permissions::from_mode(0o777)).unwrap();
+        ours::make_directory(&home).and(ours::make_directory(&deeper)).unwrap();
+        let fence = Fence::raise(&home, Epoch(0), false, None).unwrap();
+        fs::rename(&home, &deeper).unwrap();
+        fs::write(fence.through(&file), "").unwrap();
+        assert!(file.exists() && fence.check().is_err());
+
+        let walk = ["-mindepth", "1", "-maxdepth", "1", "-type", "d", "!", "-name", "epoch-0"];
+        let found = Command::new("find").arg("-L").arg(&deeper).args(walk).output().unwrap();
+        assert_eq!(found.stdout, b"");
+
+        let _successor = Fence::raise(&deeper, Epoch(1), false, None).unwrap();
+        fs::remove_file(fence.through(&file)).unwrap_err();
     }
 }
