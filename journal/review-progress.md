@@ -34,3 +34,15 @@ is given more random moves. Starved, it took over 16 s without translation and r
 
 **Held.** Nodes of one and two cores with 4 to 300 threads, which store, discard, remap and unmap while the disk crawls or sticks for 14 s. No node was lost, and every word was right.
 What is put off cannot be forgotten, since the listener polls every 50 ms. The change to the splitting policy was read, and its tests run.
+
+## Paths that drop large packets
+
+Between nodes, such a path [hung the job](bug-large-packets-dropped-into-a-node.md). With that fix, on four nodes, threads ran again after:
+
+| Large packets were dropped | Seconds |
+|---|--:|
+| Into node 2, or out of it | 9 |
+| Into node 0, or out of it | 40 and 48 |
+| Into an idle node, and another was killed | 32 |
+
+In the second row healthy nodes were blamed first, and came back. The host's load was over 100.
