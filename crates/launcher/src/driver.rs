@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use tessellate_origin::{Host, Origin, Undelivered};
 use tessellate_report::{EventKind, counted};
 
@@ -12,7 +12,7 @@ use crate::clock::JobClock;
 use crate::commit::{self, Opened};
 use crate::control::Control;
 use crate::epoch::{self, End, Job, Mishap, TooLittleMemory};
-use crate::pool::{Member, Name, OTHER_PLACES, Pool};
+use crate::pool::{Member, Name, Pool};
 use crate::record::{Deposed, Standing};
 use crate::signals::{self, StopRule, is_forced};
 use crate::{Adoptee, Recipe, tell_user, warn_user};
@@ -30,8 +30,6 @@ pub struct Driver {
     pub host: Option<Host>,
     pub clock: JobClock,
     pub adoptee: Option<Adoptee>,
-    /// Set if the nodes may together hold only this much, since no more could have checkpoints.
-    pub memory_limit: Option<u64>,
     control: Option<Arc<Control>>,
     stop_rule: Option<StopRule>,
     /// Why threads are not running, and since when that is known.
@@ -61,7 +59,6 @@ impl Driver {
             host,
             clock: JobClock::default(),
             adoptee: None,
-            memory_limit: None,
             control,
             stop_rule,
             outage: None,
@@ -245,7 +242,7 @@ impl Driver {
             return Ok(());
         }
         let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {
-            return self.turn_newcomers_away(self.explain_limit(error), members);
+            return self.turn_newcomers_away(error, members);
         };
         if !has_hope {
             return Err(error).context("it has failed again and again");
@@ -263,17 +260,6 @@ impl Driver {
         }
         self.outage.get_or_insert((mishap.to_string(), self.stopped_at));
         Ok(())
-    }
-
-    fn explain_limit(&self, error: Error) -> Error {
-        match self.memory_limit.filter(|_| error.to_string().contains("out of memory")) {
-            Some(limit) => anyhow!(
-                "out of memory: the nodes' own disks have room for the checkpoints of only {} MiB: \
-                 to go on, {OTHER_PLACES}",
-                limit >> 20
-            ),
-            None => error,
-        }
     }
 
     /// A spare or a joining node may have an unsuitable CPU or kernel, which must not halt the job.

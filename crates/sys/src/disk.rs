@@ -19,7 +19,7 @@ const POOLED: [libc::c_long; 3] =
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Disk {
     /// The running kernel, which containers share.
-    machine: String,
+    pub machine: String,
     device: u64,
     kind: libc::c_long,
     pub bytes: u64,

@@ -10,7 +10,7 @@ use crate::pool::{Member, Name};
 /// With less, a store may not even take a mark.
 const LEAST_FREE_BYTES: u64 = 4 << 20;
 /// The last checkpoint stays until the next is committed.
-const GENERATIONS: u64 = 2;
+pub const GENERATIONS: u64 = 2;
 /// How long one that has spoilt a checkpoint is left out.
 const REST: Duration = Duration::from_secs(300);
 
@@ -71,8 +71,7 @@ impl Mirrors {
             let Some(inventory) = inventory else { continue };
             self.offered[index].1.store = inventory.identity.clone();
             if inventory.free_bytes >= LEAST_FREE_BYTES {
-                rooms
-                    .push((inventory.free_bytes + inventory.segments.values().sum::<u64>(), index));
+                rooms.push((room_of(inventory), index));
             }
         }
         self.usable = rooms.iter().map(|&(_, index)| self.offered[index].1.name.clone()).collect();
@@ -90,6 +89,11 @@ impl Mirrors {
         let step = 1 + turn % self.chosen.len().saturating_sub(1).max(1);
         self.chosen.get((place + step).checked_rem(self.chosen.len())?)
     }
+}
+
+/// What a store could hold of this job's.
+pub fn room_of(store: &Inventory) -> u64 {
+    store.free_bytes + store.segments.values().sum::<u64>()
 }
 
 /// The same figure as [`Mirrors::room_bytes`], for mirrors with this much free.

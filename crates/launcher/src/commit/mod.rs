@@ -18,7 +18,7 @@ pub use ending::{
 };
 pub use landmark::Landmark;
 pub use manifest::{Ending, Manifest, SavedNode, Stage};
-pub use mirrors::room_in_mirrors;
+pub use mirrors::{GENERATIONS, room_in_mirrors, room_of};
 pub use opening::{Opened, begin, give_back, reopen};
 pub use roll_call::identify;
 pub use salvage::salvage;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::{Error, Result, anyhow, ensure};
@@ -21,6 +22,9 @@ use super::{Manifest, Stage, witness};
 use crate::pool::Member;
 use crate::record::{self, Deposed, JobRecord, Keeper, Standing};
 use crate::warn_user;
+
+/// How long to wait for an answer that the job can do without.
+const GLANCE: Duration = Duration::from_secs(2);
 
 /// See [`Member::store`].
 type Identity = String;
@@ -102,6 +106,13 @@ impl Scribe {
             self.check_mirrors();
         }
         self.mirrors.as_ref().map(|mirrors| mirrors.room_bytes)
+    }
+
+    /// Those of the members that answer soon.
+    pub fn inventories(&self) -> Vec<Inventory> {
+        let mut client = self.client.clone();
+        client.patience = client.patience.min(GLANCE);
+        client.everywhere(&addresses(&self.members), Routine::List).into_iter().flatten().collect()
     }
 
     pub fn lacks_mirrors(&self) -> bool {

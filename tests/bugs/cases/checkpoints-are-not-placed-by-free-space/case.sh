@@ -2,7 +2,7 @@
 # Promise: docs/promises.md, `Finishes`.
 # Shows: A heap of 256 MiB on 4 nodes, whose disks together have room for three copies. No checkpoint can be committed, so a stop loses all the work. `doctor --heap` refuses such disks, but `run` does not know the heap.
 # Cause: The heap is all on node 0, each node saves to its own disk, and crates/launcher/src/commit/scribe.rs chooses the second copy's store without regard to room. A node's part is never divided.
-# Tried: holding each node to the memory that its disk can save, which mends this for mirrors (`job-outgrows-its-mirrors`). Here that is 30 MiB each, and the heap would halt as out of memory.
+# Tried: holding each node to the memory that its disk can save. Here that is 30 MiB each, and the heap would halt as out of memory.
 #   With any larger share a second checkpoint has no room: it needs four copies at once, and the disks hold three. So no placement keeps this job committing, and only a refusal would be right.
 #   Not tried: dividing a part among stores, which would commit the first checkpoint alone.
 # Seen: 3 of 3. Control: it holds with DISK=1100M.

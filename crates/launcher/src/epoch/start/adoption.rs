@@ -38,7 +38,7 @@ pub fn adopt(
     fit(&mut plan.cluster, &image, &models)?;
     let (needed, room) = (image.pages.resident_bytes(), plan::room(&plan));
     ensure!(needed <= room, "it has {}, and the nodes have room for {}", Size(needed), Size(room));
-    disks::fit(&mut plan, driver, scribe, Some(needed))?;
+    disks::check(&plan, driver, scribe, false)?;
     plan::announce(&plan, job, supervisor)?;
 
     let nodes = save(image, &plan, scribe)?;

@@ -1,76 +1,68 @@
-//! Holds a job to the memory whose checkpoints fit in its mirrors.
+//! Says at the start how large a heap can have checkpoints, if the nodes' memory holds a larger one.
 //!
-//! A heap fills the first nodes before it uses others. With less memory on each, it is spread over
-//! more of them, and so are its second copies.
+//! It takes no memory from the job. What a checkpoint needs depends on where the heap lies and on how
+//! much of it changes, so a limit would halt jobs that can commit.
 
 use anyhow::{Result, ensure};
-use tessellate_types::PAGE_SIZE;
+use tessellate_store::Inventory;
 use tessellate_wire::Plan;
 
-use crate::commit::Scribe;
+use crate::commit::{GENERATIONS, Scribe, room_of};
 use crate::driver::Driver;
-use crate::pool::OTHER_PLACES;
+use crate::pool::{OTHER_PLACES, is_local};
 use crate::warn_user;
 
-/// With less on each node, hardly a program could start.
-const LEAST_BYTES: u64 = 8 << 20;
+/// Nodes that share one computer are a trial, which seldom fills its memory.
+const ENOUGH_FOR_A_TRIAL: u64 = 1 << 30;
+const SPREAD: &str = "give a --memory-per-node below that, to spread its heap over more disks";
 
-/// `saved_bytes` is the memory that the job begins with, unless it begins at the program's start.
-pub fn fit(
-    plan: &mut Plan,
-    driver: &mut Driver,
-    scribe: &mut Scribe,
-    saved_bytes: Option<u64>,
-) -> Result<()> {
-    // Only at the start, so that the loss of a disk never takes memory from a running job.
-    if !driver.has_run() && driver.recipe.checkpoint_every.is_some() {
-        let is_asked_for = driver.recipe.memory_per_node.is_some();
-        driver.memory_limit = choose_limit(plan, scribe, is_asked_for, saved_bytes)?;
+/// Only a job that `is_new` is ever refused, since any other has work to lose.
+pub fn check(plan: &Plan, driver: &Driver, scribe: &mut Scribe, is_new: bool) -> Result<()> {
+    // One node alone takes no checkpoints anyway.
+    if driver.has_run() || driver.recipe.checkpoint_every.is_none() || plan.nodes < 2 {
+        return Ok(());
     }
-    match driver.memory_limit.and_then(|limit| within(plan, limit, saved_bytes)) {
-        Some(held) => *plan = held,
-        None => driver.memory_limit = None,
+    let most = plan.capacities.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
+    let in_mirrors = scribe.room_in_mirrors();
+    if let Some(room) = in_mirrors.filter(|&room| room < most) {
+        let text = shortage_on_each(room, most);
+        // Unless the user has asked for that much, nothing shows that the program will use it.
+        let is_hopeless = scribe.lacks_mirrors() || driver.recipe.memory_per_node.is_some();
+        ensure!(!(is_new && is_hopeless), "{text}: {OTHER_PLACES}");
+        warn_user(&format!("{text}; if it needs more, {SPREAD}, or {OTHER_PLACES}"));
+    }
+
+    let stores = scribe.inventories();
+    let Some(least) = stores.iter().map(room_of).min() else { return Ok(()) };
+    let computer = |store: &Inventory| store.disk.as_ref().map(|disk| disk.machine.clone());
+    let is_trial = stores.iter().all(|store| computer(store) == computer(&stores[0]));
+    let is_short = |room, memory| room < memory && !(is_trial && room >= ENOUGH_FOR_A_TRIAL);
+    let copies = GENERATIONS * if in_mirrors.is_some() { 1 } else { 2 };
+    if scribe.members.iter().all(|member| is_local(&member.name)) {
+        let held: u64 = stores.iter().flat_map(|store| store.segments.values()).sum();
+        let (room, all) = ((stores[0].free_bytes + held) / copies, super::plan::room(plan));
+        if is_short(room, all) {
+            warn_user(&format!(
+                "the job's directory has room for the checkpoints of {} MiB, and the program may \
+                 use {} MiB; if it needs more, give a --job-dir on a larger file system",
+                room >> 20,
+                all >> 20
+            ));
+        }
+    } else if is_short(least / copies, most) {
+        let text = shortage_on_each(least / copies, most);
+        warn_user(&format!(
+            "{text}; if it needs more, {SPREAD}, or give each --store a larger disk"
+        ));
     }
     Ok(())
 }
 
-/// For all nodes together. It refuses a job that has done nothing yet and cannot be held to one.
-fn choose_limit(
-    plan: &Plan,
-    scribe: &mut Scribe,
-    is_asked_for: bool,
-    saved_bytes: Option<u64>,
-) -> Result<Option<u64>> {
-    let most = plan.capacities.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
-    // One node alone takes no checkpoints anyway.
-    let room = scribe.room_in_mirrors().filter(|&room| room < most && plan.nodes > 1);
-    let Some(room) = room else { return Ok(None) };
-    // Nodes will now be full. So allow for three checkpoints and not two, and for a store's margin.
-    let each = room / 8 * 5;
-    let limit = each * u64::from(plan.nodes);
-    let text = "the nodes' own disks have room for the checkpoints of";
-    if !is_asked_for && each >= LEAST_BYTES && within(plan, limit, saved_bytes).is_some() {
-        let (each_mib, all_mib) = (each >> 20, limit >> 20);
-        warn_user(&format!(
-            "{text} {each_mib} MiB on each node, so the program may use only {all_mib} MiB in all; \
-             if it needs more, {OTHER_PLACES}"
-        ));
-        return Ok(Some(limit));
-    }
-    let text = format!(
-        "{text} {} MiB on each node, and the program may use {} MiB",
+fn shortage_on_each(room: u64, memory: u64) -> String {
+    format!(
+        "the nodes' own disks have room for the checkpoints of {} MiB on each node, and the program \
+         may use {} MiB",
         room >> 20,
-        most >> 20
-    );
-    ensure!(saved_bytes.is_some(), "{text}: {OTHER_PLACES}");
-    warn_user(&format!("{text}; if it needs more, {OTHER_PLACES}"));
-    Ok(None)
-}
-
-/// `None` if what is saved would not fit, with some room to work in.
-fn within(plan: &Plan, limit: u64, saved_bytes: Option<u64>) -> Option<Plan> {
-    let (mut held, each) = (plan.clone(), limit / u64::from(plan.nodes) / PAGE_SIZE * PAGE_SIZE);
-    held.capacities.iter_mut().for_each(|it| it.memory_bytes = it.memory_bytes.min(each));
-    held.memory_budget_bytes = held.capacities[0].memory_bytes;
-    (saved_bytes.unwrap_or(0) <= super::plan::room(&held) / 8 * 7).then_some(held)
+        memory >> 20
+    )
 }

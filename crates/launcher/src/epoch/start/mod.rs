@@ -28,7 +28,7 @@ use super::rounds::Rounds;
 use super::supervisor::Supervisor;
 use super::{Mishap, TooLittleMemory};
 use crate::Recipe;
-use crate::commit::{Manifest, Opened, SavedNode, Stored};
+use crate::commit::{Opened, SavedNode, Stored};
 use crate::driver::Driver;
 use crate::pool::Member;
 use crate::resume::Unrestorable;
@@ -77,18 +77,18 @@ pub fn start(
 
 /// Gets workers and origin ready to go on from the last checkpoint, or to start if there is none.
 fn restore(
-    driver: &mut Driver,
+    driver: &Driver,
     job: &Arc<Job>,
     supervisor: &mut Supervisor,
     Opened { scribe, catalog, manifest, damaged, .. }: &mut Opened,
 ) -> Result<(Plan, Option<Vec<Hand>>, Damaged)> {
     let former = manifest.as_ref().map(|manifest| &manifest.cluster);
-    let (mut plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
+    let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
         ensure!(needed <= room, TooLittleMemory { needed, room });
     }
-    disks::fit(&mut plan, driver, scribe, manifest.as_ref().map(Manifest::resident_bytes))?;
+    disks::check(&plan, driver, scribe, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;
 
     let saved = manifest.as_mut().map(|manifest| mem::take(&mut manifest.nodes));

@@ -1,0 +1,19 @@
+# Class: lost job
+# Promise: docs/promises.md, `Finishes`.
+# Shows: Hosts have much memory, and disks of 64 MiB. A heap of 44 MiB can commit, so it must run and commit, also when one mirror is full.
+#   One that is too large for all of the disks must be told so at the start, with the remedies, and must run all the same.
+# Limit: 120
+. "$here/../job-outgrows-its-mirrors/disks.sh"
+has_got_on() { grep -q loaded "$dir/err" || gone $job; }
+loads() {
+  start --checkpoint-every 1000h -- "$dir/load" "$1"
+  within 40 has_got_on && ! gone $job || bug "a heap of $1 MiB fits in memory, and did not load: $(cat "$dir/err")"
+  head -n 1 "$dir/err" | grep -e 'have room for.*--store.*--job-dir-is-replicated' || bug "nothing was said at the start"
+}
+for names in "a b" "a b c full1"; do
+  hosts $names; loads 44
+  checkpoint && checkpoint || bug "the heap has no checkpoint on $names"
+  finish
+done
+hosts a b; loads 96; finish
+holds "each heap ran, and those that fit on a disk had checkpoints"
