@@ -49,7 +49,19 @@ To give that one a new identity too would halt a job of two nodes at the next lo
 Held, for root and for another user: their cases. For the other user also: mirrors wiped whole under a running job, twenty other jobs that start on the mirrors of one that commits every 50 ms,
 and Python reading `gzip -dc` through a stop and a resume.
 
-Broke, and fixed: [one read of a resized pipe was still short](bug-read-of-a-resized-pipe-is-short.md). Broke, and open: `cleaned-mirror-is-renamed-by-another-job`.
+Broke, and fixed: [one read of a resized pipe was still short](bug-read-of-a-resized-pipe-is-short.md). So was [a cleaned mirror that another job renamed](bug-cleaned-mirror-is-renamed-by-another-job.md).
 
 Changed tests: `no-disk-for-the-second-copy` only gained checks. `either-copy-lets-a-job-go-on` names its job, and is still refused for its older checkpoint.
 The first of these and the three new cases for mirrors each fail with the fixes taken out.
+
+## The sweep of lost stores, resting mirrors and small disks
+
+Held, on four hosts: two nodes lost and the launcher killed at random moments, with a checkpoint every 300 ms. The mirrors' copies or the directory's were then deleted, and the job finished from the others.
+So it did when the old launcher was stopped just before or just after it took a lost store's lock, and woke once a successor had committed. One that sleeps with the lock costs its successor that node.
+`--from-copies` went on after one, two and three of four mirrors had been left out for failing. Not tried: any of this on NFS.
+
+Broke: the limit on memory [halted jobs that fit and could commit](bug-job-that-fits-halts-for-small-mirrors.md). It is taken out, so `job-outgrows-its-mirrors` is open.
+
+Weak: a mirror that is merely full is left out like a failing one, which doubles the load on another for five minutes. A quota is not seen at the start.
+
+Changed tests: `only_the_owner_can_read_anything` counts the job's own identity file too, and checks its mode. `drain-takes-the-last-mirror` only gained checks.
