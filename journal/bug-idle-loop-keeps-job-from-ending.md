@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/idle-loop-keeps-job-from-ending`.
 
-**Cost.** A subshell whose command is idle for 30 s after the program's end is killed, with a warning, as in `idle-forked-child-is-killed-at-exit`.
+**Cost.** A subshell whose command is idle for 35 s after the program's end is killed, and [status 0 becomes 125](bug-idle-forked-child-is-killed-at-exit.md).

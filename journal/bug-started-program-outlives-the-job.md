@@ -8,10 +8,9 @@
 before the outputs are synced. If that cuts work off, status 0 becomes 125. The relays that served such programs' input and output are gone.
 
 **What had to give.** Three things are wanted: nothing runs on after the status, no status 0 stands over work that was cut off, and every job ends. Nothing tells a child that will never end from one that will,
-so all three hold only if every job that kills a child fails. Then no program that leaves a watchdog or a daemon could ever succeed. So a child that is idle, and shows no sign of unfinished work,
-is killed and the status stands. That remainder is open as `idle-forked-child-is-killed-at-exit`, and it now covers a started program that sleeps for over 20 s too.
+so all three hold only if a job that kills a child fails. [So it does](bug-idle-forked-child-is-killed-at-exit.md), unless the user excuses idle ones.
 
-**Test.** `tests/bugs/cases/started-program-outlives-the-job`, and the unit test in `patience.rs`. Status 125 takes a minute to come, so it was tried by hand. Three older cases asked that a daemon outlive its job, and now ask the opposite or nothing of it:
+**Test.** `tests/bugs/cases/started-program-outlives-the-job`, and the unit test in `patience.rs`. Three older cases asked that a daemon outlive its job, and now ask the opposite or nothing of it:
 `daemon-outlives-killed-launcher`, `daemon-with-piped-input-keeps-job-from-ending` and `child-that-is-let-go-keeps-signals-blocked`.
 
-**Cost.** A program cannot leave a daemon behind, and its job ends 20 s later if it tries. The status is 125 if that daemon is busy, or has its standard output alone in a file that it does not append to.
+**Cost.** A program cannot leave a daemon behind.

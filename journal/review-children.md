@@ -50,3 +50,11 @@ Yama was only reasoned about: at scope 1 the placeholder names the launcher as i
 
 **Open.** `commands-rare-signal-misses-program`, and more kinds of pipe in `no-checkpoint-while-child-computes`. These have no case: `ps` shows a stopped, traced command as `t` and not `T`,
 `/proc/$PPID/cwd` is the launcher's directory, and a limit on file locks that the program has lowered is replaced by the job's mark.
+
+## The end of a job, again
+
+**Broke, and is fixed.** Status 0 stood over any child that slept or waited without the signs that were looked for: [`idle-forked-child-is-killed-at-exit`](bug-idle-forked-child-is-killed-at-exit.md).
+[A command that ran ahead and changed a file](bug-abandoned-commands-act-goes-unnoticed.md) now halts the job.
+
+**Weak spots.** To a started program its parent seems to live until the job ends, so one that waits for that end is killed as idle, with status 125. After a status other than 0, children have only 15 s, even at work.
+`scontrol`, `sinfo` and `munge` inherit the launcher's blocked signals. They wait for none, so the only effect is that `SIGTERM` does not cut them short.

@@ -170,7 +170,8 @@ impl Driver {
     /// A signal that is meant to end the job ends its children too, and with them its success.
     fn await_children(&self, status: u8, origin: &Origin) -> Result<u8> {
         let is_told_to_end = signals::is_told_to_end(self.board.clone(), status);
-        if let Some(status) = origin.await_children(status, is_told_to_end)? {
+        let may_kill_idle = self.board.keeper.record().recipe.kill_idle_children;
+        if let Some(status) = origin.await_children(status, may_kill_idle, is_told_to_end)? {
             return Ok(status);
         }
         origin.retire();

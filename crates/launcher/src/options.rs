@@ -42,6 +42,8 @@ pub struct Recipe {
     pub checkpoint_every: Option<Pace>,
     /// It is safe to run a child process again after a rollback.
     pub rerun_children: bool,
+    /// Children that are idle after the program's end have nothing left to do.
+    pub kill_idle_children: bool,
     /// It is safe to go back past traffic on a socket.
     pub reset_connections: bool,
     pub nodes: Nodes,

@@ -133,6 +133,7 @@ pub(crate) fn rerun(
         (recipe.key, recipe.memory_per_node) = (now.key, now.memory_per_node);
         (recipe.checkpoint_every, recipe.rerun_children) = (checkpoint_every, now.rerun_children);
         recipe.reset_connections = now.reset_connections;
+        recipe.kill_idle_children = now.kill_idle_children;
         tell_user(format_args!("going on from {}, in {job_dir}", saved.checkpoint));
     } else {
         *recipe = Recipe { checkpoint_every, nodes: recipe.nodes.clone(), ..now.clone() };

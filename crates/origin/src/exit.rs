@@ -27,11 +27,17 @@ pub struct SavedTail(BTreeMap<i32, SavedOutput>);
 impl Origin {
     /// For when the program has ended. Its files are closed, and then its children have time to end.
     /// Returns the job's status, or `None` if `is_to_stop` has cut that short.
-    pub fn await_children(&self, status: u8, is_to_stop: impl Fn() -> bool) -> Result<Option<u8>> {
+    pub fn await_children(
+        &self,
+        status: u8,
+        may_kill_idle: bool,
+        is_to_stop: impl Fn() -> bool,
+    ) -> Result<Option<u8>> {
         self.end_calls();
         self.0.files.ask_writers().inspect_err(|_| self.retire())?;
         self.0.files.close_descriptors();
-        Ok(self.0.await_descendants(status, is_to_stop))
+        self.0.files.feeds.catch_up();
+        Ok(self.0.await_descendants(status, may_kill_idle, is_to_stop))
     }
 
     pub fn has_ended(&self) -> bool {

@@ -205,6 +205,7 @@ fn recipe(arguments: RunArguments, program: OsString) -> Result<Recipe> {
         key: absolute(&arguments.key)?.map(Into::into),
         checkpoint_every: arguments.checkpoint_every.map_or(by_default, |schedule| schedule.0),
         rerun_children: arguments.rerun_children,
+        kill_idle_children: arguments.kill_idle_children,
         reset_connections: arguments.reset_connections,
         shortcuts: arguments.shortcuts,
         memory_per_node: arguments.memory_per_node,

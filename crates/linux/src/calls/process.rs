@@ -70,6 +70,8 @@ pub enum ProcessCall {
     Accept(SigSet),
     /// Answers the [`SigSet`] that is pending for the thread or its process.
     Pending,
+    /// Says that a forked child's thread will do nothing until it takes a signal.
+    Pause,
 
     /// Answers the timer's id.
     NewTimer {

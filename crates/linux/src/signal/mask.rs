@@ -73,6 +73,13 @@ pub fn sigpending(cx: &mut Context, to: Addr, size: usize) -> SysResult {
 }
 
 pub fn pause(cx: &mut Context) -> SysResult {
+    if cx.thread.separate_child.is_some() {
+        cx.query::<()>(ProcessCall::Pause)?;
+    }
+    sleep_for_ever(cx)
+}
+
+fn sleep_for_ever(cx: &mut Context) -> SysResult {
     loop {
         cx.sleep_until(None)?;
     }
@@ -80,7 +87,7 @@ pub fn pause(cx: &mut Context) -> SysResult {
 
 pub fn sigsuspend(cx: &mut Context, mask: Addr, size: u64) -> SysResult {
     cx.use_temporary_mask(Some(mask), size)?;
-    pause(cx)
+    sleep_for_ever(cx)
 }
 
 pub fn sigtimedwait(

@@ -47,7 +47,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 pub(crate) use description::{Description, Inode, Kind, magic_link, reopen};
-pub(crate) use feeds::{FeedCut, LoadedFeed, SavedFeed, open_flags};
+pub(crate) use feeds::{FeedCut, LoadedFeed, SavedFeed};
 pub(crate) use loans::Embargo;
 use parking_lot::{Mutex, RwLock};
 pub use python::ModuleSearches;

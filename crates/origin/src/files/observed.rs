@@ -49,6 +49,7 @@ impl Job {
             let mut searches = HashMap::<_, ModuleSearches>::new();
             let mut replaced = None;
             let see = |sighting: Sighting| {
+                job.upgrade().inspect(|job| job.note_act(pid, &sighting));
                 match (sighting.usage, job.upgrade()) {
                     (Use::Signal, Some(job)) => return job.expect_signal(sighting.thread),
                     (Use::Trespass, Some(job)) => return job.events.warn(TRESPASS),
@@ -73,6 +74,14 @@ impl Job {
             let _ = observer.map(Observer::let_go);
         });
         let _ = is_attached.recv();
+    }
+
+    /// What a command does is of no concern to a user who lets it run twice.
+    fn note_act(&self, command: i32, Sighting { thread, usage, .. }: &Sighting) {
+        let matters = self.files.rollback.iter().any(|it| !it.host.settings.rerun_children);
+        if matters && matches!(usage, Use::Write | Use::Make | Use::Replace | Use::Signal) {
+            self.files.feeds.note_act([command, *thread]);
+        }
     }
 }
 

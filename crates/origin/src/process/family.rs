@@ -3,25 +3,19 @@
 //! While any lives there is no checkpoint. All are killed before files go back, if the launcher
 //! dies, and before the job gives its status. After the program's end they have time to finish.
 
-use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
-use rustix::fs::{FileType, Mode, OFlags, fstat, open, stat};
-use rustix::io::ioctl_fionread;
 use tessellate_sys::child::{self, Mark, Reaper};
 use tessellate_sys::process::Stat;
 use tessellate_types::OWN_FAILURE;
 
-use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
-use crate::files::{Inode, open_flags};
+use super::patience::{LOOK, Patience, Verdict, WAITING};
 use crate::{Job, start_thread};
 
-/// How long they may be idle after the program's end. Some never end.
-const MOST_IDLE: Duration = Duration::from_secs(20);
-const MOST_IDLE_OWING_WORK: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Family {
@@ -139,65 +133,40 @@ impl Job {
     pub(crate) fn await_descendants(
         &self,
         status: u8,
+        may_kill_idle: bool,
         is_to_stop: impl Fn() -> bool,
     ) -> Option<u8> {
         self.reserved.lock().clear();
-        // The time that was spent on forked children counts.
-        let spent = self.table.lock().vigil.map(|it| it.patience);
-        let mut patience = spent.unwrap_or(Patience::new(status == 0, Duration::ZERO));
-        let (mut last_look, mut is_cut_off) = (Instant::now(), false);
-        while self.has_descendant() {
+        // The time that was spent on forked children counts, and so does what became of them.
+        let (mut patience, of_forked) = match self.table.lock().vigil {
+            Some(vigil) => (vigil.patience, vigil.verdict),
+            None => (Patience::new(status == 0, Duration::ZERO), Verdict::Wait),
+        };
+        let (mut last_look, mut verdict) = (Instant::now(), Verdict::Wait);
+        while verdict == Verdict::Wait && self.has_descendant() {
             if is_to_stop() {
                 return None;
             }
-            if last_look.elapsed() >= LOOK {
-                let living = self.family.mark.living().unwrap_or_default();
-                let owe_work = living.into_iter().any(|pid| self.owes_work(pid));
-                let most_idle = if owe_work { MOST_IDLE_OWING_WORK } else { MOST_IDLE };
-                let verdict = patience.look(self.family.cpu_time(), most_idle);
-                if verdict != Verdict::Wait {
-                    is_cut_off = status == 0 && (owe_work || verdict == Verdict::OutOfTime);
-                    self.events.warn("children that outlive the program are killed");
-                    break;
-                }
-                self.events.warn(WAITING);
-                last_look = Instant::now();
-            }
             thread::sleep(PAUSE.min(last_look.elapsed() / 4));
+            if last_look.elapsed() >= LOOK {
+                self.events.warn(WAITING);
+                (verdict, last_look) = (patience.look(self.family.cpu_time()), Instant::now());
+            }
+        }
+        if verdict != Verdict::Wait {
+            self.events.warn("children that outlive the program are killed");
+            if self.family.mark.living().is_ok_and(|all| all.into_iter().all(only_sleeps)) {
+                verdict = Verdict::Wait;
+            }
         }
         self.kill_descendants();
-        if is_cut_off {
-            self.events.warn(CUT_OFF);
-        }
-        Some(if is_cut_off { OWN_FAILURE } else { status })
+        let loss = verdict.max(of_forked).loss(may_kill_idle).filter(|_| status == 0);
+        Some(loss.inspect(|it| self.events.warn(it)).map_or(status, |_| OWN_FAILURE))
     }
+}
 
-    /// Whether it has input left to read, or output left to write. The job's own streams count only
-    /// if it waits for them, since every child inherits them. A log does not count.
-    fn owes_work(&self, pid: i32) -> bool {
-        let link = |number| format!("/proc/{pid}/fd/{number}");
-        let inode = |number| stat(link(number)).ok().map(|it| Inode::of(&it));
-        let is_a = |kind, number| {
-            stat(link(number)).is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == kind)
-        };
-        let is_jobs = |number, launchers: BorrowedFd| {
-            let is_held =
-                |it| self.files.rollback.iter().any(|by| by.host.streams.number_of(it).is_some());
-            inode(number) == fstat(launchers).ok().map(|it| Inode::of(&it))
-                || inode(number).is_some_and(is_held)
-        };
-        let waits_in = fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap_or_default();
-        let has_input = || match is_jobs(0, io::stdin().as_fd()) {
-            true => waits_in.ends_with("pipe_read"),
-            false => {
-                let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-                open(link(0), flags, Mode::empty()).and_then(ioctl_fionread).is_ok_and(|it| it > 0)
-            }
-        };
-        let is_log =
-            || inode(1) == inode(2) || open_flags(pid, 1).is_ok_and(|it| it & libc::O_APPEND != 0);
-        waits_in.ends_with("pipe_write")
-            || is_a(FileType::Fifo, 0) && has_input()
-            || is_a(FileType::RegularFile, 1) && !is_jobs(1, io::stdout().as_fd()) && !is_log()
-    }
+/// A script that has killed its timer, `(sleep 60; kill ...) &`, leaves this behind.
+fn only_sleeps(pid: i32) -> bool {
+    let program = fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
+    ["/bin/sleep", "/usr/bin/sleep"].map(Path::new).contains(&&*program)
 }

@@ -178,6 +178,10 @@ fn serve_from_table(
         Take(allowed) => reply(table.take(caller, allowed)),
         Accept(wanted) => table.accept(caller, wanted).into(),
         Pending => table.process(own).pending_for(caller.thread).into(),
+        Pause => {
+            table.process(own).paused.insert(caller.thread);
+            DONE
+        }
         NewTimer { clock, notice } => reply(table.new_timer(own, clock, notice)),
         SwapTimer { timer, new, clocks } => {
             reply(table.swap_timer(caller, timer, new, clocks, job.events.now(), &job.cluster))

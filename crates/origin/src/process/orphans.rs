@@ -6,21 +6,36 @@ use serde::{Deserialize, Serialize};
 use tessellate_linux::Interrupted;
 use tessellate_linux::calls::Ending;
 use tessellate_protocol::loan::Scope;
-use tessellate_types::{JobTime, OWN_FAILURE};
+use tessellate_types::JobTime;
 
 use super::family::Family;
-use super::patience::{CUT_OFF, LOOK, Patience, Verdict, WAITING};
+use super::patience::{LOOK, Patience, Verdict, WAITING};
+use super::signals::Queue;
 use super::table::{Fate, Process, Role, Table};
 use crate::Job;
-
-/// How long they may be idle. It is longer while there are commands, which they may be waiting for.
-const MOST_IDLE: Duration = LOOK;
-const MOST_IDLE_WITH_COMMANDS: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Vigil {
     next_look: JobTime,
     pub(super) patience: Patience,
+    /// That of the last look.
+    pub(super) verdict: Verdict,
+}
+
+impl Process {
+    /// It may be slow to go.
+    fn is_dying(&self) -> bool {
+        self.fate.is_some() || self.pending.signals(true).contains(libc::SIGKILL)
+    }
+
+    /// Only a signal that nobody has sent yet could make it go on.
+    fn is_dormant(&self) -> bool {
+        let is_paused = |(id, own): (_, &Queue)| self.paused.contains(id) && own.is_empty();
+        self.threads.iter().all(is_paused)
+            && self.pending.is_empty()
+            && self.repeats.is_empty()
+            && self.timers.is_empty()
+    }
 }
 
 impl Table {
@@ -47,31 +62,32 @@ impl Table {
         cpu: Duration,
         family: &Family,
     ) -> Option<JobTime> {
-        let Vigil { next_look, mut patience } = self.vigil.filter(|_| !self.is_finished)?;
+        let Vigil { next_look, mut patience, .. } = self.vigil.filter(|_| !self.is_finished)?;
         if self.processes.len() > 1 {
             if now < next_look {
                 return Some(next_look);
             }
-            let (cpu, most_idle) = match self.has_running_child() {
-                true => (self.cpu_time(cpu) + family.cpu_time(), MOST_IDLE_WITH_COMMANDS),
-                false => (self.cpu_time(cpu), MOST_IDLE),
-            };
-            let verdict = patience.look(cpu, most_idle);
-            self.vigil = Some(Vigil { next_look: now + LOOK, patience });
-            match verdict {
-                Verdict::Wait => {
-                    self.warn(WAITING);
-                    return Some(now + LOOK);
-                }
-                Verdict::OutOfTime if self.has_succeeded() => {
-                    self.warn(CUT_OFF);
-                    self.process(self.job).fate = Some(Fate::Ends(Ending::Exited(OWN_FAILURE)));
-                }
-                Verdict::OutOfTime | Verdict::Idle => {}
+            if self.have_orphans_stopped_for_good(family) {
+                self.finish_saved();
+                return None;
+            }
+            // They may be waiting for commands.
+            let verdict = patience.look(self.cpu_time(cpu) + family.cpu_time());
+            self.vigil = Some(Vigil { next_look: now + LOOK, patience, verdict });
+            if verdict == Verdict::Wait {
+                self.warn(WAITING);
+                return Some(now + LOOK);
             }
         }
         self.finish_saved();
         None
+    }
+
+    /// They would do nothing more on Linux either, so to kill them loses nothing.
+    fn have_orphans_stopped_for_good(&self, family: &Family) -> bool {
+        self.processes.iter().all(|(&id, it)| id == self.job || it.is_dying() || it.is_dormant())
+            && !self.has_running_child()
+            && family.mark.living().is_ok_and(|it| it.is_empty())
     }
 
     fn has_succeeded(&self) -> bool {
@@ -95,7 +111,7 @@ impl Job {
         self.update(|table| {
             let (now, cpu) = (self.events.now(), table.cpu_time(self.usage().cpu));
             let patience = Patience::new(table.has_succeeded(), cpu);
-            table.vigil = Some(Vigil { next_look: now + LOOK, patience });
+            table.vigil = Some(Vigil { next_look: now + LOOK, patience, verdict: Verdict::Wait });
             table.semaphores.undo(self.pid);
             table.send_death_signals(self.pid, None);
             table.orphan_children(self.pid);

@@ -70,6 +70,10 @@ impl Pending {
 pub struct Queue(VecDeque<Pending>);
 
 impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Whether it was added, and not merged with one that is there.
     fn add(&mut self, new: Pending) -> Result<bool, Errno> {
         let signal = new.info.signal;
@@ -339,6 +343,9 @@ impl Table {
     }
 
     fn conclude_take(&mut self, caller: Caller, signal: Option<(SigInfo, SigAction)>) -> Taken {
+        if signal.is_some() {
+            self.process(caller.process).paused.remove(&caller.thread);
+        }
         self.process(caller.process).note_seen_by(caller.thread);
         // The main thread has had its pick. It may not come back for the rest, if it blocks them.
         if caller.thread == self.process(caller.process).main {

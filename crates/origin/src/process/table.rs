@@ -78,6 +78,9 @@ pub struct Process {
     pub last_repeat: JobTime,
     /// Those that it has asked for by `sigwait`.
     pub awaited: SigSet,
+    /// Threads that are in `pause`. After a restore they say so again.
+    #[serde(skip)]
+    pub paused: BTreeSet<Tid>,
     pub actions: Actions,
     pub timers: BTreeMap<TimerId, Timer>,
     pub limits: Vec<Limit>,
@@ -138,6 +141,7 @@ impl Process {
             repeats: VecDeque::new(),
             last_repeat: JobTime::default(),
             awaited: SigSet::EMPTY,
+            paused: BTreeSet::new(),
             actions,
             timers: BTreeMap::new(),
             limits,

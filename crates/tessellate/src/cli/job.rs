@@ -141,6 +141,10 @@ pub struct RunArguments {
     #[arg(long)]
     #[arg(help_heading = "Checkpoints")]
     pub rerun_children: bool,
+    /// Keep status 0 when idle children that outlive the program, such as a watchdog, are killed
+    #[arg(long)]
+    #[arg(help_heading = "The program")]
+    pub kill_idle_children: bool,
     /// Allow a recovery to reset the program's connections, and the program to send things again
     #[arg(long)]
     #[arg(help_heading = "Checkpoints")]

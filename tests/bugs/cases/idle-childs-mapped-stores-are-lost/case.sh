@@ -6,7 +6,7 @@
 build job
 "$dir/job" && within 10 grep -q n data || unsure "it fails natively"
 rm data
-timeout 80 "$ts" run --nodes 2 -- "$dir/job"
+timeout 80 "$ts" run --nodes 2 -- "$dir/job" pause
 found="$?:$(cat data)"
 [ "$found" = 0:n ] && holds "the child's store is in the file"
 bug "the status and the file are '$found', for '0:n'"

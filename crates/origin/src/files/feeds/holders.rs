@@ -27,6 +27,13 @@ pub fn keep_only_written(pipes: &mut Vec<Arc<Description>>, mark: Mark) -> io::R
     Ok(())
 }
 
+/// The numbers of their inodes.
+pub fn pipes_of(pid: i32) -> Vec<u64> {
+    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let targets = entries.filter_map(|entry| fs::read_link(entry.path()).ok());
+    targets.filter_map(|it| pipe_number(it.as_os_str().as_bytes())).collect()
+}
+
 /// The number of each pipe's inode, and whether this end only writes plain bytes.
 fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
     let mut ends = Vec::new();
@@ -42,7 +49,7 @@ fn ends_of(pid: i32) -> io::Result<Vec<(u64, bool)>> {
 }
 
 /// Of another process's descriptor.
-pub fn open_flags(pid: i32, number: impl Display) -> io::Result<i32> {
+fn open_flags(pid: i32, number: impl Display) -> io::Result<i32> {
     let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{number}"))?;
     let flags = info.lines().find_map(|line| line.strip_prefix("flags:\t"));
     flags.and_then(|it| i32::from_str_radix(it, 8).ok()).ok_or(io::ErrorKind::InvalidData.into())

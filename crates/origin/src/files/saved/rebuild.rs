@@ -98,7 +98,8 @@ impl SavedDescriptors {
         for feed in feeds {
             let is_end = |it: &SavedDescription| matches!(it.object, Object::Pipe(id) if id == feed.1.saved_pipe());
             if let Some(index) = self.descriptions.iter().position(is_end) {
-                files.feeds.restore(feed, &all[index], tracker)?;
+                let rollback = files.rollback.as_ref().expect("it was resumed");
+                files.feeds.restore(feed, &all[index], rollback)?;
             }
         }
         let mapped = self.mapped.iter().map(|(&id, &saved)| {
