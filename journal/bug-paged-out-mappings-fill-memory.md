@@ -4,7 +4,7 @@
 
 **Cause.** Only a mapping larger than a quarter of a node's memory had pages that could be evicted.
 
-**Fix.** Every mapping of a file has, unless it is shared and writable.
+**Fix.** Every mapping of a file has, unless it is shared and writable, or is [code](bug-overwritten-program-changes-in-mid-run.md).
 
 **Test.** `tests/bugs/cases/paged-out-mappings-fill-memory`.
 

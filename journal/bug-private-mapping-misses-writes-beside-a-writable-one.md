@@ -9,4 +9,4 @@ The case checks that too.
 
 **Test.** `tests/bugs/cases/private-mapping-misses-writes-beside-a-writable-one`.
 
-**Cost.** Such pages, code included, can be evicted, and are read from their files again after a restore.
+**Cost.** Such pages, except those of code, can be evicted, and are read from their files again after a restore.

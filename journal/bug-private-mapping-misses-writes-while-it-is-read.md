@@ -4,7 +4,6 @@
 
 **Cause.** Nodes dropped only those clean pages and copies that nobody was using at that moment.
 
-**Fix.** A node now answers only once it has caught each page unused. One gap is left by reading: a sharer that has yet to drop a widely read page may supply it
-to a node that already has.
+**Fix.** A node now answers only once it has caught each page unused. [Many readers](bug-private-mapping-misses-writes-among-many-readers.md) needed more.
 
 **Test.** `tests/bugs/cases/private-mapping-misses-writes-while-it-is-read`.

@@ -83,4 +83,16 @@ The tests of an old directory wait for events, and again need two reports within
 [stores that were taken for holes](bug-mapped-stores-are-taken-for-holes.md) and [a hole that filled the memory](bug-hole-in-mapped-file-fills-memory.md).
 
 **Only read.** Another process's change is missed by the watch if it falls within one of the program's own changes to that file, or in the same tick of the
-file's clock. A long `write` to a file with a writable shared mapping still brings all of those pages into memory.
+file's clock.
+
+## The watch and clean pages
+
+**Broke, and fixed.** [An overwritten program](bug-overwritten-program-changes-in-mid-run.md), which was new with clean pages. [Many readers](bug-private-mapping-misses-writes-among-many-readers.md),
+[a first thread in `vfork`](bug-mapping-is-stale-while-first-thread-is-in-vfork.md) and [a collapsed range](bug-private-stores-outlive-a-collapse.md). **Open:** `long-write-fills-writable-mapping`.
+
+**Held.** Fifteen mappings against a model: private and shared, of named, deleted, replaced and closed files and of memfds, and a deleted library. They were written, truncated,
+moved, patched under `mprotect` and read by forked children, through three killed workers and a resume on more nodes, with and without eviction. Sleeps and waits were not cut short while another
+process kept writing to a mapped file. LMDB ran with four readers on three nodes, with and without `MDB_WRITEMAP`.
+
+**Only read.** Parts of an overwritten program that had not been read, and unchanged pages of its data, come from the new file. An evicted page of an input that another machine has
+deleted from NFS cannot be read again, which halts the job. No file server was tried.

@@ -1,5 +1,6 @@
 //! Destroying the pages of a span, wherever they are.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tessellate_protocol::coherence::{Goal, Need, Outcome};
@@ -17,24 +18,40 @@ const FEW_EXTENTS: u64 = 4;
 const DISCARDS_IN_FLIGHT: usize = 256;
 const DROP_RETRY: Duration = Duration::from_micros(50);
 
-/// This node's share of [`Discarder::drop_clean`]. It answers once it has caught every page unused.
-pub fn drop_copies(link: &'static Link, memory: &'static Memory, span: Span, asker: Asker) {
-    let mut left = Vec::from_iter(Extent::covering(span).map(|it| (it, it.pages_in(span))));
+/// This node's share of a round of [`Discarder::drop_clean`]. It answers once it has caught every page unused.
+pub fn drop_copies(
+    link: &'static Link,
+    memory: &'static Memory,
+    span: Span,
+    is_last: bool,
+    asker: Asker,
+) {
+    if !is_last {
+        memory.doubts.fetch_add(1, SeqCst);
+    }
+    let mut left = Vec::from_iter(Extent::covering(span).map(|it| (it, it.pages_in(span), None)));
     let mut attempt = move || {
-        left.retain_mut(|(extent, pages)| {
-            *pages = memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, *pages));
+        left.retain_mut(|(extent, pages, pins)| {
+            *pages =
+                memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, *pages, pins));
             !pages.is_empty()
         });
         left.is_empty()
     };
+    let finish = move || {
+        if is_last {
+            memory.doubts.fetch_sub(1, SeqCst);
+        }
+        link.reply(asker, PeerReply::Ack)
+    };
     if attempt() {
-        return link.reply(asker, PeerReply::Ack);
+        return finish();
     }
     link.spawn("drop-copies", move || {
         while !attempt() {
             std::thread::sleep(DROP_RETRY);
         }
-        link.reply(asker, PeerReply::Ack)
+        finish()
     });
 }
 
@@ -68,11 +85,12 @@ impl Discarder {
         for run in runs.flat_map(|run| run.chunks(DISCARDS_IN_FLIGHT)) {
             let piece =
                 Span::at(run[0].span().start, run.len() as u64 * Extent::SIZE).intersect(span);
-            // Twice, since a node may copy a page again before its owner has dropped it.
-            for _ in 0..2 {
+            // Twice, since a node may copy a page again before its owner has dropped it. In between,
+            // no sharer supplies another, so such a copy cannot get to a node that has finished.
+            for is_last in [false, true] {
                 self.queries.ask(
                     mailbox.asker(),
-                    Question::DropSpares(piece),
+                    Question::DropSpares { span: piece, is_last },
                     self.link.all().collect(),
                 );
                 unpack!(mailbox.peer_reply(), PeerReply::Ack => ());

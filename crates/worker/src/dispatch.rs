@@ -214,7 +214,9 @@ fn answer(node: &Node, asker: Asker, question: Question) {
             node.link.reply(asker, PeerReply::Usage(node.accounting.lifetime_usage()))
         }
         Question::Mapping(request) => on_peer(node, me, Peer::Mapping(asker, request)),
-        Question::DropSpares(span) => drop_copies(node.link, node.memory, span, asker),
+        Question::DropSpares { span, is_last } => {
+            drop_copies(node.link, node.memory, span, is_last, asker)
+        }
         Question::Touched(span) => {
             node.directory.list_touched(asker, span, vec![Search::of(me, span)])
         }

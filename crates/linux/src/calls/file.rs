@@ -325,6 +325,8 @@ pub enum FileReply {
     Number(u64),
     Pair(Fd, Fd),
     Bytes(ByteBuf),
+    /// The same, from a mapped program or library. Its pages do not follow the file.
+    Code(ByteBuf),
     /// With `more`, the caller must go on with `ReadMore` or `Unread`.
     Data { bytes: ByteBuf, more: bool },
     Located(Box<Located>),

@@ -20,8 +20,8 @@ use tessellate_types::{Addr, Backing, FileId, PAGE_SIZE, Prot, Region, Sharing, 
 
 use super::ask::{Sequel, answer, ask, ask_number, conclude};
 use crate::calls::{
-    Call, Caller, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap, ProcessCall,
-    Reply,
+    Call, Caller, Change, Copies, Fd, FileCall, FileReply, Groundwork, Occasion, Overlap,
+    ProcessCall, Reply, Subject,
 };
 use crate::context::query;
 use crate::{Errno, Machine};
@@ -114,6 +114,7 @@ pub fn read_mapped(Region { span, mapping }: Region) -> Call {
 pub fn mapped_bytes(reply: Reply) -> Result<Vec<u8>, Errno> {
     match answer!(reply, Reply::File(reply) => reply) {
         FileReply::Failed(errno) => Err(errno),
+        FileReply::Code(bytes) => Ok(bytes.into_vec()),
         reply => Ok(answer!(reply, FileReply::Bytes(bytes) => bytes.into_vec())),
     }
 }
@@ -195,6 +196,7 @@ pub(super) fn settle(
     if !data.is_empty() {
         touched.iter().filter(|view| view.writable).for_each(|view| view.fill(machine));
     }
+    let drops_stores = drops_private_stores(machine, caller, &call);
     let reply = machine.call(caller, Call::FileAgain(Groundwork::Settled(overlap.clone()), call));
     let reply = sequel(callers, reply);
     let machine = callers.job();
@@ -211,13 +213,29 @@ pub(super) fn settle(
     }
     let copies = copies.into_iter().filter(|_| overlap.changes);
     for view in copies.filter_map(|region| View::any(region)?.clip(&overlap.bytes)) {
-        view.follow(machine, caller)?;
+        match reply {
+            Reply::File(FileReply::Number(_)) if drops_stores => {
+                machine.discard(view.span.page_aligned())
+            }
+            _ => view.follow(machine, caller)?,
+        }
     }
     // Then its next call need not come back.
     if of_file.is_empty() {
         sweep(machine, caller);
     }
     conclude(callers, caller, reply, sequel)
+}
+
+/// When ext4 shifts a file's bytes, private mappings lose their stores to them. On XFS they do not.
+fn drops_private_stores(machine: &mut dyn Machine, caller: Caller, call: &FileCall) -> bool {
+    const SHIFTS: u32 = (libc::FALLOC_FL_COLLAPSE_RANGE | libc::FALLOC_FL_INSERT_RANGE) as u32;
+    let &FileCall::Change(Change::Allocate { fd, mode, .. }) = call else { return false };
+    mode & SHIFTS != 0
+        && matches!(
+            ask(machine, caller, FileCall::FileSystem(Subject::Open(fd))),
+            Ok(FileReply::FileSystem([kind, ..])) if kind == libc::EXT4_SUPER_MAGIC as u64
+        )
 }
 
 /// Guest memory that stands for some bytes of a file.

@@ -27,7 +27,7 @@ pub(crate) use parts::REACH;
 pub use parts::{PartUse, neighbours};
 pub use stride::{Stride, Strides, Walkers};
 use tessellate_types::{
-    Addr, EXTENT_PAGES, Extent, JobTime, PART_EXTENTS, PART_SIZE, Page, PageSet,
+    Addr, EXTENT_PAGES, Extent, JobTime, PAGE_SIZE, PART_EXTENTS, PART_SIZE, Page, PageSet,
 };
 
 /// A split, a join, and some dozens of misses in between.
@@ -122,12 +122,16 @@ pub fn jumps_through_slot(code: &[u8]) -> bool {
 
 impl Splitting {
     /// These pages are about to leave this node.
-    pub fn on_leaving(&mut self, extent: Extent, pages: PageSet, copy: impl Fn(Page) -> Vec<u8>) {
+    pub fn on_leaving(&mut self, extent: Extent, pages: PageSet, copy: impl Fn(Page, &mut [u8])) {
         for (&page, record) in self.records.range(extent.page(0)..=extent.page(63)) {
             if pages.contains(page.slot()) && record.waits.level >= TRIAL_COST / 8 {
-                self.copies.retain(|(copied, _)| *copied != page);
-                self.copies.drain(..self.copies.len().saturating_sub(MOST_COPIES - 1));
-                self.copies.push_back((page, copy(page)));
+                // On a busy machine every page is costly, and a miss should still allocate nothing.
+                let own = self.copies.iter().position(|(copied, _)| *copied == page);
+                let spent = own.or((self.copies.len() == MOST_COPIES).then_some(0));
+                let spent = spent.and_then(|index| self.copies.remove(index));
+                let mut bytes = spent.map_or_else(|| vec![0; PAGE_SIZE as usize], |it| it.1);
+                copy(page, &mut bytes);
+                self.copies.push_back((page, bytes));
             }
         }
     }

@@ -121,7 +121,7 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
     assert_eq!(node.wait(mixed, MS), None);
 
     assert_eq!(node.policy.is_bystander(PAGE.addr(), &[1; 4096]), None);
-    node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
+    node.policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
     let verdicts = [7, 8, 15, 16].map(|changed| {
         let mut page = [1; 4096];
         page[changed] = 2;
@@ -134,7 +134,7 @@ fn misses_for_a_word_that_changed_count_against_a_split() {
 fn a_page_that_nobody_wrote_is_not_falsely_shared() {
     let mut policy = Splitting::default();
     policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
-    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_| vec![1; 4096]);
+    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
     assert_eq!(policy.is_bystander(PAGE.addr(), &[1; 4096]), Some(false));
 }
 
@@ -160,4 +160,12 @@ fn pages_that_only_others_split_are_forgotten_too() {
         node.policy.on_found_split(Page(number), node.now);
     }
     assert!(node.policy.records.len() < 30);
+}
+
+#[test]
+fn a_page_that_leaves_again_is_copied_into_the_same_buffer() {
+    let mut policy = Splitting::default();
+    policy.on_page_wait(PAGE.addr(), [10 * MS, MS], None, JobTime(0));
+    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| bytes.fill(1));
+    policy.on_leaving(PAGE.extent(), PageSet::ALL, |_, bytes| assert_eq!(bytes, [1; 4096]));
 }

@@ -131,9 +131,16 @@ impl<C> ExtentState<C> {
         spare | unpopulateded
     }
 
-    pub fn drop_copies<H: Host>(&mut self, cx: &mut Context<H>, pages: PageSet) -> PageSet {
-        // Whoever has pinned an unpopulated page may have read its neighbours' content too.
-        if self.pins.iter().any(|pin| pin.pages.overlaps(self.has.unpopulated())) {
+    pub fn drop_copies<H: Host>(
+        &mut self,
+        cx: &mut Context<H>,
+        pages: PageSet,
+        early_pins: &mut Option<Vec<Ticket>>,
+    ) -> PageSet {
+        // Whoever had a pin at first may have read the old file, and may yet fill any page nearby.
+        let tickets = || self.pins.iter().map(|pin| pin.ticket);
+        let early_pins = early_pins.get_or_insert_with(|| tickets().collect());
+        if tickets().any(|it| early_pins.contains(&it)) {
             return pages;
         }
         self.drop_spares(cx, pages);

@@ -48,6 +48,11 @@ pub trait Host {
     /// Saves these pages for the checkpoint that is being written. They are write-protected.
     fn preserve(&mut self, extent: Extent, pages: PageSet);
 
+    /// Whether this node's copies may be older than their files, so that only owners may supply them.
+    fn doubts_copies(&self) -> bool {
+        false
+    }
+
     /// Policy: which of these pages, wanted for `goal` but not needed, this node would rather keep
     /// as they are.
     fn withhold(&mut self, extent: Extent, wanted: PageSet, goal: Goal) -> PageSet;

@@ -207,14 +207,15 @@ impl<C> Shard<C> {
     }
 
     /// The same, for when the pages' file has changed. Returns those that may still come to hold its
-    /// old content, for which this must be done again.
+    /// old content, for which this must be done again with the same `early_pins`, which starts as `None`.
     pub fn drop_copies(
         &mut self,
         host: &mut impl Host<Content = C>,
         extent: Extent,
         pages: PageSet,
+        early_pins: &mut Option<Vec<Ticket>>,
     ) -> PageSet {
-        self.with_extent(host, extent, |state, cx| state.drop_copies(cx, pages))
+        self.with_extent(host, extent, |state, cx| state.drop_copies(cx, pages, early_pins))
     }
 
     /// Of the `pages` that have no other copy and that nobody here is using, makes those unpopulated

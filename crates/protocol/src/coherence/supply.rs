@@ -71,7 +71,7 @@ impl<C> ExtentState<C> {
         recall: Recall,
     ) {
         assert!(!self.has.owned.overlaps(recall.send), "asked to stand in for itself");
-        if !self.has.held.covers(recall.send) {
+        if !self.has.held.covers(recall.send) || cx.host.doubts_copies() {
             return cx.send(owner, Body::Recall(recall));
         }
         let (content, split) = (self.content(cx, recall.send), recall.send & self.has.split);

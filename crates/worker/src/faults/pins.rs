@@ -319,7 +319,8 @@ impl Pinner {
         let region = memory.cached_mappings.region(page.addr()).ok_or(Setback::Remapped)?;
 
         // Clean pages can be evicted, and be read again once their file has changed.
-        let is_worth_refilling = region.mapping.follows_file();
+        let mut is_worth_refilling = region.mapping.follows_file();
+        let may_keep = may_keep_code(region, link.plan.memory_budget_bytes);
 
         let (region, want, content) = match region.mapping.backing {
             Backing::Zeroes => {
@@ -344,6 +345,8 @@ impl Pinner {
                     self.direct_files.insert(file);
                     return Err(Setback::Final(Miss::Direct));
                 }
+                is_worth_refilling &=
+                    !(may_keep && matches!(reply, Reply::File(FileReply::Code(_))));
                 // `SIGBUS` would end the program, and its checkpoints with it. A halt keeps them.
                 let bytes = mapped_bytes(reply).unwrap_or_else(|errno| {
                     let error = std::io::Error::from_raw_os_error(errno.0);
@@ -371,6 +374,12 @@ impl Pinner {
         });
         filled.ok_or(Setback::Remapped)?.map_err(|NoRoom| Setback::NoRoom)
     }
+}
+
+/// Code that has been read is kept like any memory, since nothing stops others from overwriting a
+/// running program, as Linux would. That is unless it might fill the node.
+fn may_keep_code(region: Region, budget_bytes: u64) -> bool {
+    !region.mapping.copies_on_write() && region.span.len() <= budget_bytes / 4
 }
 
 fn pages(extent: Extent, set: PageSet) -> impl Iterator<Item = Page> {

@@ -1,11 +1,12 @@
 //! The protocol's [`Host`]: its wishes, as page-table calls and questions to policy.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessellate_protocol::coherence::{Action, Goal, Host, Message, NoRoom};
 use tessellate_trace::Work;
-use tessellate_types::{Access, Addr, Extent, PAGE_SIZE, Page, PageSet, Span};
+use tessellate_types::{Access, Addr, Extent, Page, PageSet, Span};
 
 use super::shard::Notes;
 use super::{Actions, Memory};
@@ -165,11 +166,9 @@ impl Host for Driver<'_> {
             window.split().revoke(&spans(extent, pages), None);
             return self.notes.shadows.remove_users(window.split(), page, pages.count());
         }
-        self.notes.splitting.on_leaving(extent, pages, |page| {
-            let mut bytes = vec![0; PAGE_SIZE as usize];
-            window.copy_out(page.addr(), &mut bytes);
-            bytes
-        });
+        self.notes
+            .splitting
+            .on_leaving(extent, pages, |page, bytes| window.copy_out(page.addr(), bytes));
         window.drop_many(&spans(extent, pages));
         self.memory.frames.vacate(pages.count());
     }
@@ -220,6 +219,10 @@ impl Host for Driver<'_> {
 
     fn preserve(&mut self, extent: Extent, pages: PageSet) {
         self.actions.debt = self.memory.copies.add(extent, pages, self.copy(extent, pages));
+    }
+
+    fn doubts_copies(&self) -> bool {
+        self.memory.doubts.load(SeqCst) > 0
     }
 
     fn withhold(&mut self, extent: Extent, wanted: PageSet, _: Goal) -> PageSet {

@@ -18,8 +18,8 @@ mod shard;
 mod timers;
 mod unsettled;
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 pub use actions::Actions;
@@ -61,6 +61,8 @@ pub struct Memory {
     pub unsettled: Unsettled,
     pub bulk: BulkQueue,
     pub copies: Copies,
+    /// How many droppings of old copies are under way.
+    pub doubts: AtomicU32,
     link: &'static Link,
     mailboxes: &'static Mailboxes,
     stats: &'static Stats,
@@ -104,6 +106,7 @@ impl Memory {
             shards: (0..SHARDS).map(shard).collect(),
             timers: Timers::new(link.cores),
             bulk: BulkQueue::new(link, stats),
+            doubts: AtomicU32::new(0),
             refusing_offers: AtomicBool::new(false),
             draining: AtomicBool::new(false),
             copies: Copies::default(),

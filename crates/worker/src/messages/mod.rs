@@ -92,7 +92,10 @@ pub enum Question {
     Mapping(Request),
     Touched(Span),
     /// Drop the pages that nobody has stored to, and any copies of others'. Answered by `Ack`.
-    DropSpares(Span),
+    DropSpares {
+        span: Span,
+        is_last: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -271,8 +271,8 @@ impl MappedFiles {
         let baselines = will_be_saved.then(|| self.baselines.lock());
         let bytes = read_once(&file, Position::At(offset), len as usize)?;
         baselines.into_iter().for_each(|mut it| it.note_read(id, offset, &bytes));
-        self.watch.lock().note_read(id, bytes.len() as u64);
-        Ok(FileReply::Bytes(bytes.into()))
+        let is_watched = self.watch.lock().note_read(id, bytes.len() as u64);
+        Ok(if is_watched { FileReply::Bytes(bytes.into()) } else { FileReply::Code(bytes.into()) })
     }
 }
 

@@ -81,8 +81,9 @@ fn is_worth_watching(file: &Description) -> bool {
 }
 
 impl Watch {
-    pub fn note_read(&mut self, id: FileId, len: u64) {
-        self.files.entry(id).and_modify(|it| it.bytes_read += len);
+    /// Returns whether the file is watched.
+    pub fn note_read(&mut self, id: FileId, len: u64) -> bool {
+        self.files.get_mut(&id).map(|it| it.bytes_read += len).is_some()
     }
 
     /// By way of a shared mapping.
@@ -309,7 +310,9 @@ impl Job {
 
             if mapped.watch.lock().is_due() {
                 let table = job.table.lock();
-                let thread = table.processes.get(&job.pid).and_then(|it| it.threads.keys().next());
+                // One that has not answered may be waiting for a child of `vfork`.
+                let threads = table.processes.get(&job.pid).map(|it| it.threads.keys());
+                let thread = threads.into_iter().flatten().find(|&&it| !job.owes_reading(it));
                 thread.inspect(|&&thread| job.ask_to_read_files(thread));
             }
         }
