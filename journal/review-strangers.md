@@ -3,7 +3,7 @@
 **Tried.** A second user, with a bare numeric id, in sticky and open directories and in a daemon's place. Ordinary use under `umask 002`, in a project's
 directory that is setgid or has a default ACL: the only new refusal was of a `--job-dir` that the group can write, and it gives the remedy. NFS was not tried.
 
-**Broke.** `stranger-speaks-in-a-sticky-job-directory` is fixed. So, later, were `key-goes-to-whoever-rewrites-slurms-streams` and `job-directory-can-be-renamed-by-others`.
+**Broke.** `stranger-speaks-in-a-sticky-job-directory` is fixed. So, later, was `key-goes-to-whoever-rewrites-slurms-streams`. `job-directory-can-be-renamed-by-others` is open.
 
 **Changed tests.** No case's body was changed.
 
@@ -26,7 +26,14 @@ that is a link or is missing, and in a user namespace. The cases of five groups 
 **Held.** A real Slurm with `auth/none`: `doctor`, `run`, a stop and `remove` worked, and left no secret. A colleague replaced the stores of a running job with
 files, links and FIFOs: checkpoints failed with the owner's name, and nothing was written there. Root squash and NFS were not tried.
 
-**Broke, and fixed.** `job-directory-can-be-renamed-by-others`, with the fence's climb, and `unreadable-output-halts-the-job`.
+**Broke, and fixed.** [The fence's climb](bug-moved-fence-climbs-astray.md), and `unreadable-output-halts-the-job`.
 
-**Weak spots.** A project's members can still move a job or its stores away. A store reads its ledger and segments by name, so they can also stall it with a FIFO.
-If a job's directory is moved, and a copy is resumed under its name, a launcher that sleeps between a check and its call makes that one call.
+## A review of that review
+
+**Held.** `recvmmsg` under `adopt` and under a refusal: on a Unix stream, with a time-out, with `MSG_WAITALL`, and at the stream's end. Datagram sockets are refused before the stop.
+Unreadable output with `2>&1` and `>>`, and unreadable input.
+
+**Broke, and fixed.** `job-on-an-open-volume-is-refused`, [a planted store](bug-planted-store-is-read.md), and output in a closed directory.
+
+**Weak spots.** `job-directory-can-be-renamed-by-others` and `moved-jobs-launcher-makes-one-late-call` are open. A store still syncs some directories by name, so a FIFO that comes
+just after their check could stall it. Output to another's file that can be read but not opened to write still halts a job at a recovery, as `run` warns.

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use tessellate_origin::Originals;
 use tessellate_record::Version;
+use tessellate_sys::ours;
 use tessellate_types::{JobId, OWN_FAILURE};
 
 use crate::control::JobDir;
@@ -14,8 +15,11 @@ use crate::{Recipe, Site, commit, resume, tell_user};
 
 /// Runs the program and returns its exit status. Call it on the main thread, and exit afterwards.
 pub fn run(mut recipe: Recipe, site: &Site) -> Result<u8> {
-    site.job_dir.as_deref().map(JobDir::check_place).transpose()?;
     let outlets = Outlets::open(site, JobDir::claim)?;
+    // A container's volume is often such a place, and its user cannot change that.
+    if let Some(Err(why)) = site.job_dir.as_deref().map(ours::check_above) {
+        tell_user(format_args!("warning: another user could take the job's directory away: {why}"));
+    }
     let (register, expected) = match &site.job_dir {
         None => (None, Version::NONE),
         Some(job_dir) => match make_way(job_dir, &recipe, site)? {

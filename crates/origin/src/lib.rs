@@ -34,7 +34,7 @@ use std::sync::Arc;
 pub use adopted::{AdoptedFiles, AdoptedMapping, AdoptedProcess, NativeSet};
 pub use epoch::{Cut, NotNow};
 pub use exit::{SavedTail, Tail};
-pub use files::{BorrowedRoom, is_write_only};
+pub use files::{BorrowedRoom, is_out_of_reach};
 pub use given::Originals;
 pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};

@@ -24,7 +24,7 @@ pub fn renew(directory: &Path) -> io::Result<()> {
 pub fn is_broken(directory: &Path) -> bool {
     let look = || {
         // Through one descriptor, since a launcher that was only paused may be renewing it.
-        let file = fs::File::open(directory.join(NAME)).ok()?;
+        let file = tessellate_sys::ours::open(&directory.join(NAME)).ok()?;
         let (inode, born) = identity(&file.metadata().ok()?);
         let text = io::read_to_string(file).ok()?;
         let (sealed_inode, sealed_born) = text.split_once(' ')?;

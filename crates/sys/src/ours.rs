@@ -11,7 +11,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -118,16 +118,21 @@ pub fn check_place(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Refuses a path that any user could take away, by renaming it or a directory above it. One above our
-/// own binary passes: whoever can write that can run what they like as us, wherever the path is.
+/// Fails if any user could take the path away, by renaming it or a directory above it.
 pub fn check_above(path: &Path) -> io::Result<()> {
-    let (path, binary) = (std::path::absolute(path)?, std::env::current_exe()?);
-    let existing = path.ancestors().find_map(|it| Some((it, it.canonicalize().ok()?)));
-    let Some((existing, real)) = existing else { return Ok(()) };
-    let above = Vec::from_iter(real.ancestors().skip((existing == path).into()));
+    let Ok(real) = path.canonicalize() else { return Ok(()) };
     let is_passable = |it: &&Path| it.metadata().is_ok_and(|it| it.mode() & S_IXOTH != 0);
-    let in_reach = above.into_iter().rev().take_while(is_passable);
-    in_reach.filter(|it| !binary.starts_with(it)).try_for_each(check_place)
+    let above = Vec::from_iter(real.ancestors().skip(1));
+    above.into_iter().rev().take_while(is_passable).try_for_each(check_place)
+}
+
+/// Opens a file or directory of ours or root's to read it. Another user's FIFO does not hold it up.
+pub fn open(path: &Path) -> io::Result<File> {
+    let handle = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+    let found = Found { path: path.into(), facts: handle.metadata()?, handle, is_movable: false };
+    let is_good = (found.facts.is_file() || found.facts.is_dir())
+        && (found.facts.uid() == 0 || found.is_ours());
+    if is_good { Ok(found.handle) } else { Err(found.refusal("and is no file of yours")) }
 }
 
 /// Reads a file of our own. The owner is that of the very file that is read, whatever others rename.
@@ -325,6 +330,20 @@ mod tests {
         check_owner(&link).unwrap();
         chmod(&path, 0o1777);
         check(&link).unwrap();
+    }
+
+    #[test]
+    fn a_path_below_an_open_directory_is_noticed_unless_that_is_sticky_or_out_of_reach() {
+        let scratch = tempfile::tempdir_in("/tmp").unwrap();
+        let [open, path] = ["open", "open/a/b"].map(|it| scratch.path().join(it));
+        make_directory(&path).unwrap();
+        for (top, mode, is_safe) in
+            [(0o755, 0o777, false), (0o755, 0o1777, true), (0o700, 0o777, true)]
+        {
+            chmod(scratch.path(), top);
+            chmod(&open, mode);
+            assert_eq!(check_above(&path).is_ok(), is_safe, "{top:o} {mode:o}");
+        }
     }
 
     #[test]

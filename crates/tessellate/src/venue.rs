@@ -122,7 +122,7 @@ pub fn tidy_above(job_dir: &Path) {
 /// As after `sudo -u USER tessellate ... > FILE`. A rollback has to open the file again.
 pub fn warn_if_output_is_foreign() {
     let output = Path::new("/proc/self/fd/1");
-    if output.is_file() && tessellate_origin::is_write_only(std::io::stdout()) {
+    if output.is_file() && tessellate_origin::is_out_of_reach(std::io::stdout()) {
         tell_user(
             "warning: standard output is a file that you may not read, so the program sees a pipe, and its output is held until each checkpoint",
         );

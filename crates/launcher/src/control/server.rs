@@ -75,11 +75,6 @@ impl JobDir {
         check_job_dir(path).with_context(|| unusable(path))
     }
 
-    /// For `run`. A job that is there already can still be resumed.
-    pub fn check_place(path: &Path) -> Result<()> {
-        check_job_dir(path).and_then(|()| ours::check_above(path)).with_context(|| unusable(path))
-    }
-
     pub fn undo_directory(job_dir: &Path, job: JobId) -> PathBuf {
         job_dir.join(format!("{UNDO}{:016x}", job.0))
     }

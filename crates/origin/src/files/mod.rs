@@ -61,8 +61,10 @@ pub(crate) use stamp::is_settled;
 use tessellate_linux::calls::{Call, Caller, Fd, FileCall, FileReply, Groundwork, Image, Reply};
 use tessellate_linux::{Errno, Interrupted};
 use tessellate_types::Tid;
-pub use unreadable::is_write_only;
-pub(crate) use unreadable::{examine, examine_at, forget_times, reopen_as_owner, unnoticed};
+pub use unreadable::is_out_of_reach;
+pub(crate) use unreadable::{
+    examine, examine_at, forget_times, is_write_only, reopen_as_owner, unnoticed,
+};
 
 use self::feeds::Feeds;
 use self::loans::Loans;

@@ -14,7 +14,7 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl, fstat, tell};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
-use crate::files::{Description, Inode, Kind, Start, is_write_only};
+use crate::files::{Description, Inode, Kind, Start, is_out_of_reach};
 use crate::streams::lacks;
 use crate::undo::Key;
 
@@ -157,7 +157,7 @@ impl Given {
 fn slots(mut descriptors: Vec<(i32, OwnedFd)>, output_is_log: bool) -> Result<BTreeMap<i32, Slot>> {
     descriptors.sort_by_key(|(number, _)| *number);
     let mut slots = BTreeMap::<i32, Slot>::new();
-    let is_stream = |file: &OwnedFd| output_is_log || is_write_only(file);
+    let is_stream = |file: &OwnedFd| output_is_log || is_out_of_reach(file);
     for (number, file) in descriptors {
         let role = match role(number, &file)? {
             Role::Written if number == libc::STDOUT_FILENO && is_stream(&file) => Role::Held,

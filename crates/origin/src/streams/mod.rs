@@ -31,7 +31,7 @@ pub use spool::Spool;
 use self::progress::Progress;
 use self::spool::Full;
 use self::transcript::Transcript;
-use crate::files::{Inode, Kind, is_write_only};
+use crate::files::{Inode, Kind, is_out_of_reach};
 use crate::given::Role;
 use crate::image::{OriginImage, Source};
 use crate::undo::Fence;
@@ -221,7 +221,7 @@ impl Host {
         };
         // Any other file that the shell has emptied gets the whole output again.
         let is_emptied = |file: &Arc<OwnedFd>| {
-            is_write_only(file) && fstat(file).is_ok_and(|it| (it.st_size as u64) < released)
+            is_out_of_reach(file) && fstat(file).is_ok_and(|it| (it.st_size as u64) < released)
         };
         ensure!(
             is_log || !real.as_ref().is_some_and(is_emptied),

@@ -14,7 +14,7 @@ use tessellate_sys::ours;
 use tessellate_sys::process::{is_known_dead, pid_space};
 use tessellate_types::{Epoch, JobId, Segment};
 
-use super::{Directory, IDENTITY, format, names, read_identity};
+use super::{Directory, IDENTITY, format, names, read, read_identity};
 use crate::{Cause, seal};
 
 const DAEMON: &str = "daemon";
@@ -87,7 +87,7 @@ impl JobShelf<'_> {
 
     /// The epoch of the last mark, if the daemon that took it is known to be dead.
     pub fn deserted_epoch(&self) -> Option<Epoch> {
-        let note = fs::read(self.path.join(DAEMON)).ok()?;
+        let note = read(&self.path.join(DAEMON)).ok()?;
         let (epoch, pid, space) = postcard::from_bytes(&note).ok()?;
         is_known_dead(pid, space).then_some(epoch)
     }
@@ -169,7 +169,7 @@ impl JobShelf<'_> {
             .create(true)
             .append(true)
             .mode(0o600)
-            .custom_flags(OFlags::NOFOLLOW.bits() as i32)
+            .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
             .open(path)?;
         lock.lock()?;
         // Its last holder may be on another machine.
@@ -179,7 +179,7 @@ impl JobShelf<'_> {
 
     /// `None` if it is damaged.
     fn load(&self) -> io::Result<Option<Ledger>> {
-        match fs::read(self.path.join(LEDGER)) {
+        match read(&self.path.join(LEDGER)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(Ledger::default())),
             // A bad sector. A new ledger is a new file, and does not need it.
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(None),
@@ -239,7 +239,7 @@ impl JobShelf<'_> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        ours::open(&self.path)?.sync_all()
     }
 
     /// Any of them may be new. Each waits for the disk even if it is not, so this is done once.
@@ -291,7 +291,7 @@ impl JobShelf<'_> {
     fn unlink(&self, condemned: impl Fn(&Segment) -> bool) -> io::Result<Vec<File>> {
         let mut unlinked = Vec::new();
         for segment in self.segments()?.into_keys().filter(condemned) {
-            unlinked.extend(File::open(self.path_of(segment)));
+            unlinked.extend(ours::open(&self.path_of(segment)));
             fs::remove_file(self.path_of(segment))?;
         }
         Ok(unlinked)

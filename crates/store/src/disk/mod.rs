@@ -21,7 +21,7 @@ mod names;
 mod spool;
 
 use std::fs::{self, File};
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{self, Path, PathBuf};
@@ -155,7 +155,7 @@ impl Directory {
     }
 
     pub fn open(&self, segment: Segment) -> io::Result<File> {
-        File::open(self.job(segment.job).path_of(segment))
+        ours::open(&self.job(segment.job).path_of(segment))
     }
 
     pub fn read(&self, segment: Segment, offset: u64, len: u64) -> io::Result<Vec<u8>> {
@@ -166,9 +166,15 @@ impl Directory {
     }
 }
 
+/// Whoever can move a store away can leave their own files under its names.
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    ours::open(path)?.read_to_end(&mut bytes).map(|_| bytes)
+}
+
 /// One that is damaged is as good as another: the store then counts as a new one.
 fn read_identity(directory: &Path) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&fs::read(directory.join(IDENTITY))?).trim().into())
+    Ok(String::from_utf8_lossy(&read(&directory.join(IDENTITY))?).trim().into())
 }
 
 /// Drops what has been read from the page cache.
@@ -181,7 +187,28 @@ pub fn uncache_behind(mut file: &File) {
 
 #[cfg(test)]
 mod tests {
-    use super::Directory;
+    use std::os::unix::fs::chown;
+
+    use rustix::fs::{CWD, Mode, mkfifoat};
+
+    use super::*;
+
+    /// As after a colleague has moved the store away, and left one of their own.
+    #[test]
+    fn what_is_planted_in_a_store_is_neither_read_nor_waited_for() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::prepare(&scratch.path().join("store")).unwrap();
+        let (shelf, identity) = (directory.job(JobId(1)), directory.0.join(IDENTITY));
+        fs::create_dir(&shelf.path).unwrap();
+        fs::write(&identity, "theirs").unwrap();
+        if chown(&identity, Some(61002), None).is_ok() {
+            directory.identity().unwrap_err();
+        }
+        for name in ["ledger", "daemon", "seal"] {
+            mkfifoat(CWD, shelf.path.join(name), Mode::RWXU).unwrap();
+        }
+        assert!(shelf.ledger().is_err() && shelf.deserted_epoch().is_none() && !shelf.is_copy());
+    }
 
     /// All of a user's jobs on a machine share one store, and each has a daemon of its own.
     #[test]

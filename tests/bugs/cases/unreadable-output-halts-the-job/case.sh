@@ -2,6 +2,7 @@
 # Promise: docs/promises.md, Finishes; a halt says what to do
 # Shows: standard output is a file that the job's user cannot read, as after `sudo -u USER tessellate run ... > FILE` with a strict umask.
 #   The job halted at its first write, with only "Permission denied". It must go on through a recovery and a resume, and never into an emptied file.
+#   So it halted if the file was in a directory that is closed to the user, such as root's home.
 # Limit: 90
 needs_root; needs setpriv
 build job -o "$dir/program"
@@ -21,6 +22,9 @@ touch go-2 go-3
 as timeout 30 "$ts" resume job >emptied; [ $? = 125 ] || bug "it went on into a file that lacks its first lines"
 as timeout 30 "$ts" resume job >>out || bug "it was not resumed"
 [ "$(xargs <out)" = "1 2 3" ] || bug "the output is:" $(cat out)
+
+install -d -m 700 "$dir/closed"; install -m 644 /dev/null "$dir/closed/out"
+as timeout 30 "$ts" run --nodes 2 -- /bin/echo line >"$dir/closed/out" && grep -q line "$dir/closed/out" || bug "a file in a closed directory will not do"
 
 install -m 622 /dev/null theirs
 as timeout 30 "$ts" run --nodes 2 -- /bin/sh -c 'echo line >>theirs' 2>"$dir/said"
