@@ -15,7 +15,7 @@ within 30 test -e waiting && "$ts" checkpoint job || unsure "no checkpoint"
 touch "$dir/gate"
 ends 40 $launcher || bug "the job hangs"
 if [ $status = 125 ]; then
-  mount -o remount,size=400M "$dir/disk" || unsure "cannot make room"
+  mount --options-mode ignore -o remount,size=400M "$dir/disk" || unsure "cannot make room"
   timeout 40 "${job[@]}"; status=$?
 fi
 [ $status = 0 ] && cmp out "$dir/right" || bug "status $status, with $(stat -c %s out) of $(stat -c %s "$dir/right") bytes"

@@ -13,7 +13,7 @@ start_daemons 2
 "$ts" run --checkpoint-every 1000h --hosts "$hosts" --key "$dir/key" --job-dir "$dir/job" -- "$dir/late" write "$dir/gate" &
 launcher=$!
 within 30 test -e waiting && checkpoint || unsure "no checkpoint"
-mount -o remount,size=101M "$dir/disk" || unsure "cannot resize it"
+mount --options-mode ignore -o remount,size=101M "$dir/disk" || unsure "cannot resize it"
 touch "$dir/gate"
 ends 40 $launcher || unsure "the job did not end"
 [ $status = 125 ] || [ "$status:$(stat -c %s out)" = 0:$((60 << 20)) ] && holds "status $status"
