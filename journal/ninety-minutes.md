@@ -68,3 +68,13 @@ node's pages, which moves when the nodes are numbered afresh. The check should a
 At 455349f the script ran for 23 minutes on one loaded machine: four nodes of one core, a fault every 75 s and a checkpoint every 15 s. It gave the native answer after 18 faults, and the check again flagged one store, for 22 to 33 MB.
 This time every sample was looked at. Each store sits at about 19 MB or at about 37, and steps between the two, both ways, at recoveries. The four medians together were 124, 115 and 113 MB in the three thirds.
 So nothing grows, and the check was wrong to follow a machine when the load follows a node's number. It now sorts the nodes by size in each third, and holds each rank to the same limits as before.
+
+A second reader found that weaker, by adding a leak to the last third of one node's figures. These are the smallest that were caught, for each of the four nodes:
+
+| Check | Memory, MB | Descriptors | Threads | Disk, MB |
+|---|---|---|---|---|
+| By machine | 25, 14, 7, 8 | 7, 7, 8, 7 | 7, 5, 6, 4 | 24, 19, 17, and a false alarm |
+| By rank | 25, 35, 28, 29 | 7, 9, 10, 10 | 7, 7, 8, 6 | 28, 27, 17, 18 |
+| Now | 25, 14, 7, 8 | 7, 7, 8, 7 | 7, 5, 6, 4 | 23, 23, 17, 18 |
+
+So only the disks are now compared by rank, and all of them together may grow no more than the smallest might. Where stores only change places, that catches whatever the first check did.
