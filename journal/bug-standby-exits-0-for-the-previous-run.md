@@ -4,6 +4,6 @@
 
 **Cause.** The finished job's record stayed in place until the new job's nodes were up.
 
-**Fix.** `run` replaces a finished record with a blank one before it starts any node. That reads as no record, so the standby waits. One that comes before `run` itself still cannot tell.
+**Fix.** `run` replaces a finished record with a blank one before it starts any node. That reads as no record, so the standby waits. For one that comes before `run` itself, see [the next page](bug-standby-before-run-exits-0.md).
 
 **Test.** `tests/bugs/cases/standby-exits-0-for-the-previous-run`.

@@ -18,6 +18,10 @@ use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
 use crate::{Nodes, Recipe, Site, commit, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
+/// How long a standby that finds a finished job waits for the next, if that one had its directory.
+const WAIT_FOR_RERUN: Duration = Duration::from_secs(10);
+/// The same if it had not, so that it is more likely an earlier job with the same key.
+const WAIT_FOR_RUN: Duration = Duration::from_secs(60);
 
 /// How to go on with a job. What is `None` stays as it was.
 pub struct Resumption {
@@ -59,8 +63,9 @@ pub(crate) struct Unrestorable(pub Error);
 /// Like [`run`](crate::run()), it returns the program's exit status.
 pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
     let outlets = Outlets::open(site, JobDir::enter)?;
+    let mut has_waited = false;
     loop {
-        match take_over(resumption, site) {
+        match take_over(resumption, site, &mut has_waited) {
             Ok(Takeover::Won(claim)) => return claim.lead(outlets, site),
             Ok(Takeover::TooLate(status)) => {
                 tell_user(format_args!("the job has already finished, with status {status}"));
@@ -81,12 +86,11 @@ pub fn resume(resumption: &Resumption, site: &Site) -> Result<u8> {
     }
 }
 
-fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
+fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Result<Takeover> {
     let mut register = locate(site)?;
-    let mut has_waited = false;
     let (version, mut record) = match resumption.source {
         Source::Record => find_vacant(&register)?,
-        Source::Standby => stand_by(&mut register, site, &mut has_waited)?,
+        Source::Standby => stand_by(&mut register, site, has_waited)?,
         Source::Copies(job) => {
             let found = record::look(&register)?.0;
             ensure!(found == Version::NONE, "there is a record here: use a new directory");
@@ -96,7 +100,7 @@ fn take_over(resumption: &Resumption, site: &Site) -> Result<Takeover> {
     earlier::check_resumption(site, record.job)?;
     if let Some(status) = record.exit_status {
         // A standby sees the job end, and by then its output may rightly have been moved on.
-        if !has_waited {
+        if !*has_waited {
             commit::check_outputs(&record, site.job_dir.as_deref(), status)?;
         }
         return Ok(Takeover::TooLate(status));
@@ -219,15 +223,30 @@ fn locate(site: &Site) -> Result<Register> {
 }
 
 /// The record may not be there yet, nor what says where it is. Its keepers may be out of reach for a time.
+/// A job that had finished before we came may be the one before ours, whose `run` is yet to come.
 fn stand_by(
     register: &mut Register,
     site: &Site,
     has_waited: &mut bool,
 ) -> Result<(Version, JobRecord)> {
     let mut last_complaint = String::new();
+    let mut bygone = None;
     loop {
-        let found = record::read(register);
-        *has_waited |= !matches!(&found, Ok(Some((_, record))) if record.exit_status.is_some());
+        let mut found = record::read(register);
+        match &found {
+            Ok(Some((_, record))) if !*has_waited && record.exit_status.is_some() => {
+                let (job, since) = *bygone.get_or_insert_with(|| {
+                    tell_user("the job in the record has finished: waiting a little for another");
+                    (record.job, Instant::now())
+                });
+                if job != record.job {
+                    *has_waited = true;
+                } else if !is_meant(record, since, site)? {
+                    found = Ok(None);
+                }
+            }
+            _ => *has_waited |= found.is_ok(),
+        }
         if matches!(found, Ok(None))
             && let Ok(located) = locate(site)
         {
@@ -245,4 +264,19 @@ fn stand_by(
         }
         sleep(STANDBY_PAUSE);
     }
+}
+
+/// Whether to answer for a job that was over when the standby first looked, at `since`.
+fn is_meant(record: &JobRecord, since: Instant, site: &Site) -> Result<bool> {
+    let job_dir = site.job_dir.as_deref().expect("a record needs one");
+    if earlier::is_its_job(job_dir, record.job) {
+        return Ok(since.elapsed() > WAIT_FOR_RERUN);
+    }
+    ensure!(
+        since.elapsed() < WAIT_FOR_RUN,
+        "no job has started, and the finished one in the record never used {}: `tessellate resume` \
+         without --standby gives that one's status",
+        job_dir.display()
+    );
+    Ok(false)
 }
