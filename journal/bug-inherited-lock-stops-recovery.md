@@ -4,6 +4,6 @@
 
 **Cause.** The file was opened afresh and locked, while the launcher's inherited descriptor still held the lock.
 
-**Fix.** An input goes back into the given descriptor, which has the lock. Where it must be opened again, a lock that came with it is taken only if it is free.
+**Fix.** An input goes back into the given descriptor, which has the lock. Where it must be opened again, see [the later fix](bug-inherited-lock-is-not-taken-again.md).
 
 **Test.** `tests/bugs/cases/inherited-lock-stops-recovery`.

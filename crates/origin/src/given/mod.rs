@@ -41,8 +41,6 @@ pub struct Slot {
     pub leader: i32,
     /// The guest has had it in this launcher, so its offset is where the job or the shell left it.
     pub is_attached: bool,
-    /// It came with a lock, as from `flock(1)`.
-    pub was_locked: bool,
     /// It only stands in for one that this launcher was not given.
     is_missing: bool,
     /// It is `/dev/null`, say, where the job had a terminal. So its end is not that of the input.
@@ -53,14 +51,12 @@ pub struct Slot {
 
 impl Slot {
     fn new(number: i32, file: OwnedFd, role: Role) -> Result<Slot> {
-        let info = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
         Ok(Slot {
             inode: Inode::of(&fstat(&file)?),
             file: Arc::new(file),
             role,
             leader: number,
             is_attached: false,
-            was_locked: info.lines().any(|line| line.starts_with("lock:")),
             is_missing: false,
             is_mute: false,
             key: None,
@@ -89,6 +85,7 @@ impl Slot {
 pub struct Given {
     pub start: Start,
     slots: Mutex<BTreeMap<i32, Slot>>,
+    locked: Vec<Inode>,
     /// Those of the job's first launcher, if that was another.
     originals: Mutex<Option<Originals>>,
 }
@@ -101,6 +98,7 @@ impl Given {
         }
         Ok(Given {
             start: Start::of_launcher()?,
+            locked: slots.values().filter(|it| has_lock(&it.file)).map(|it| it.inode).collect(),
             slots: slots.into(),
             originals: settings.originals.clone().into(),
         })
@@ -117,6 +115,11 @@ impl Given {
 
     pub fn has(&self, inode: Inode) -> bool {
         self.slots.lock().values().any(|slot| slot.inode == inode)
+    }
+
+    /// Whether this launcher was given the file with a lock on it, as from `flock(1)`.
+    pub fn came_locked(&self, inode: Inode) -> bool {
+        self.locked.contains(&inode)
     }
 
     /// What can take the place of a stream that the job read.
@@ -180,6 +183,11 @@ fn slots(mut descriptors: Vec<(i32, OwnedFd)>, output_is_log: bool) -> Result<BT
         slots.insert(number, slot);
     }
     Ok(slots)
+}
+
+fn has_lock(file: &OwnedFd) -> bool {
+    let info = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()));
+    info.is_ok_and(|info| info.lines().any(|line| line.starts_with("lock:")))
 }
 
 fn role(number: i32, file: &OwnedFd) -> Result<Role> {

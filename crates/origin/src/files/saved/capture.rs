@@ -131,8 +131,7 @@ impl Capture<'_> {
         let (name, shown) = (Location::of(file), file.shown_path()?);
         let is_name =
             name.as_ref().is_some_and(|name| name.as_os_str().as_encoded_bytes() == shown);
-        let was_locked =
-            |number| self.rollback.host.given.get(number).is_ok_and(|it| it.was_locked);
+        let may_have_locks = self.has_locks || self.rollback.host.given.came_locked(file.inode);
         Ok(SavedDescription {
             object: self.object(file, name)?,
             former: Former { flags: file.shown_flags()?, path: (!is_name).then(|| shown.into()) },
@@ -140,8 +139,7 @@ impl Capture<'_> {
             offset: tell(file).ok(),
             unread: file.unread.lock().clone().into(),
             listing: file.rest_of_listing(&self.rollback.tracker)?,
-            locks: if self.has_locks { Info::of(file)?.locks()? } else { Vec::new() },
-            are_locks_inherited: file.given.is_some_and(was_locked),
+            locks: if may_have_locks { Info::of(file)?.locks()? } else { Vec::new() },
         })
     }
 

@@ -58,8 +58,6 @@ struct SavedDescription {
     unread: ByteBuf,
     listing: Option<super::listing::Rest>,
     locks: Vec<Lock>,
-    /// Whoever started the job took them, and may hold them still.
-    are_locks_inherited: bool,
 }
 
 /// What a description leads to.

@@ -283,7 +283,8 @@ impl SavedDescription {
             file.will_lock(&restored.tracker)?;
         }
         let taken = self.locks.iter().try_for_each(|lock| lock.take(file));
-        if self.are_locks_inherited { Ok(()) } else { taken.context("taking its lock again") }
+        let is_held_for_us = host.given.came_locked(file.inode);
+        if is_held_for_us { Ok(()) } else { taken.context("taking its lock again") }
     }
 
     /// Where its offset belongs. Others may share that of a descriptor which the job was given, so
