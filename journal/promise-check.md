@@ -48,6 +48,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **L.** `one-launcher`: a takeover killed the paused launcher, which was to halt when it woke. The job had only made a file with `O_APPEND` since its checkpoint, and its answer was right.
   The plan of trial 54 broke it again in 8 of 8 runs at 91acb7f, and in none of 8 at b3363f6. That is a regression, from 8f3eda1: `takeover-kills-launcher-over-a-new-file`.
 - **N.** `finishes`, with a load of 5.7: the harness paused everything for 13 s but a standby, which rightly took over. The old launcher then rightly halted. The standby is now dismissed first.
+  A second reader agrees: a standby must take over from a launcher that is silent for so long, and `standby-pause` still checks that. No limit has changed.
 - **O.** `finishes`, with a load of 1.4: the host's C library was upgraded under the running jobs, which rightly halted and named it.
 - **P.** `slight-faults`, with a load of 1.3: a reset of a node's connections took its `srun` too, and so the node. That is `dropped-srun-connection-loses-the-node`.
 - **Q.** `slurm`, every time, with loads of 1.2 to 4.9: the node that ran the script was lost, and Slurm left the job idle. That is `lost-first-node-leaves-slurm-job-idle`.
@@ -103,6 +104,7 @@ Each held for its own case, and missed a neighbouring one.
   since it cannot know that the old launcher is dead, so it has the limit of a silent cut-off.
 - Three tests of an old directory give the witnesses 5 s again, where they had come to accept any one report within 5 s of another. Only a slow sync of the test's own makes that longer.
   They fail if one report is 6 s late, and pass on a disk that stands still for 3.5 s in every 5.
+  A second reader found them as strict as at 13fc655 on a healthy disk: the wait no longer depends on what the launcher does, and the checks after it are the same.
 - The recovery model fails on every broken promise. Of the million seeds from 7000000, four do: 7123360, 7226084, 7495874 and 7834385. Each has the combination of
   `from-copies-trusts-a-rolled-back-disk`. In 7495874 the old launcher, which was not stopped, deletes the checkpoint of the rebuilt record.
 - The instruction fuzzer holds all seeds to its limit on joins, which is one for four misses. Four of eight new ranges of 12,000 exceed it, with at most 0.27, and none gave a wrong result.

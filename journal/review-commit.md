@@ -65,3 +65,10 @@ Broke: the limit on memory [halted jobs that fit and could commit](bug-job-that-
 Weak: a mirror that is merely full is left out like a failing one, which doubles the load on another for five minutes. A quota is not seen at the start.
 
 Changed tests: `only_the_owner_can_read_anything` counts the job's own identity file too, and checks its mode. `drain-takes-the-last-mirror` only gained checks.
+
+## Two caveats that stay
+
+- **The halt on a full disk** is not that of a failed checkpoint, which still only warns. It comes when the program's own write fails where we take room. Without it, programs
+  [gave 0 with their output cut short](bug-committed-checkpoint-crowds-out-the-output.md), and to make room by deleting the checkpoint would undo a confirmation. This was read, and not run again.
+- **A requeued job's old mirrors** are its second copy until it has committed elsewhere, and by then Slurm lets it start nothing there. Only another Slurm job, on the user's account, could empty them.
+  That was not tried: `requeued-job-leaves-its-old-mirrors`.

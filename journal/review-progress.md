@@ -46,3 +46,14 @@ Between nodes, such a path [hung the job](bug-large-packets-dropped-into-a-node.
 | Into an idle node, and another was killed | 32 |
 
 In the second row healthy nodes were blamed first, and came back. The host's load was over 100.
+
+## The requeue of a job that has lost its script
+
+**Held,** in a real Slurm. The requeued job goes on to the right answer, also under `--binary`, and when Slurm finds the loss by its own time-out. An array's last task is requeued, and its sibling left alone.
+`--no-requeue` cancels. A job that was suspended for 15 s, or whose launcher was paused for as long, was not touched, even when another node was lost meanwhile.
+Eleven trials of the promise check (seed 771203, with 8 such losses) broke nothing. Over ssh the daemons only get an answer that they ignore.
+
+**Open.** It takes a living daemon to requeue the job, and between two runs there is none: `first-node-lost-between-runs-leaves-job-idle`.
+
+**The changed case** is fair. It kills children first, since a machine that loses power wakes nobody, and it still fails without the fix. In the old order 1 run of 4 was left idle,
+probably because the `srun`s woke and ended the daemons first. That would be the open case again.
