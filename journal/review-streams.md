@@ -43,3 +43,11 @@ The fix for a dead reader also [emptied a shared named pipe](bug-stop-empties-a-
 **By reading.** Two jobs that write the very same bytes to one log cannot be told apart. After `| head`, the advice to run the same command now means to start afresh.
 
 **Changed tests.** The four changed cases fail without their fixes. Three check more than before, and the fourth only has a log of its own.
+
+## The copy of Slurm's log
+
+**Broke, and fixed.** [A full disk left a gap in the log](bug-full-disk-leaves-a-gap-in-slurms-log.md), in two ways.
+
+**Held.** A kill at a write or a sync of the copy. A failed write or sync of the copy leads to a refusal, or to a whole log.
+
+**By reading.** A log that is deleted between two submissions is a new one, and gets only the rest. If a refilling fails within its first 256 bytes, the next leaves those before its own.

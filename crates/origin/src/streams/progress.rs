@@ -115,9 +115,9 @@ impl Progress {
     }
 
     /// The next notes say where to look for the bytes, if `output` is a file.
-    pub fn will_write(&mut self, output: &OwnedFd, bytes: &[u8], position: u64) {
-        self.transcript.iter_mut().for_each(|it| it.will_write(bytes, position));
+    pub fn will_write(&mut self, output: &OwnedFd, bytes: &[u8], position: u64) -> Result<()> {
         self.note.log = self.note.log.take().or_else(|| LogPlace::of(output, position));
+        self.transcript.iter_mut().try_for_each(|it| it.will_write(bytes, position))
     }
 
     /// A `limit` other than the last one is synced, and so is reaching it.

@@ -210,7 +210,7 @@ impl HeldOutput {
             return Ok(Step::Reached(from));
         }
         let mut progress = self.progress.lock();
-        progress.will_write(real, bytes, from);
+        progress.will_write(real, bytes, from)?;
         progress.note(from, from, limit)?;
         progress.note(from, from + bytes.len() as u64, limit)?;
         let write = || make_way(real, inode_of(real), bytes, || rustix::io::write(real, bytes));
@@ -228,7 +228,7 @@ impl HeldOutput {
             return Ok(Step::Lost(error));
         }
         if let Some(transcript) = progress.transcript.as_mut().filter(|_| done > from) {
-            transcript.has_written(from, done == limit);
+            transcript.has_written(done == limit);
         }
         // The bytes have gone whatever becomes of this. If it fails, the first note says "perhaps".
         let _ = progress.note(done, done, limit);

@@ -37,6 +37,8 @@ struct Mark {
     bytes: Vec<u8>,
     /// The position of the first byte that this log was given.
     first: u64,
+    /// Otherwise the log was about to be given these bytes, and others' may have come first.
+    is_settled: bool,
 }
 
 impl Transcript {
@@ -57,47 +59,71 @@ impl Transcript {
     /// If the log has been emptied, gives it again what it had before `end`. Returns how many bytes
     /// it lacks all the same.
     pub fn refill(&mut self, real: &OwnedFd, end: u64) -> Result<u64> {
-        let Some(Mark { offset, ref bytes, first, .. }) = self.mark else { return Ok(0) };
-        if end <= first || read(&self.log, offset, bytes.len() as u64)? == *bytes {
+        let Some(Mark { offset, ref bytes, first, is_settled, .. }) = self.mark else {
+            return Ok(0);
+        };
+        let given = end.saturating_sub(first);
+        let has_mark = read(&self.log, offset, bytes.len() as u64)? == *bytes;
+        let shortfall = (offset + given).saturating_sub(self.log.metadata()?.len());
+        if given == 0 || if is_settled { has_mark } else { shortfall == 0 } {
             return Ok(0);
         }
-        if self.file.metadata()?.len() < HEAD + end {
-            return Ok(end - first);
+        // The loop below was cut off, and nothing shows at which byte.
+        if has_mark {
+            return Ok(shortfall);
         }
+        if self.file.metadata()?.len() < HEAD + end {
+            return Ok(given);
+        }
+        self.announce(&read(&self.file, HEAD + first, given.min(MARK_LEN))?, first)?;
         let mut log = File::from(real.try_clone()?);
         for at in (first..end).step_by(HEAD as usize) {
             let bytes = read(&self.file, HEAD + at, HEAD.min(end - at))?;
             std::io::Write::write_all(&mut log, &bytes).context("cannot write the log")?;
         }
-        self.set_mark(first).map(|()| 0)
+        self.settle(first).map(|()| 0)
     }
 
-    /// A copy that has missed a byte grows no more, so its length shows that.
-    pub fn will_write(&mut self, bytes: &[u8], position: u64) {
+    /// A copy that has missed a byte grows no more, so its length shows that. But without a mark
+    /// nobody would know what the log lacks, so the release must wait for one.
+    pub fn will_write(&mut self, bytes: &[u8], position: u64) -> Result<()> {
         let is_whole = self.file.metadata().is_ok_and(|it| it.len() >= HEAD + position);
         if self.mark.as_ref().is_none_or(|it| is_whole && position < it.first + MOST_KEPT) {
             let _ = self.file.write_all_at(bytes, HEAD + position);
         }
+        if self.mark.is_none() { self.announce(bytes, position) } else { Ok(()) }
     }
 
     /// The release is not held up for a copy that cannot be kept.
-    pub fn has_written(&mut self, position: u64, is_last: bool) {
-        if self.mark.is_none() {
-            let _ = self.set_mark(position);
+    pub fn has_written(&mut self, is_last: bool) {
+        if let Some(Mark { first, is_settled: false, .. }) = self.mark {
+            let _ = self.settle(first);
         }
         if is_last && self.file.sync_data().is_err() {
             let _ = self.file.set_len(HEAD);
         }
     }
 
-    fn set_mark(&mut self, first: u64) -> Result<()> {
+    fn announce(&mut self, bytes: &[u8], first: u64) -> Result<()> {
+        let status = self.log.metadata()?;
+        let bytes = bytes[..bytes.len().min(MARK_LEN as usize)].to_vec();
+        let (inode, offset) = (status.ino(), status.len());
+        self.save(Mark { inode, offset, bytes, first, is_settled: false })
+    }
+
+    fn settle(&mut self, first: u64) -> Result<()> {
         // Or a crash could take those bytes, and the log would seem to have been emptied.
         disk::sync(&self.log)?;
         let status = self.log.metadata()?;
         let offset = status.len().saturating_sub(MARK_LEN);
         let bytes = read(&self.log, offset, MARK_LEN)?;
-        let mark = self.mark.insert(Mark { inode: status.ino(), offset, bytes, first });
-        self.file.write_all_at(&frame(mark), 0)?;
-        Ok(self.file.sync_data()?)
+        self.save(Mark { inode: status.ino(), offset, bytes, first, is_settled: true })
+    }
+
+    fn save(&mut self, mark: Mark) -> Result<()> {
+        self.file.write_all_at(&frame(&mark), 0)?;
+        self.file.sync_data()?;
+        self.mark = Some(mark);
+        Ok(())
     }
 }
