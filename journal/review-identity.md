@@ -56,7 +56,23 @@ Refusals: `walk-into-the-jobs-directory-stops-rerun` and `finished-job-with-many
 
 **Held.** Requeues and resubmissions in a real Slurm, with one log or two. Reruns after `make`, `tar`, `gunzip`, `sed -i`, SQLite and Perl. Inputs by way of `/dev/stdin`, `/dev/fd`, `O_PATH` and a directory's descriptor.
 
-**Seen, and not changed.** The same command goes on after a listed directory has gone whole or has gained a hidden name, and after a change to a file that a child read by way of `/proc/self/cwd`.
-A file that was given with `<>` counts as output, so a resume undoes an edit to it. A here-document that the shell puts in a pipe is refused as any pipe is.
+**Seen, and not changed.** A here-document that the shell puts in a pipe is refused as any pipe is.
 
 **No bug.** A takeover kills a paused launcher on its own machine if another process has the output open. That launcher could only have woken to halt, and otherwise the other's lines would be lost.
+
+## A second look at those
+
+**Broke, and fixed.** `new-login-stops-resubmission`, `rerun-ignores-a-directory-that-has-gone` and `rerun-ignores-what-a-child-read-by-way-of-proc`.
+
+**Broke, and open.** `rerun-ignores-a-new-hidden-name` and `resume-undoes-edit-to-input-given-for-update`.
+
+**Held.** A requeue and a resubmission in a real Slurm, with another `TMPDIR`, date and job number. Outputs that the job looks at as they grow, temporary files, `du`, `find` and `ls -lR`.
+The attribute on the working directory, with seven jobs there, on a read-only directory, with no room for attributes, and after `cp -a`, `mv` and `remove`.
+
+**Refusals that stay.** A file that was only asked about, even by `access`, has grown and is not named like a log. A link that was only read, even by `ls -l`, leads elsewhere or has gone.
+A variable with a name of two letters differs, since most binaries have those bytes somewhere. `tessellate resume` goes on after each.
+
+**Weak spots.** A variable on the lists in `parameters.rs`, such as `TEMP` or `HOST`, is never taken for a parameter. Two stopped jobs in one directory share the attribute's name one time in 16, and then one has no such witness.
+The program can see the attribute after a resume, and it stays if the job's directory is deleted by hand.
+
+**Changed tests.** The three cases that remove the attribute check what they did before, and would otherwise no longer reach the older defences. The two that were open check the same, and what is left of each has its own open case.

@@ -140,11 +140,26 @@ fn is_at_start(thread: i32, fd: i32) -> bool {
 /// `None` if the call will fail, or is not about a file with a name.
 fn absolute(thread: i32, from: i32, text: PathBuf) -> Option<PathBuf> {
     let start = match from {
-        _ if text.is_absolute() => return Some(text),
+        _ if text.is_absolute() => return Some(past_own_link(thread, &text).unwrap_or(text)),
         libc::AT_FDCWD => fs::read_link(format!("/proc/{thread}/cwd")),
         fd => fs::read_link(format!("/proc/{thread}/fd/{fd}")),
     };
     Some(start.ok().filter(|it| it.is_absolute())?.iter().chain(&text).collect())
+}
+
+/// For a path that only the thread itself could follow, such as `/proc/self/cwd/name`.
+fn past_own_link(thread: i32, path: &Path) -> Option<PathBuf> {
+    let path = Path::new("/proc/self").join(path.strip_prefix("/dev").unwrap_or(path));
+    let own = PathBuf::from(format!("/proc/{thread}"));
+    let starts = ["/proc/self".as_ref(), "/proc/thread-self".as_ref(), own.as_path()];
+    let mut parts = starts.iter().find_map(|it| path.strip_prefix(it).ok())?.iter();
+    let link = match parts.next()?.to_str()? {
+        name @ ("cwd" | "root") => own.join(name),
+        "fd" => own.join("fd").join(parts.next()?),
+        _ => return None,
+    };
+    let start = fs::read_link(link).ok().filter(|it| it.is_absolute())?;
+    parts.clone().next().map(|_| start.join(parts))
 }
 
 /// Empty for a null pointer, and `None` if the call will fail.

@@ -70,6 +70,12 @@ impl Inputs {
             });
             changes.extend(entries);
         }
+        for directory in self.searches.lost_directories().filter(|_| is_rerun) {
+            let is_known = changes.iter().any(|it| directory.starts_with(&*it.0));
+            if !is_known && !is_own(directory) && !is_within(directory, &self.children.made) {
+                changes.push((directory.clone(), Complaint::Missing));
+            }
+        }
         for (name, version) in self.used_up.iter().filter(|it| is_rerun && !is_own(it.0)) {
             let is_awaited = self.searches.finding(name) == Some(Finding::NotYet);
             let complaint = version.complaint(name, false, || false);

@@ -112,6 +112,9 @@ impl Searches {
                 self.note(&name, None);
             }
         }
+        if !is_there(name) {
+            self.forget_listings_within(name);
+        }
         let listing = name.parent().and_then(|it| self.listings.get_mut(&it.into()));
         if let (Some(Listing { names, .. }), Some(entry)) = (listing, name.file_name()) {
             match (names.contains(entry), is_shown(entry) && is_there(name)) {
@@ -134,7 +137,16 @@ impl Searches {
         self.names.iter().filter_map(|(name, &it)| Some((name, it, it.complaint(name)?)))
     }
 
-    /// None for a directory that has gone itself, which may be the job's doing.
+    /// Elsewhere than among the user's files, one may be gone only because this is another machine.
+    pub fn lost_directories(&self) -> impl Iterator<Item = &Location> {
+        let start = std::env::current_dir().ok();
+        self.listings.iter().filter_map(move |(directory, Listing { names, is_named })| {
+            let is_users = *is_named || start.as_ref().is_some_and(|it| directory.starts_with(it));
+            (is_users && !names.is_empty() && !directory.is_dir()).then_some(directory)
+        })
+    }
+
+    /// None for a directory that has gone itself.
     pub fn changed_entries(&self, only_named: bool) -> Vec<(Location, Complaint)> {
         let mut all = Vec::new();
         for (directory, Listing { names, is_named }) in &self.listings {
