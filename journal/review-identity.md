@@ -62,7 +62,7 @@ Refusals: `walk-into-the-jobs-directory-stops-rerun` and `finished-job-with-many
 
 ## A second look at those
 
-**Broke, and fixed.** `new-login-stops-resubmission`, `rerun-ignores-a-directory-that-has-gone` and `rerun-ignores-what-a-child-read-by-way-of-proc`.
+**Broke, and fixed.** `new-login-stops-resubmission`, `rerun-ignores-a-directory-that-has-gone`, `resume-undoes-edit-to-standard-input` and `rerun-ignores-what-a-child-read-by-way-of-proc`.
 
 **Broke, and open.** `rerun-ignores-a-new-hidden-name` and `resume-undoes-edit-to-input-given-for-update`.
 

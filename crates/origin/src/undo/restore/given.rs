@@ -34,6 +34,9 @@ impl Plan<'_> {
         let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
             return Ok(None);
         };
+        if number == libc::STDIN_FILENO && !self.is_recovery {
+            self.refuse_edited_input(key, wanted)?;
+        }
         let slot = self.host.given.get(number).ok().filter(|slot| slot.role == Role::Written);
         let Some(slot) = slot.filter(|slot| slot.key.is_none_or(|own| own == key)) else {
             match (self.image, wanted.names.first()) {
@@ -103,6 +106,21 @@ impl Plan<'_> {
             staged.twin = Some(Box::new(self.build(key, wanted, source, events)?));
         }
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
+    }
+
+    /// After `<>`, a file that the job has never written is its input. Others' edits must stay.
+    fn refuse_edited_input(&self, key: Key, wanted: &Wanted) -> Result<()> {
+        let is_input = !wanted.saved.is_written && self.is_left_alone(wanted);
+        for name in wanted.names.iter().filter(|it| is_input && it.is_file()) {
+            let file = File::open(&**name)?;
+            ensure!(
+                file.metadata()?.len() == wanted.saved.len
+                    && self.compare(&file, key, wanted)?.is_empty(),
+                "the job's inputs are not as they were: {} has changed",
+                name.display()
+            );
+        }
+        Ok(())
     }
 
     /// A file that has lost its last name can never have another, so it gets one of ours.
