@@ -9,4 +9,4 @@ see `old-write-error-on-another-disk-halts-a-job`, which is open.
 
 **Test.** `tests/bugs/cases/old-write-error-halts-a-job`.
 
-**Cost.** That first `open` or child waits for what others have written to the disk.
+**Cost.** That first `open` or child waits for what others have written to the disk, [for 3 s at most](bug-first-write-waits-for-others-data.md).

@@ -48,3 +48,12 @@ Broke, and fixed: [a write by a path that is not followed](bug-child-is-crowded-
 Left as it is: after a set-user-id program has run, a process that was already waiting in a call such as `read` stays traced until that ends, so no debugger can attach to it meanwhile.
 
 The three tests of an old directory had lost their bound of 5 s on the reports to the witnesses. They now also need two reports to come that close together.
+
+## Syncs of whole disks
+
+Tried: syncs that take 40 s, and a disk on which another process keeps 2 GB unwritten. No node or lease was lost meanwhile.
+
+Broke, and fixed: [the wait before a first write or child](bug-first-write-waits-for-others-data.md), which was new.
+
+Left as it is: a checkpoint that saves a file on a local disk waits for all that is unwritten there, while the threads run. A stop took 2.4 s, not 0.2 s. One that outlasts a time limit leaves the
+checkpoint before it, and a `drain` fails after 34 s. Without that sync a checkpoint may hold a lost write. Network file systems are not synced for this.

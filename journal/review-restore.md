@@ -50,3 +50,14 @@ The first now holds the checkpoint up where it raced with it. The second removes
 A child that began before the spare was made, and fills the disk, halts the job with a remedy. Free room changes what the spare does only below 1 GiB.
 
 **Only read.** A spare from before a rollback does not give way until the job changes something older again, which a rerun nearly always does. The next commit removes it.
+
+## Padding, nodes and new links
+
+**Tried, and held.** Shortening a held file on XFS, ext4 and ext4 with `bigalloc`: beside a fast appender, on a full disk, and with a kill or an error at each step.
+44 random programs that make, link, move and remove FIFOs, sockets and symbolic links, with the restore killed at a random call, against native runs. Eight trials of the fault campaign.
+
+**Broke, and fixed.** [A collapse that fails halfway](bug-failed-collapse-leaves-zeros-in-a-shared-file.md) and [a needless halt](bug-name-made-during-restore-is-taken-for-a-link.md). Both were new.
+
+**Only read.** The older copy from before a child, files that are continued by seeking, and renames on overlayfs.
+
+**Changed test.** `line-appended-by-holder-before-the-cut-is-lost` is stricter on ext4. It used to run on any file system; that part is now an open case, which runs the same script.

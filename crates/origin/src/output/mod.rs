@@ -13,23 +13,29 @@ mod other;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::Result;
 pub use listed::{Output, Outputs};
 pub use names::Names;
 use parking_lot::Mutex;
-use rustix::fs::{StatVfsMountFlags, fstat, fstatvfs, syncfs};
+use rustix::fs::{OFlags, StatVfsMountFlags, fstat, fstatvfs, syncfs};
 use tessellate_sys::Disk;
+use tessellate_sys::child::ask_at_a_distance;
 
 use self::other::Outset;
 use crate::disk::{self, open_directory};
+use crate::files::reopen;
 use crate::undo::Location;
+
+/// How long a program waits, before its first write or child, for what others have written.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// It stays lost, though the kernel tells of it only once.
 #[derive(Clone, Debug)]
@@ -91,11 +97,15 @@ impl Disks {
     }
 
     /// For just before the job first writes there. A sync tells of any failure that none has told of,
-    /// however old, and nothing else uses that news up.
-    fn clear_old_failures(&self, device: u64, directory: &File) {
+    /// however old, and nothing else uses that news up. `listener` stays if the sync is slow, since
+    /// that may then use up news of the job's own writes, which only an older listener would hear.
+    fn clear_old_failures(&self, device: u64, path: &Path, listener: &mut File) {
         let mut cleared = self.cleared.lock();
-        if cleared.as_mut().is_some_and(|it| it.insert(device)) {
-            let _ = syncfs(directory);
+        if cleared.as_mut().is_some_and(|it| it.insert(device))
+            && syncs_soon(path.into())
+            && let Ok(newer) = reopen(&*listener, OFlags::RDONLY)
+        {
+            *listener = newer.into();
         }
     }
 
@@ -107,9 +117,9 @@ impl Disks {
                 // A server tells of its failures when the file is closed.
                 let is_of_use =
                     |it: &File| self.older.contains(&device) && !disk::may_be_remote(it);
-                let listener = open_place(directory).filter(is_of_use);
-                if let Some(listener) = listener.as_ref().filter(|_| is_synced_whole) {
-                    self.clear_old_failures(device, listener);
+                let mut listener = open_place(directory).filter(is_of_use);
+                if let Some(listener) = listener.as_mut().filter(|_| is_synced_whole) {
+                    self.clear_old_failures(device, directory, listener);
                 }
                 self.own.lock().entry(device).or_insert(listener.map(Arc::new));
             }
@@ -161,12 +171,12 @@ impl Disks {
         let places = self.places.lock().clone();
         for (device, path) in places {
             doubt.listeners.entry(device).or_insert_with(|| {
-                let directory = open_place(&path)?;
+                let mut directory = open_place(&path)?;
                 // A server refuses other people's writes all the time, and the news waits for a sync.
                 if disk::may_be_remote(&directory) {
                     let _ = syncfs(&directory);
                 } else if self.older.contains(&device) {
-                    self.clear_old_failures(device, &directory);
+                    self.clear_old_failures(device, &path, &mut directory);
                 }
                 self.older.contains(&device).then_some(directory)
             });
@@ -271,6 +281,15 @@ impl Doubt {
     fn new() -> Doubt {
         Doubt { outset: Outset::now(), listeners: BTreeMap::new(), may_have_dirtied: false }
     }
+}
+
+/// Whether a sync of that file system, whatever its result, is over in time. If not, it goes on.
+fn syncs_soon(path: PathBuf) -> bool {
+    let (to_answer, answer) = mpsc::channel();
+    let sync = move || open_place(&path).is_some_and(|it| syncfs(it).is_ok());
+    let ask = move || to_answer.send(ask_at_a_distance(sync));
+    thread::Builder::new().name("disk".into()).spawn(ask).is_ok()
+        && matches!(answer.recv_timeout(CLEARING_PATIENCE), Ok(Ok(_)))
 }
 
 fn open_place(path: &Path) -> Option<File> {

@@ -12,6 +12,7 @@ use rustix::fs::{FileType, Mode, Statx, chmod};
 use rustix::process::geteuid;
 
 use super::Plan;
+use super::content::has_directory;
 use crate::Events;
 use crate::undo::Attributes;
 use crate::undo::identity::is_unmounted;
@@ -68,7 +69,7 @@ impl Plan<'_> {
         for (name, _) in self.names.iter().filter(|(_, entry)| **entry == Entry::Absent) {
             ensure!(
                 name.parent().is_none_or(|it| self.is_planned(it))
-                    || name.find()?.is_some()
+                    || has_directory(name)?
                     || name.symlink_metadata().is_err(),
                 "a directory above {} has become a symbolic link; put the directory back, or \
                  remove that name, which was not there at the checkpoint",

@@ -28,11 +28,11 @@ pub fn shorten_shared(file: &File, len: u64, mut spare: impl FnMut() -> Result<(
         for _ in 0..MOST_TRIES_FOR_PADDING {
             let end = file.metadata()?.len();
             spare()?;
-            match collapse(file, len, end) {
-                Ok(true) => return Ok(()),
-                Ok(false) => {}
+            match pad(file, len, end) {
+                Ok(Some(cut)) if cut.collapse(file)? => return Ok(()),
+                Ok(None) => {}
                 // The disk may be full.
-                Err(_) => break,
+                _ => break,
             }
         }
     }
@@ -57,11 +57,28 @@ fn can_collapse(file: &File) -> bool {
     !disk::may_be_remote(file) && ask() == Err(Errno::INVAL)
 }
 
-/// Takes out the bytes from `len` to `end`. Returns false if the file has grown beyond that.
-///
-/// Only whole blocks can go, and not the last. So what stays of the block at `len` is first put in
-/// a new last block, which then takes that one's place.
-fn collapse(file: &File, len: u64, end: u64) -> io::Result<bool> {
+/// Only whole blocks can go, and not the last. So what `stays` of the block at `from` is first put
+/// in a new last block at `to`, which then takes that one's place.
+struct Cut {
+    from: u64,
+    to: u64,
+    stays: Vec<u8>,
+}
+
+impl Cut {
+    /// Returns whether it could. If not, the part that stays is as it was.
+    fn collapse(&self, file: &File) -> io::Result<bool> {
+        let Cut { from, to, stays } = self;
+        match fallocate(file, FallocateFlags::COLLAPSE_RANGE, *from, to - from) {
+            Ok(()) => Ok(true),
+            // A file system frees the range first, and may fail after that.
+            Err(_) => file.write_all_at(stays, *from).map(|()| false),
+        }
+    }
+}
+
+/// Prepares to take out the bytes from `len` to `end`. `None` if the file has grown beyond that.
+fn pad(file: &File, len: u64, end: u64) -> io::Result<Option<Cut>> {
     let block = fstatvfs(file)?.f_bsize;
     if end <= len || block == 0 {
         return Err(ErrorKind::InvalidInput.into());
@@ -76,11 +93,10 @@ fn collapse(file: &File, len: u64, end: u64) -> io::Result<bool> {
     if appender.write(&padding)? < padding.len() {
         return Err(ErrorKind::StorageFull.into());
     } else if appender.stream_position()? != end + padding.len() as u64 {
-        return Ok(false);
+        return Ok(None);
     }
     file.write_all_at(&stays, to)?;
-    fallocate(file, FallocateFlags::COLLAPSE_RANGE, from, to - from)?;
-    Ok(true)
+    Ok(Some(Cut { from, to, stays }))
 }
 
 #[test]
