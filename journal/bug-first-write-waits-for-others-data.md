@@ -4,7 +4,7 @@
 
 **Cause.** The sync that [uses up old failures](bug-old-write-error-halts-a-job.md) was made in the program's call.
 
-**Fix.** A helper process makes it, and the program waits for 3 s at most. If the sync is slower, the job keeps a directory that it opened beforehand, so it still hears of every failure.
+**Fix.** It is made in the background, and the program waits for 3 s at most. If the sync is slower, the job keeps a directory that it opened beforehand, so it still hears of every failure.
 
 **Test.** `tests/bugs/cases/first-write-waits-for-others-data`.
 

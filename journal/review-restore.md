@@ -58,6 +58,8 @@ A child that began before the spare was made, and fills the disk, halts the job 
 
 **Broke, and fixed.** [A collapse that fails halfway](bug-failed-collapse-leaves-zeros-in-a-shared-file.md) and [a needless halt](bug-name-made-during-restore-is-taken-for-a-link.md). Both were new.
 
-**Only read.** The older copy from before a child, files that are continued by seeking, and renames on overlayfs.
+Files that are continued by seeking, ZIP archives among them, came back right with nothing set aside.
+
+**Only read.** Renames on overlayfs, and the older copy from before a child. The spare log may have room for the newer copy and not for that one. If the log is then lost before the next commit, the newer would be used.
 
 **Changed test.** `line-appended-by-holder-before-the-cut-is-lost` is stricter on ext4. It used to run on any file system; that part is now an open case, which runs the same script.

@@ -99,10 +99,15 @@ impl Disks {
     /// For just before the job first writes there. A sync tells of any failure that none has told of,
     /// however old, and nothing else uses that news up. `listener` stays if the sync is slow, since
     /// that may then use up news of the job's own writes, which only an older listener would hear.
-    fn clear_old_failures(&self, device: u64, path: &Path, listener: &mut File) {
+    fn clear_old_failures(
+        &self,
+        device: u64,
+        listener: &mut File,
+        sync: impl FnOnce() -> io::Result<bool> + Send + 'static,
+    ) {
         let mut cleared = self.cleared.lock();
         if cleared.as_mut().is_some_and(|it| it.insert(device))
-            && syncs_soon(path.into())
+            && ends_soon(sync)
             && let Ok(newer) = reopen(&*listener, OFlags::RDONLY)
         {
             *listener = newer.into();
@@ -119,7 +124,8 @@ impl Disks {
                     |it: &File| self.older.contains(&device) && !disk::may_be_remote(it);
                 let mut listener = open_place(directory).filter(is_of_use);
                 if let Some(listener) = listener.as_mut().filter(|_| is_synced_whole) {
-                    self.clear_old_failures(device, directory, listener);
+                    let path = directory.to_owned();
+                    self.clear_old_failures(device, listener, move || Ok(sync_place(&path)));
                 }
                 self.own.lock().entry(device).or_insert(listener.map(Arc::new));
             }
@@ -176,7 +182,9 @@ impl Disks {
                 if disk::may_be_remote(&directory) {
                     let _ = syncfs(&directory);
                 } else if self.older.contains(&device) {
-                    self.clear_old_failures(device, &path, &mut directory);
+                    // The exit may need no sync of its own, and must not wait for this one.
+                    let sync = move || ask_at_a_distance(|| sync_place(&path));
+                    self.clear_old_failures(device, &mut directory, sync);
                 }
                 self.older.contains(&device).then_some(directory)
             });
@@ -283,13 +291,15 @@ impl Doubt {
     }
 }
 
-/// Whether a sync of that file system, whatever its result, is over in time. If not, it goes on.
-fn syncs_soon(path: PathBuf) -> bool {
+/// Whether it has been made in time, whatever it found. If not, it goes on.
+fn ends_soon(sync: impl FnOnce() -> io::Result<bool> + Send + 'static) -> bool {
     let (to_answer, answer) = mpsc::channel();
-    let sync = move || open_place(&path).is_some_and(|it| syncfs(it).is_ok());
-    let ask = move || to_answer.send(ask_at_a_distance(sync));
-    thread::Builder::new().name("disk".into()).spawn(ask).is_ok()
+    thread::Builder::new().name("disk".into()).spawn(move || to_answer.send(sync())).is_ok()
         && matches!(answer.recv_timeout(CLEARING_PATIENCE), Ok(Ok(_)))
+}
+
+fn sync_place(path: &Path) -> bool {
+    open_place(path).is_some_and(|it| syncfs(it).is_ok())
 }
 
 fn open_place(path: &Path) -> Option<File> {
