@@ -5,6 +5,6 @@
 **Cause.** Linux ends the call at the stop, and leaves the interruption in the socket as its error.
 
 **Fix.** `mend_receipts` in `adopt/src/transfers.rs` takes that error away, and has the job, or else the program, receive the other messages.
-What is left is in `adopt-cuts-splice-short`.
+What is left is in `adopt-cuts-a-message-short`.
 
 **Test.** `tests/bugs/cases/adopt-cuts-recvmmsg-short`.

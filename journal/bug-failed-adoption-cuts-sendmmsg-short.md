@@ -7,6 +7,6 @@
 **Fix.** The call for the rest is made on copies of the messages, the first cut down to what is left of it. Their lengths are then added to the program's own
 (`mend_messages` in `adopt/src/transfers.rs`).
 
-**Cost.** The planted code grows from 95 bytes to 127. To spare the thread's stack, at most 256 further messages are sent, and the count says so (`adopt-cuts-splice-short`).
+**Cost.** The planted code grows from 95 bytes to 127. To spare the thread's stack, at most 256 further messages are sent, and the count says so (`adopt-cuts-a-message-short`).
 
 **Test.** `tests/bugs/cases/failed-adoption-cuts-sendmmsg-short`, which now also has many messages and a second refusal, and checks what arrives.

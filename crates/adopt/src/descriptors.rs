@@ -132,9 +132,16 @@ pub fn takes_whole_file(file: &OwnedFd) -> bool {
 
 /// Whether its connection is over. An error that it has is then a real one.
 pub fn has_hung_up(file: &OwnedFd) -> bool {
-    let mut watched = [PollFd::new(file, PollFlags::empty())];
-    poll(&mut watched, Some(&Timespec::default())).is_ok()
-        && watched[0].revents().contains(PollFlags::HUP)
+    shows(file, PollFlags::HUP)
+}
+
+pub fn is_readable(file: &OwnedFd) -> bool {
+    shows(file, PollFlags::IN)
+}
+
+fn shows(file: &OwnedFd, event: PollFlags) -> bool {
+    let mut watched = [PollFd::new(file, event)];
+    poll(&mut watched, Some(&Timespec::default())).is_ok() && watched[0].revents().contains(event)
 }
 
 fn is_memory_device(file: &OwnedFd) -> Result<bool> {

@@ -16,6 +16,9 @@ use crate::{Obstacles, Original, Pages, vdso};
 const RSEQ_SEQUENCE: u64 = 8;
 
 pub fn check(original: &Original, layout: &Layout, obstacles: &mut Obstacles) -> Result<()> {
+    if original.transfers.values().any(|it| it.number == libc::SYS_splice as u64) {
+        obstacles.add("it is half way through a splice, which a job cannot finish: try later");
+    }
     for thread in &original.threads {
         if thread.vector_state()?.is_none() {
             obstacles.add("it is using AMX or APX registers");

@@ -67,6 +67,9 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     if number == libc::SYS_recvmmsg && done > 0 {
         return file().map_or(Ok(None), |file| mend_receipts(original, thread, &file, done));
     }
+    if matches!(number, libc::SYS_splice | libc::SYS_copy_file_range) && (1..r.r8).contains(&done) {
+        return file().map_or(Ok(None), |from| mend_copy(original, thread, &from, number, done));
+    }
     let Some(form) = form(number, &r).filter(|_| done > 0) else { return Ok(None) };
     let rest = skip(pieces(original, &form, &r)?, done);
     let takes_all = match form {
@@ -91,6 +94,27 @@ pub fn mend(original: &Original, thread: &mut Frozen) -> io::Result<Option<Trans
     let call = call_on(&file, matches!(number, libc::SYS_recvfrom | libc::SYS_recvmsg), arguments)?;
     send_for(original, thread, &call, message_at, &[message.as_bytes(), rest.as_bytes()].concat())?;
     Ok(Some(Transfer { number: number as u64, done: (done, 0), registers: r }))
+}
+
+/// For a `splice` or a `copy_file_range` that has returned `count`. Linux has moved its offsets on.
+fn mend_copy(
+    original: &Original,
+    thread: &mut Frozen,
+    from: &OwnedFd,
+    number: i64,
+    count: u64,
+) -> io::Result<Option<Transfer>> {
+    let (r, is_splice) = (thread.registers(), number == libc::SYS_splice);
+    // A `splice` ends when its pipe is empty, and gives a pipe only what fits.
+    let to =
+        descriptors::take_one(original.pid, r.rdx as i32).filter(descriptors::takes_whole_file);
+    let Some(to) = to.filter(|_| descriptors::is_readable(from)) else { return Ok(None) };
+    // Another reader may yet empty the pipe.
+    let flags = if is_splice { r.r9 | u64::from(libc::SPLICE_F_NONBLOCK) } else { r.r9 };
+    let call = call_on(&to, false, [r.rsi, r.rdx, r.r10])?;
+    let call = Rest { copy: Some([r.r8 - count, flags]), ..call };
+    send_for(original, thread, &call, below_stack(&r, 0), &[])?;
+    Ok(Some(Transfer { number: number as u64, done: (count, 0), registers: r }))
 }
 
 /// For a `sendmmsg` that has returned `count`. Linux counts a part as a message, so the call for the
@@ -196,7 +220,8 @@ fn call_on(file: &OwnedFd, receives: bool, arguments: [u64; 3]) -> io::Result<Re
     // Only a socket spares such a call its error. A pipe raises SIGPIPE.
     let (timeout, failure) = socket_timeout(file, way).map_or((None, 0xff), |it| (it, failure));
     let timeout = timeout.and_then(|it| it.as_millis().try_into().ok()).unwrap_or(-1);
-    Ok(Rest { arguments, event, failure, timeout, inode: fstat(file)?.st_ino, to_lengths: 0 })
+    let inode = fstat(file)?.st_ino;
+    Ok(Rest { arguments, copy: None, event, failure, timeout, inode, to_lengths: 0 })
 }
 
 fn reading_form(number: i64) -> Option<Form> {

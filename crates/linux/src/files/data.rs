@@ -227,7 +227,11 @@ pub fn copy_file_range(
     if flags != 0 {
         return Err(Errno::EINVAL.into());
     }
-    copy(cx, [(from, from_offset), (to, to_offset)], len, false)
+    // An adoption may have cut it short.
+    let done = cx.progress.done;
+    let left = len.min(MOST_BYTES).saturating_sub(done);
+    let rest = copy(cx, [(from, from_offset), (to, to_offset)], left, false);
+    rest.map_or_else(|stop| partial_or(done, stop), |count| Ok(done + count))
 }
 
 /// The bytes never leave the launching machine.

@@ -16,20 +16,21 @@ use super::{Frozen, Restart};
 #[rustfmt::skip]
 pub const REST: &[u8] = &[
     0x0f, 0x05,                 // syscall, to poll
-    0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [the first argument]
+    0x8b, 0x7c, 0x24, 104,      // mov edi, [the watched descriptor]
     0x85, 0xc0,                 // test eax, eax
-    0x7e, 0x5c,                 // jle none, after a signal or a time-out
+    0x7e, 0x61,                 // jle none, after a signal or a time-out
     0x8a, 0x44, 0x24, 110,      // mov al, [revents]
     0xf6, 0xd0,                 // not al
     0x84, 0x44, 0x24, 112,      // test [failure], al
-    0x74, 0x50,                 // jz none
+    0x74, 0x55,                 // jz none
     0xb8, 5, 0, 0, 0,           // mov eax, SYS_fstat
-    0x48, 0x8d, 0xb4, 0x24, 128, 0, 0, 0, // lea rsi, [the status]
+    0x48, 0x8d, 0xb4, 0x24, 144, 0, 0, 0, // lea rsi, [the status]
     0x0f, 0x05,                 // syscall
     0x8b, 0x46, 8,              // mov eax, [st_ino]
     0x3b, 0x44, 0x24, 116,      // cmp eax, [inode]
-    0x75, 0x38,                 // jne none: the number now leads to another file
+    0x75, 0x3d,                 // jne none: the number now leads to another file
     0x8b, 0x44, 0x24, 80,       // mov eax, [the call's number]
+    0x48, 0x8b, 0x7c, 0x24, 48, // mov rdi, [its first argument]
     0x48, 0x8b, 0x74, 0x24, 88, // mov rsi, [its new second argument]
     0x48, 0x8b, 0x54, 0x24, 96, // mov rdx, [its new third]
     0x0f, 0x05,                 // syscall
@@ -49,13 +50,16 @@ pub const REST: &[u8] = &[
     0xeb, 0x02,                 // jmp sum
     0x31, 0xc0,                 // none: xor eax, eax
     0x48, 0x03, 0x44, 0x24, 40, // sum: add rax, [the first count]
-    0x48, 0x8b, 0x74, 0x24, 56, // leave: mov rsi, [the second argument]
+    0x48, 0x8b, 0x7c, 0x24, 48, // leave: mov rdi, [the first argument]
+    0x48, 0x8b, 0x74, 0x24, 56, // mov rsi, [the second]
     0x48, 0x8b, 0x54, 0x24, 64, // mov rdx, [the third]
     0x4c, 0x8b, 0x54, 0x24, 72, // mov r10, [the fourth]
+    0x4c, 0x8b, 0x84, 0x24, 128, 0, 0, 0, // mov r8, [the fifth]
+    0x4c, 0x8b, 0x8c, 0x24, 136, 0, 0, 0, // mov r9, [the sixth]
     0x48, 0xcf,                 // iretq
 ];
 const AFTER_POLL: u64 = 2;
-const AFTER_CALL: u64 = 0x3f;
+const AFTER_CALL: u64 = 0x43;
 
 /// How to find the caller from anywhere in [`REST`], in DWARF's call frame instructions.
 #[rustfmt::skip]
@@ -66,12 +70,14 @@ pub const REST_FRAME: &[u8] = &[
 ];
 
 /// What [`REST`] has on the stack. It ends with room for a `stat`.
-pub type AfterRest = [u64; 16 + size_of::<libc::stat>() / 8];
+pub type AfterRest = [u64; 18 + size_of::<libc::stat>() / 8];
 
 /// The call for the rest.
 pub struct Rest {
     /// The second to the fourth.
     pub arguments: [u64; 3],
+    /// For a call that copies to its third argument, the fifth and the sixth. Any other works on its first.
+    pub copy: Option<[u64; 2]>,
     /// What `poll` is to wait for.
     pub event: i16,
     /// The call is not made if `poll` gives all of these.
@@ -88,13 +94,14 @@ impl Frozen {
     #[rustfmt::skip]
     pub fn after_rest(&self, rest: &Rest) -> AfterRest {
         let r = &self.registers;
-        let watched = u64::from(r.rdi as u32) | (rest.event as u64) << 32;
+        let file = if rest.copy.is_some() { r.rdx } else { r.rdi };
+        let watched = u64::from(file as u32) | (rest.event as u64) << 32;
         let checks = rest.failure as u64 | rest.inode << 32;
         let words = [
             r.rip, r.cs, r.eflags, r.rsp, r.ss,
             r.rax, r.rdi, r.rsi, r.rdx, r.r10,
             r.orig_rax, rest.arguments[0], rest.arguments[1], watched, checks,
-            rest.to_lengths,
+            rest.to_lengths, r.r8, r.r9,
         ];
         std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
     }
@@ -102,6 +109,7 @@ impl Frozen {
     /// It has [`REST`] at `code`, and [`Frozen::after_rest`] at `stack`. It is as if stopped in the
     /// `poll`, so a signal that comes before it runs on ends that too.
     pub fn send_for_rest(&mut self, code: Addr, stack: Addr, rest: &Rest) -> io::Result<()> {
+        let [r8, r9] = rest.copy.unwrap_or([self.registers.r8, self.registers.r9]);
         self.go_to(user_regs_struct {
             rip: code.0 + AFTER_POLL,
             rsp: stack.0,
@@ -111,6 +119,8 @@ impl Frozen {
             rsi: 1,
             rdx: rest.timeout as u64,
             r10: rest.arguments[2],
+            r8,
+            r9,
             ..self.registers
         })
     }
@@ -146,6 +156,8 @@ impl Frozen {
             _,
             _,
             to_lengths,
+            r8,
+            r9,
             ..,
         ] = after;
         let r = self.registers;
@@ -161,7 +173,8 @@ impl Frozen {
                 rax -= 1;
             }
         }
-        self.go_to(user_regs_struct { rax, orig_rax, rdi, rsi, rdx, r10, rip, eflags, rsp, ..r })
+        let r = user_regs_struct { rdi, rsi, rdx, r10, r8, r9, ..r };
+        self.go_to(user_regs_struct { rax, orig_rax, rip, eflags, rsp, ..r })
     }
 
     /// It will make the call that it has just come out of again, from the start.
