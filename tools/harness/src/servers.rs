@@ -33,6 +33,7 @@ struct Server(Child);
 impl SlurmCluster {
     pub fn is_missing() -> bool {
         crate::lacks(&["/usr/sbin/munged", "/usr/sbin/slurmctld", "/usr/sbin/slurmd", "srun"])
+            || is_nameless()
     }
 
     pub fn start(nodes: usize) -> SlurmCluster {
@@ -99,6 +100,15 @@ impl Drop for SlurmCluster {
     }
 }
 
+/// As a container's user often is. Neither Slurm nor ssh will run for such a one.
+fn is_nameless() -> bool {
+    let has_name = Command::new("id").arg("-un").output().is_ok_and(|it| it.status.success());
+    if !has_name {
+        eprintln!("skipped: it needs a user who has a name");
+    }
+    !has_name
+}
+
 fn slurm_settings(here: &str, nodes: usize) -> String {
     let (address, ports) = ("127.0.0.1", free_ports(1 + nodes));
     let port = |number: usize| ports[number];
@@ -138,7 +148,7 @@ fn free_ports(count: usize) -> Vec<u16> {
 
 impl Sshd {
     pub fn is_missing() -> bool {
-        crate::lacks(&["/usr/sbin/sshd", "ssh"])
+        crate::lacks(&["/usr/sbin/sshd", "ssh"]) || is_nameless()
     }
 
     pub fn start() -> Sshd {
