@@ -9,13 +9,16 @@
 | Before d78d70e9 | 448 | 71% | The native answer, but a second worker was killed with SIGKILL |
 | Before d78d70e9 | 768 | not known | It committed and recovered, and was stopped unfinished after 12 minutes |
 | d7306070 | 448 | 63% | Holds. A checkpoint took 34 s with a pause of 248 ms, and the job 227 s |
+| 1239bee8 | 624, and 80% before any table | near 99%, by arithmetic | It committed and recovered. Then it crawled with every node full, and was stopped after 8 minutes |
 
 **The halt was right, and the script was wrong.** It meant to ask for 80% of the cluster. But `scripts/bench-capacity` took the stand-in to have 8,192 partitions, and so small an input has 2,048.
 Each thread's table is then four times as large. Natively, with our allocator, the same input had 3.38 GB allocated at once, and the cluster had 3.22. Whether it fitted depended on how many threads
-counted at once. The input is now sized so that the heap is 80% if all do. It reached 63 to 71%, and copies filled the nodes to over 90%. Nodes now have 448 MiB,
-the least at which over half of the cluster is taken whatever the threads do.
+counted at once. The input was then sized so that the heap is 80% if all do, but it reached only 63 to 71%. Now it is 74% before any table and 92% with all, on nodes of 672 MiB,
+and the script checks that it reached 80%.
 
 **The second kill** came in the second in which another run of the script ended. That one's last act was to kill its daemons by number, among them the one that it had destroyed minutes before,
 whose number had most likely been reused. It no longer does.
 
-**Not explained.** The runtime's own memory was 1.1 GB over the eight nodes, where `bench-capacity` prints an allowance of 335 MB.
+**The runtime's own memory** was 1.1 GB over the eight nodes, where `bench-capacity` prints 335 MB. That figure is a target, and nothing is reserved by it. Each worker saw all 32 cores
+of the host, and so had 32 `malloc` arenas, of 3 to 11 MB each. Sampled every ten seconds for eight minutes with full nodes, a worker took 93 to 186 MiB beyond its pages, and up to 30 MiB of page tables.
+Under Slurm it is left 15% of the grant, and at least 512 MiB of a grant of 1 GiB or more. Page tables are the larger danger: a node that touches all of a heap of 240 GB has 470 MB of them.

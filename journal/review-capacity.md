@@ -27,3 +27,11 @@ The fix of leaked heaps made [`malloc` fail in a child](bug-malloc-fails-as-a-ch
 **A third round**, against [slabs of mixed sizes](bug-allocator-strands-memory-in-slabs.md). The code was read for blocks that sit in a cache while their slab is
 converted, for alignment, and for `malloc_usable_size` from another thread meanwhile. Twelve threads then sifted blocks of 8 to 9,000 bytes, passed some on, trimmed
 and forked, and checked every byte and size: on one node, and on two with checkpoints. Nothing broke.
+
+**A fourth round**, on a host whose load was 70 to 290. Nothing broke.
+
+- [Discarding the parts of whole pages](bug-parts-of-whole-pages-keep-their-records.md): every scenario of the model checker with split pages, the large one too, 40,000 new seeds of the simulator,
+  and six runs of the memory tester with random splits. The model always pins the parts first. The worker also discards them when it has pinned only the page, which only the memory tester tries.
+- [A nearly full cluster](bug-nearly-full-cluster-halts.md), with 16 threads that swap slices on 256 MiB. 250 MiB now finish in 37 s, where they halted. 253 MiB get on, at about 20 s a round.
+  254.5 and 255.5 MiB halt after 106 to 131 s, where 255 used to take 33 s. Nothing tells the user that a job crawls for lack of memory.
+- [The new addresses](bug-fixed-mapping-at-a-round-address.md): static, fixed and position-independent programs, with `brk`, `MAP_32BIT`, hints, a reservation of 15 TiB, and a child's table at 16 TiB.

@@ -47,6 +47,9 @@ Between nodes, such a path [hung the job](bug-large-packets-dropped-into-a-node.
 
 In the second row healthy nodes were blamed first, and came back. The host's load was over 100.
 
+That fix was read for false alarms. Every new frame, even a bare acknowledgement, lies beyond what has come before, so a busy node is heard as it was.
+Only a path that carries under 16 KiB in the 3 s between two dials can now be taken for silent. No such path was tried.
+
 ## The requeue of a job that has lost its script
 
 **Held,** in a real Slurm. The requeued job goes on to the right answer, also under `--binary`, and when Slurm finds the loss by its own time-out. An array's last task is requeued, and its sibling left alone.
