@@ -12,4 +12,4 @@ that was open already, or if all that is unread fits in the program's pipe of 25
 
 **Test.** `tests/bugs/cases/abandoned-commands-act-goes-unnoticed`.
 
-**Cost.** A harmless act halts the job too, as when the program stops reading a `sort` that has deleted its scratch files. It can be resumed.
+**Cost.** A harmless act halts the job too, as when the command deletes a scratch file. It can be resumed. Only `sort` is known to be harmless so, and is excused.

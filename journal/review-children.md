@@ -56,5 +56,17 @@ Yama was only reasoned about: at scope 1 the placeholder names the launcher as i
 **Broke, and is fixed.** Status 0 stood over any child that slept or waited without the signs that were looked for: [`idle-forked-child-is-killed-at-exit`](bug-idle-forked-child-is-killed-at-exit.md).
 [A command that ran ahead and changed a file](bug-abandoned-commands-act-goes-unnoticed.md) now halts the job.
 
-**Weak spots.** To a started program its parent seems to live until the job ends, so one that waits for that end is killed as idle, with status 125. After a status other than 0, children have only 15 s, even at work.
+**Weak spots.** After a status other than 0, children have only 15 s, even at work.
 `scontrol`, `sinfo` and `munge` inherit the launcher's blocked signals. They wait for none, so the only effect is that `SIGTERM` does not cut them short.
+
+## Ordinary use at the end of a job
+
+**Held,** also as a user who is not root: Python's pools that fork or spawn, its manager, resource tracker and `subprocess`, Perl's forked workers, process substitution and `coproc`.
+So did the first lines of `gzip -dc`, `pigz`, `tac` and a small `sort`, read around a checkpoint. 2,500 queued signals from commands, a forked child and strangers each came once and in order, also across a recovery.
+
+**Broke, and is fixed.** [Watchdogs that wait for the program's end](bug-watchdog-misses-programs-end.md) gave 125, and so did a `sort` with scratch files whose pipe was closed unread.
+
+**Weak spots.** `untraced-watchdog-misses-programs-end` is open, and a traced one that waits on a `pidfd` is no better off. A script that has killed its timer, `(sleep 100; kill $$) &`, ends 35 s late.
+Python's `forkserver` fails, as it always has, since it passes descriptors over a socket. R was not tried.
+
+**Changed tests.** `idle-childs-mapped-stores-are-lost` needs its `pause`, since a child that sleeps for 30 s is no longer killed. The other two ask more than before.

@@ -43,6 +43,7 @@ pub enum Stop {
 }
 
 /// A system call that is about to be made.
+#[derive(Clone, Copy)]
 pub enum Call {
     Native(i64, [u64; 6]),
     /// By another table of numbers.
@@ -144,9 +145,9 @@ impl Tracee {
         (head as u8 == AT_ENTRY).then_some(if head >> 32 == X86_64 { call } else { Call::Foreign })
     }
 
-    /// For one that is about to make a call, which then does nothing but fail.
-    pub fn fail_call(self, errno: i32) -> io::Result<()> {
-        for (register, value) in [(libc::ORIG_RAX, -1), (libc::RAX, -i64::from(errno))] {
+    /// For one that is about to make a call, which then does nothing but return this.
+    pub fn skip_call(self, result: i32) -> io::Result<()> {
+        for (register, value) in [(libc::ORIG_RAX, -1), (libc::RAX, i64::from(result))] {
             // SAFETY: it takes only numbers.
             checked(unsafe {
                 libc::ptrace(libc::PTRACE_POKEUSER, self.0, 8 * register as usize, value)

@@ -68,7 +68,8 @@ impl Job {
                 }
             };
             if let Ok(observer) = &observer {
-                let _ = observer.watch(see).inspect_err(lose_sight);
+                let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
+                let _ = observer.watch(see, has_ended).inspect_err(lose_sight);
             }
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
             let _ = observer.map(Observer::let_go);
@@ -79,10 +80,20 @@ impl Job {
     /// What a command does is of no concern to a user who lets it run twice.
     fn note_act(&self, command: i32, Sighting { thread, usage, .. }: &Sighting) {
         let matters = self.files.rollback.iter().any(|it| !it.host.settings.rerun_children);
-        if matters && matches!(usage, Use::Write | Use::Make | Use::Replace | Use::Signal) {
+        let lasts = match usage {
+            Use::Replace => matters && !is_sort(*thread),
+            _ => matters && matches!(usage, Use::Write | Use::Make | Use::Signal),
+        };
+        if lasts {
             self.files.feeds.note_act([command, *thread]);
         }
     }
+}
+
+/// It removes only its own scratch files, and does that at `SIGPIPE` too.
+fn is_sort(thread: i32) -> bool {
+    let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
+    ["/bin/sort", "/usr/bin/sort"].map(Path::new).contains(&&*program)
 }
 
 /// Even a write among the machine's files may take room, and `/dev/fd` may lead to any disk.

@@ -32,6 +32,7 @@ struct State {
     known: Vec<i32>,
     last_ended: Option<Instant>,
     is_watched: bool,
+    is_awaited: bool,
 }
 
 impl Family {
@@ -79,6 +80,12 @@ impl Job {
             state.may_live = !state.known.is_empty();
         }
         state.may_live
+    }
+
+    /// Whether its children are to find that it has. Its files are closed by then.
+    pub(crate) fn has_program_gone(&self) -> bool {
+        let has_orphans = self.table.lock().vigil.is_some();
+        has_orphans || self.family.state.lock().is_awaited
     }
 
     pub(crate) fn has_had_descendant_since(&self, moment: Instant) -> bool {
@@ -137,6 +144,7 @@ impl Job {
         is_to_stop: impl Fn() -> bool,
     ) -> Option<u8> {
         self.reserved.lock().clear();
+        self.family.state.lock().is_awaited = true;
         // The time that was spent on forked children counts, and so does what became of them.
         let (mut patience, of_forked) = match self.table.lock().vigil {
             Some(vigil) => (vigil.patience, vigil.verdict),

@@ -65,12 +65,12 @@ pub fn process_group() -> Tid {
 }
 
 impl Table {
-    /// An orphan is told of the launcher's parent, as the job's own process is.
+    /// An orphan is told of `init`, which is what many a watchdog waits for.
     pub fn parent_of(&self, id: Tid) -> Tid {
-        self.children
-            .get(&id)
-            .and_then(|it| it.parent.or(it.real_parent))
-            .unwrap_or_else(|| relatives()[0])
+        match self.children.get(&id) {
+            Some(child) => child.parent.or(child.real_parent).unwrap_or(Tid(1)),
+            None => relatives()[0],
+        }
     }
 }
 

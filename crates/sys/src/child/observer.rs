@@ -17,8 +17,9 @@ use super::shield::Shields;
 use super::{fork_helper, kill, reap, set_group};
 use crate::checked;
 use crate::descriptor::end_of_low_numbers;
+use crate::process::Stat;
 use crate::signals::replace_mask;
-use crate::trace::{Stop, Tracee, await_stop};
+use crate::trace::{Call, Stop, Tracee, await_stop};
 
 /// A helper, since a tracer's threads would also hear of each stop when they wait for the child.
 /// It ends soon after our process.
@@ -31,6 +32,8 @@ pub struct Observer {
 enum Report {
     Attached,
     Seen(Vec<Sighting>),
+    /// The answer is 1 if the program has ended.
+    AsksAfterProgram,
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
@@ -63,15 +66,21 @@ impl Observer {
 
     /// Each call waits until `see` has returned. After an error, the children go on unseen once
     /// [`Observer::let_go`] is called.
-    pub fn watch(&self, mut see: impl FnMut(Sighting)) -> Result<(), String> {
+    pub fn watch(
+        &self,
+        mut see: impl FnMut(Sighting),
+        has_program_ended: impl Fn() -> bool,
+    ) -> Result<(), String> {
         loop {
+            let mut answer = false;
             match receive(&self.socket) {
                 Ok(Report::Seen(all)) => all.into_iter().for_each(&mut see),
+                Ok(Report::AsksAfterProgram) => answer = has_program_ended(),
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
             }
-            let _ = (&self.socket).write_all(&[0]);
+            let _ = (&self.socket).write_all(&[answer.into()]);
         }
     }
 
@@ -134,9 +143,15 @@ fn follow(
                 Some(call) => {
                     shields.raise(tracee, &call);
                     seen = sightings(tracee.0, call);
+                    if let Some(result) = launcher.result_if_gone(tracee, call, &seen)
+                        && has_program_ended(socket)?
+                    {
+                        let _ = tracee.skip_call(result);
+                        seen = Ok(Vec::new());
+                    }
                     if seen.iter().flatten().any(|it| launcher.has_descriptor_at(it.path.as_ref()))
                     {
-                        let _ = tracee.fail_call(libc::ENOENT);
+                        let _ = tracee.skip_call(-libc::ENOENT);
                         let (usage, path) = (Use::Trespass, Default::default());
                         seen = Ok(vec![Sighting { thread: tracee.0, usage, path }]);
                     }
@@ -173,6 +188,12 @@ fn follow(
     Ok(true)
 }
 
+fn has_program_ended(mut socket: &UnixStream) -> io::Result<bool> {
+    let mut answer = [0];
+    send(socket, &Report::AsksAfterProgram)?;
+    socket.read_exact(&mut answer).map(|()| answer == [1])
+}
+
 /// The helper's parent, by its pid.
 struct Launcher(u32);
 
@@ -202,6 +223,24 @@ impl Launcher {
         number
             .and_then(|it| it.to_str()?.parse().ok())
             .is_some_and(|it: i32| it >= end_of_low_numbers())
+    }
+
+    /// For a call by which a watchdog finds out whether the program lives. The launcher outlives it.
+    fn result_if_gone(
+        &self,
+        tracee: Tracee,
+        call: Call,
+        seen: &Result<Vec<Sighting>, &str>,
+    ) -> Option<i32> {
+        let pid = self.0 as i32;
+        let is_own = |it: &Sighting| Path::new(&it.path).starts_with(format!("/proc/{pid}"));
+        match call {
+            Call::Native(libc::SYS_kill, [to, ..]) if to as i32 == pid => Some(-libc::ESRCH),
+            Call::Native(libc::SYS_getppid, _) => {
+                (Stat::of(tracee.0)?.relatives()[0] == pid).then_some(1)
+            }
+            _ => seen.iter().flatten().any(is_own).then_some(-libc::ENOENT),
+        }
     }
 
     fn has_ended(&self) -> bool {

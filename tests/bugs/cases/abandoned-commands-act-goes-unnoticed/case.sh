@@ -22,4 +22,6 @@ timeout 30 "$ts" resume "$dir/job"; [ $? = 125 ] || bug "a resume forgot what th
 timeout 30 "$ts" resume --rerun-children "$dir/job" || bug "the remedy does not work"
 rm "$dir/go"; try "seq 1000000 && touch done" read; [ $status = 0 ] || bug "status $status for a program that reads it all"
 rm "$dir/go"; try "touch begun; seq 1000000" close; [ $status = 0 ] || bug "status $status for a command that then changes nothing"
+seq 400000 >"$dir/lines"
+rm "$dir/go"; try "sort -S 2M -T . $dir/lines" close; [ $status = 0 ] || bug "status $status for a sort that has only removed its scratch files"
 holds "it halted only when the command had done too much"

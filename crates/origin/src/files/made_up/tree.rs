@@ -51,6 +51,9 @@ impl Request<'_> {
             ["proc", "stat"] => Node::text(|request| Ok(machine::stat(request.job))),
             ["proc", "self"] => Node::Link(process.to_string().into()),
             ["proc", "thread-self"] => Node::Link(format!("{process}/task/{thread}").into()),
+            ["proc", id, ..] if id.parse() == Ok(self.job.pid.0) && self.is_orphans() => {
+                return Err(Errno::ENOENT.into());
+            }
             ["proc", id, ref rest @ ..] => match id.parse().ok().and_then(|id| self.owner(Tid(id)))
             {
                 Some(process) => return self.in_process(Task { process, thread: None }, rest),
@@ -67,6 +70,10 @@ impl Request<'_> {
             ["sys", "fs", "cgroup"] => Node::Directory(Vec::new()),
             _ => return Ok(None),
         }))
+    }
+
+    fn is_orphans(&self) -> bool {
+        self.caller.process != self.job.pid && self.job.has_program_gone()
     }
 
     /// The guest process that an id belongs to.

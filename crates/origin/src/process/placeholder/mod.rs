@@ -3,7 +3,8 @@
 mod keeping;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -13,8 +14,8 @@ use tessellate_sys::child::{Bell, Event, Exit, Failure, News, Recipe, Reserved, 
 use tessellate_types::Tid;
 
 use super::outside::Sender;
-use crate::Job;
 use crate::files::{Description, Embargo};
+use crate::{Job, start_thread};
 
 /// The process goes when this does, unless it has been started.
 pub struct Placeholder {
@@ -30,6 +31,7 @@ pub struct Placeholder {
 type Owner = Arc<Mutex<Option<Weak<Job>>>>;
 
 const PARKED_PAUSE: Duration = Duration::from_millis(20);
+const PARENT_PAUSE: Duration = Duration::from_millis(250);
 
 struct Start {
     caller: Caller,
@@ -138,8 +140,16 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 };
                 drop((starts, process));
                 let _ = outcome.send(Ok(()));
-                watch(&job, id, pid, started);
-                return drop(embargo);
+                let (watcher, (running, has_ended)) = (job.clone(), mpsc::channel::<()>());
+                start_thread("origin-command", move || {
+                    watch(&watcher, id, pid, started);
+                    drop((embargo, running));
+                });
+                // Linux sends the command the death signal that it may ask for when this thread ends.
+                while has_ended.recv_timeout(PARENT_PAUSE) == Err(RecvTimeoutError::Timeout)
+                    && !job.has_program_gone()
+                {}
+                return;
             }
         }
     }
