@@ -4,7 +4,7 @@ A fresh clone of 8856a7ea or just after, a user with only a number, and two core
 
 - `scripts/demo` gave the right answer.
 - `scripts/test` built, and passed other people's tests and programs and the real programs. It was stopped among our own tests, so its later stages were run apart, each on two cores.
-- Our own tests: all ran but the later half of the conformance tests. 18 for Slurm and ssh failed, since the user had no name. They are now skipped by name, and pass for a user who has one.
+- Our own tests: all ran but some 720 of the 1,282 conformance tests, and the litmus and memory tests. 18 for Slurm and ssh failed, since the user had no name. They are now skipped by name, and pass for a user who has one.
 - The fixed cases: 94 were skipped by name. Two could not resize their disk without root, and `unfollowed-child-strands-held-output` often killed its launcher in the midst of a write.
   All three are mended. `displaced-threads-starve` fails if other cases share its two cores. The open cases were not run.
 - The promise check is skipped by name.
