@@ -67,9 +67,11 @@ impl Job {
                     rollback.child_will(sighting, searches);
                 }
             };
+            let deliver =
+                |pid, sent| job.upgrade().is_some_and(|it| it.signal_by_old_pid(pid, sent));
             if let Ok(observer) = &observer {
                 let has_ended = || job.upgrade().is_some_and(|job| job.has_program_gone());
-                let _ = observer.watch(see, has_ended).inspect_err(lose_sight);
+                let _ = observer.watch(see, has_ended, deliver).inspect_err(lose_sight);
             }
             tracker.with_inputs(|inputs, doings| inputs.child_ends(doings));
             let _ = observer.map(Observer::let_go);

@@ -14,7 +14,7 @@ use super::path_calls::{DEBUGGER, Sighting, Use, program_of, sightings};
 use super::placeholder::set_death_signal;
 use super::reserved::{receive, send};
 use super::shield::Shields;
-use super::{fork_helper, kill, reap, set_group};
+use super::{Sent, fork_helper, kill, reap, set_group};
 use crate::checked;
 use crate::descriptor::end_of_low_numbers;
 use crate::process::Stat;
@@ -34,6 +34,8 @@ enum Report {
     Seen(Vec<Sighting>),
     /// The answer is 1 if the program has ended.
     AsksAfterProgram,
+    /// A `kill` of this pid. The answer is 1 if the signal has been taken.
+    Sends(i32, Sent),
     AllEnded,
     /// With what a child does that we cannot follow.
     LostSight(String),
@@ -65,17 +67,19 @@ impl Observer {
     }
 
     /// Each call waits until `see` has returned. After an error, the children go on unseen once
-    /// [`Observer::let_go`] is called.
+    /// [`Observer::let_go`] is called. If `deliver` takes a signal for a pid, that `kill` only succeeds.
     pub fn watch(
         &self,
         mut see: impl FnMut(Sighting),
         has_program_ended: impl Fn() -> bool,
+        deliver: impl Fn(i32, Sent) -> bool,
     ) -> Result<(), String> {
         loop {
             let mut answer = false;
             match receive(&self.socket) {
                 Ok(Report::Seen(all)) => all.into_iter().for_each(&mut see),
                 Ok(Report::AsksAfterProgram) => answer = has_program_ended(),
+                Ok(Report::Sends(pid, sent)) => answer = deliver(pid, sent),
                 Ok(Report::AllEnded) => return Ok(()),
                 Ok(Report::LostSight(why)) => return Err(why),
                 Ok(Report::Attached) | Err(_) => return Err(FORBIDDEN.into()),
@@ -124,6 +128,13 @@ fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool) -> io::
     Ok(())
 }
 
+fn signal_in(call: &Call, sender: Tracee) -> Option<Report> {
+    let Call::Native(libc::SYS_kill, [pid, signal, ..]) = *call else { return None };
+    let (pid, signal, uid) = (pid as i32, signal as i32, rustix::process::getuid().as_raw());
+    let sent = Sent { signal, code: libc::SI_USER, sender: sender.0, uid, value: 0 };
+    (pid > 0 && (0..=libc::SIGRTMAX()).contains(&signal)).then_some(Report::Sends(pid, sent))
+}
+
 /// Returns whether the children must be let go without waiting for the ends of their calls.
 fn follow(
     mut socket: &UnixStream,
@@ -137,11 +148,12 @@ fn follow(
             Ok(None) => return send(socket, &Report::AllEnded).map(|()| true),
             next => next?.ok_or(io::ErrorKind::NotFound)?,
         };
-        let mut seen = Ok(Vec::new());
+        let (mut seen, mut sends) = (Ok(Vec::new()), None);
         match stop {
             Stop::AtCall => match tracee.call() {
                 Some(call) => {
                     shields.raise(tracee, &call);
+                    sends = signal_in(&call, tracee);
                     seen = sightings(tracee.0, call);
                     if let Some(result) = launcher.result_if_gone(tracee, call, &seen)
                         && has_program_ended(socket)?
@@ -176,6 +188,14 @@ fn follow(
             Report::LostSight(why) if why == DEBUGGER => return Ok(true),
             Report::LostSight(_) => return Ok(tracee.detach(0).is_err()),
             _ => {}
+        }
+        if let Some(sends) = sends {
+            let mut is_taken = [0];
+            send(socket, &sends)?;
+            socket.read_exact(&mut is_taken)?;
+            if is_taken == [1] {
+                let _ = tracee.skip_call(0);
+            }
         }
         // It may have been killed meanwhile.
         let _ = match stop {
