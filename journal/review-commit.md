@@ -72,3 +72,20 @@ Changed tests: `only_the_owner_can_read_anything` counts the job's own identity 
   [gave 0 with their output cut short](bug-committed-checkpoint-crowds-out-the-output.md), and to make room by deleting the checkpoint would undo a confirmation. This was read, and not run again.
 - **A requeued job's old mirrors** are its second copy until it has committed elsewhere, and by then Slurm lets it start nothing there. Only another Slurm job, on the user's account, could empty them.
   That was not tried: `requeued-job-leaves-its-old-mirrors`.
+
+## The warning for small stores
+
+Held: its cases. A job of one node, or on an ordinary disk, gets no warning. One on 1.5 GiB is told of 374 MiB, and runs.
+By reading, a silent or absent store delays the start by a few seconds at most and is then left out of the figure, and the stores' answers can never refuse a job.
+
+Weak: a file system that reports no size, such as ramfs, is said to have room for 0 MiB, though its checkpoints commit. The job runs all the same.
+The warning compares with all the memory that the program may use, so a small program gets it too.
+
+Changed tests:
+
+- `job-runs-on-beyond-its-mirrors` was rightly deleted. It asked for a halt where the documents promise that a job goes on with a warning when its disks are full.
+  `job-that-fits-halts-for-small-mirrors` has the same heap on the same disks, and asks for the remedies at the start. It no longer checks that `--job-dir-is-replicated` then commits that heap.
+- `job-outgrows-its-mirrors` has a larger heap and is open, which is honest. Its check of a repeated refusal is now a case of its own. But its other check, of a second whole checkpoint
+  of 48 MiB after the loss of a node, is in no case now. Whoever mends it must put that back.
+- `takeover-does-not-wait-after-a-slow-start` is right to try its remount again. Linux refuses to make a mount read-only while anything writes through it, and each beat writes a draft, links it and prunes.
+  Against a live job, 3 of 1,713 such remounts failed, all as busy. Beats are 2 s apart, so a later try finds a gap. What the case demands is the same.
