@@ -72,7 +72,18 @@ The attribute on the working directory, with seven jobs there, on a read-only di
 **Refusals that stay.** A file that was only asked about, even by `access`, has grown and is not named like a log. A link that was only read, even by `ls -l`, leads elsewhere or has gone.
 A variable with a name of two letters differs, since most binaries have those bytes somewhere. `tessellate resume` goes on after each.
 
-**Weak spots.** A variable on the lists in `parameters.rs`, such as `TEMP` or `HOST`, is never taken for a parameter. Two stopped jobs in one directory share the attribute's name one time in 16, and then one has no such witness.
+**Weak spots.** A variable on the lists in `parameters.rs`, such as `LINES` or `JOB_ID`, is never taken for a parameter. Two stopped jobs in one directory share the attribute's name one time in 16, and then one has no such witness.
 The program can see the attribute after a resume, and it stays if the job's directory is deleted by hand.
 
 **Changed tests.** The three cases that remove the attribute check what they did before, and would otherwise no longer reach the older defences. The two that were open check the same, and what is left of each has its own open case.
+
+## A third look
+
+**Broke, and fixed.** `sweep-over-temp-shares-one-job` and `rerun-takes-a-checked-directory-for-pythons`.
+
+**Open.** `growth-of-a-file-that-was-only-tested-stops-rerun`. It takes a program that asks about that very file. Python, Java, Perl, `id` and `ls -l` did not, in a home directory whose logs and caches grew.
+A requeue is not held to it, and neither is a file outside the working directory that the command does not name.
+
+**Held.** Listed directories that the job or a child moves or removes, before the checkpoint or after it, that are staged again, or that are behind a link. A named pipe behind a link, and the job's own.
+
+**By reading.** If the mark of Slurm's log could not be settled, and the script then writes more to the emptied log than the job had, the log passes for whole.

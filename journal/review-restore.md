@@ -60,6 +60,8 @@ A child that began before the spare was made, and fills the disk, halts the job 
 
 Files that are continued by seeking, ZIP archives among them, came back right with nothing set aside.
 
-**Only read.** Renames on overlayfs, and the older copy from before a child. The spare log may have room for the newer copy and not for that one. If the log is then lost before the next commit, the newer would be used.
+**Broke later, and fixed.** [The spare log had only the later copy of a file](bug-spare-log-has-only-the-later-copy.md).
+
+**Only read.** Renames on overlayfs, and links that others make after the cut.
 
 **Changed test.** `line-appended-by-holder-before-the-cut-is-lost` is stricter on ext4. It used to run on any file system; that part is now an open case, which runs the same script.

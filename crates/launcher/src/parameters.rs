@@ -15,9 +15,9 @@ use crate::record::JobRecord;
 use crate::{Recipe, Site};
 
 /// These only say where and when a command was given. `*` stands for the rest of a name.
-const OF_THE_OCCASION: &str = "_ COLUMNS DBUS_* DISPLAY ENVIRONMENT HOST HOSTNAME HYDRA_* I_MPI_* \
+const OF_THE_OCCASION: &str = "_ COLUMNS DBUS_* DISPLAY HOSTNAME HYDRA_* I_MPI_* \
     JOB_ID KRB5CCNAME LINES LSB_* NXF_* OLDPWD OMPI_* PATH PBS_* PMI* PRTE_* PWD SBATCH_* SGE_* \
-    SHLVL SLURM* SRUN_* SSH_* STY TEMP TERM TESSELLATE_* TMP TMPDIR TMUX* WINDOW WINDOWID XDG_*";
+    SHLVL SLURM* SRUN_* SSH_* STY TERM TESSELLATE_* TMP TMPDIR TMUX* WINDOWID XDG_*";
 /// Many programs know these, and they follow the login or the allocation.
 const OF_THE_SETUP: &str = "*_CORES *CPUS *THREADS COLORTERM CONDA_* CORES CUDA_* GLIBC_* GOMP_* HOME \
     KMP_* LANG LANGUAGE LC_* LD_* LOGNAME LS_COLORS MALLOC_* MKL_* NCORES NUMCORES OMP_* SHELL TZ USER \
@@ -25,8 +25,21 @@ const OF_THE_SETUP: &str = "*_CORES *CPUS *THREADS COLORTERM CONDA_* CORES CUDA_
     HISTTIMEFORMAT MAIL NLSPATH PAGER PROMPT_COMMAND PS1 PS2 TERMCAP TERMINFO* TMOUT VISUAL \
     *_TMPDIR JOBID LOCAL_SCRATCH SCRATCH SCRATCHDIR SCRATCH_DIR TEMPDIR TEMP_DIR TMP_DIR";
 
-pub fn may_be_parameter(name: &OsStr) -> bool {
-    !is_among(name, OF_THE_OCCASION)
+/// Some names are also plain words, as for a temperature or a host's genome. Then the value decides.
+pub fn may_be_parameter(env: &[(OsString, OsString)], name: &OsStr) -> bool {
+    let text = |name: &OsStr| value(env, name).map(OsStr::as_bytes);
+    let machine = |name: &str| text(name.as_ref())?.split(|&byte| byte == b'.').next();
+    let Some(own) = text(name) else { return false };
+    let is_of_the_occasion = match name.as_bytes() {
+        b"ENVIRONMENT" => own == b"BATCH",
+        b"HOST" => ["HOSTNAME", "SLURM_SUBMIT_HOST", "SLURMD_NODENAME"]
+            .iter()
+            .any(|it| machine(it) == machine("HOST")),
+        b"TEMP" => own.contains(&b'/'),
+        b"WINDOW" => text("STY".as_ref()).is_some(),
+        _ => is_among(name, OF_THE_OCCASION),
+    };
+    !is_of_the_occasion
 }
 
 fn is_among(name: &OsStr, patterns: &str) -> bool {
@@ -72,7 +85,8 @@ fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) 
         _ => false,
     };
     let names = BTreeSet::from_iter(before.iter().chain(after).map(|(name, _)| name));
-    names.into_iter().filter(|name| may_be_parameter(name) && !is_same(name)).cloned().collect()
+    let counts = |name: &OsStr| may_be_parameter(before, name) || may_be_parameter(after, name);
+    names.into_iter().filter(|name| counts(name) && !is_same(name)).cloned().collect()
 }
 
 /// Whether the texts differ only by the job's number, as `/tmp/$SLURM_JOB_ID` does.
@@ -108,4 +122,9 @@ fn what_follows_from_another_submission_is_no_difference() {
     assert_eq!(differences(&before, &after), ["B_PATH", "K", "NEW", "OLD"]);
     let [first, second] = ["SLURM_JOB_ID=1 SAMPLE=s1", "SLURM_JOB_ID=2 SAMPLE=s2"].map(env);
     assert_eq!(differences(&first, &second), ["SAMPLE"]);
+    let login = env("HOST=a HOSTNAME=a.org TEMP=/t/1 STY=1 WINDOW=0");
+    let batch = env("HOST=b.org SLURM_SUBMIT_HOST=b TEMP=/t/2 ENVIRONMENT=BATCH");
+    assert!(differences(&login, &batch).is_empty());
+    let sweep = env("HOST=mouse HOSTNAME=a.org TEMP=310 WINDOW=50 ENVIRONMENT=soil");
+    assert_eq!(differences(&batch, &sweep), ["ENVIRONMENT", "HOST", "TEMP", "WINDOW"]);
 }

@@ -45,11 +45,13 @@ fn read(process: &Path, name: &str) -> Vec<u8> {
 
 /// Each as `NAME=VALUE`.
 fn variables(process: &Path) -> BTreeSet<Vec<u8>> {
-    let is_parameter = |setting: &&[u8]| {
-        let name = setting.split(|&byte| byte == b'=').next().unwrap_or_default();
-        may_be_parameter(OsStr::from_bytes(name))
+    let parts = |setting: &[u8]| {
+        let mut parts = setting.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+        Some((parts.next()?.to_owned(), parts.next()?.to_owned()))
     };
-    read(process, "environ").split(|&byte| byte == 0).filter(is_parameter).map(Vec::from).collect()
+    let env = Vec::from_iter(read(process, "environ").split(|&byte| byte == 0).filter_map(parts));
+    let parameters = env.iter().filter(|(name, _)| may_be_parameter(&env, name));
+    parameters.map(|(name, value)| [name.as_bytes(), value.as_bytes()].join(&b'=')).collect()
 }
 
 /// The regular files that it has open by a name, each after its number. Standard error is only a log.

@@ -17,27 +17,33 @@ pub struct ModuleSearches {
     /// What it last looked for, and how many times in a row.
     last: (PathBuf, u32),
     searched: BTreeSet<Location>,
+    /// Until it has come to Python's own modules, no script can have run.
+    is_started: bool,
+    /// Whether the last listing began as a directory's first one for modules does.
+    is_like_first: bool,
     /// Its next steps will show why it has listed this.
     doubtful: Option<Location>,
 }
 
 impl ModuleSearches {
-    /// Whether this is the directory's first listing for modules.
+    /// Whether this is surely a listing for modules. A script too may ask three times beforehand.
     pub fn begins_with(&mut self, directory: &Location, program: &Path) -> bool {
         self.doubtful = None;
         let is_first = self.last.1 >= LOOKS_AT_FIRST && has_name_like(program, "python");
-        is_first && self.searched.insert(directory.clone())
+        self.is_like_first = is_first && self.searched.insert(directory.clone());
+        self.is_like_first && !self.is_started
     }
 
     /// The listing that it is about to make counts for now.
     pub fn may_repeat(&mut self, directory: &Location) {
         let is_alike = self.last.1 == LOOKS_LATER && self.searched.contains(directory);
-        self.doubtful = is_alike.then(|| directory.clone());
+        self.doubtful = (is_alike || self.is_like_first).then(|| directory.clone());
     }
 
     /// Returns the directory that it last listed, if this shows that it was looking for a module.
     pub fn will_look_for(&mut self, path: &Path) -> Option<Location> {
         self.last = (path.into(), if self.last.0 == path { self.last.1 + 1 } else { 1 });
+        self.is_started |= self.last.1 >= LOOKS_AT_FIRST && is_library(path);
         let listed = self.doubtful.take()?;
         if path.starts_with(&*listed) && path.extension().is_some_and(|it| it == "py" || it == "so")
         {

@@ -42,7 +42,7 @@ pub struct Spare {
     needed_in: Option<Mark>,
     /// How much of each log is here. It is empty until we have begun.
     logs: BTreeMap<String, u64>,
-    /// What each kept file costs, and when it was last needed.
+    /// What each kept file costs, and when it was last needed. One that is not here costs nothing.
     kept: BTreeMap<PathBuf, (u64, Mark)>,
     waiting: Vec<PathBuf>,
     has_failed: bool,
@@ -116,10 +116,10 @@ impl Spare {
             let cost = fs::metadata(&from)?.len().max(LEAST_COST);
             let room = free_room(to).map_or(ROOM, |free| ROOM.min(free / 4));
             let used: u64 = self.kept.values().map(|it| it.0).sum();
-            if cost + used <= room && copy(&from, &name).is_ok() {
-                self.kept.insert(name, (cost, now));
-                has_new_names = true;
-            }
+            let is_here =
+                cost + used <= room && !self.lacks_a_copy(&name) && copy(&from, &name).is_ok();
+            self.kept.insert(name, (if is_here { cost } else { 0 }, now));
+            has_new_names = true;
         }
         let names = if start.is_some() { log::names(fence)? } else { vec![log::name(now)] };
         for name in names {
@@ -133,6 +133,12 @@ impl Spare {
         }
         has_new_names.then(|| sync_directory(to)).transpose()?;
         Ok(start.map_or(Ok(()), |start| write_start(to, start))?)
+    }
+
+    /// Of the same file as `name`. A restore would take this one in its place.
+    fn lacks_a_copy(&self, name: &Path) -> bool {
+        let copies = self.kept.range(name.with_extension("copy")..);
+        copies.take_while(|it| it.0.file_stem() == name.file_stem()).any(|(_, it)| it.0 == 0)
     }
 
     /// No rollback will go back further. Also removes what an earlier launcher left.

@@ -125,3 +125,29 @@ fn a_file_that_a_child_and_then_the_job_changed_returns_to_the_cut() {
         }
     }
 }
+
+#[test]
+fn a_later_copy_in_the_spare_log_does_not_pass_for_one_that_had_no_room() {
+    for (len, fits) in [(5, true), (100 << 20, false)] {
+        let (mut job, spare) = (Job::stopped(), TempDir::new().unwrap());
+        job.settings.rerun_children = true;
+        job.settings.spare_directory = Some(spare.path().join("undo/job"));
+        job.resume(Vec::new()).unwrap();
+        fs::File::create(job.at("input")).unwrap().set_len(len).unwrap();
+        job.checkpoint();
+        let rename = Change::Rename { from: path("input"), to: path("used"), flags: 0 };
+        job.number(FileCall::Change(rename)).unwrap();
+        run(&job, "printf child >used");
+        eventually(|| job.heard.has("checkpoint wanted"));
+        job.origin.cut().unwrap().save(&mut job.store).unwrap();
+        job.put(job.open("used", libc::O_WRONLY).unwrap(), b"C");
+        job.kill_launcher();
+        fs::remove_dir_all(job.undo.path()).unwrap();
+        if fits {
+            job.resume(Vec::new()).unwrap();
+            assert_eq!(job.text("input"), "\0".repeat(5));
+        } else {
+            assert_fails(job.resume(Vec::new()), "input (older)");
+        }
+    }
+}
