@@ -70,3 +70,11 @@ So did the first lines of `gzip -dc`, `pigz`, `tac` and a small `sort`, read aro
 Python's `forkserver` fails, as it always has, since it passes descriptors over a socket. R was not tried.
 
 **Changed tests.** `idle-childs-mapped-stores-are-lost` needs its `pause`, since a child that sleeps for 30 s is no longer killed. The other two ask more than before.
+
+## The fix for watchdogs
+
+**Held.** 300 commands at once. 2,000 in turn left no thread or descriptor behind. Commands die with a killed launcher, and see their parent alive after its thread's exit, a recovery and a drain. The excuse for `sort` hides no act of the command after it.
+
+**Broke, and is fixed.** [An orphan's command was lost](bug-orphans-command-is-lost.md), and [a command at `ulimit -u` caused a panic](bug-commands-thread-cannot-start.md).
+
+**Weak spots.** At `ulimit -u` the job often halts with advice, where Linux gives `EAGAIN`. A command gets no death signal when only the thread that started it ends.

@@ -354,5 +354,6 @@ impl Job {
 
 fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
     let builder = std::thread::Builder::new().name(name.to_owned());
-    builder.spawn(body).expect("the launcher can start a thread");
+    // In the standard library's words, which the launcher turns into advice.
+    builder.spawn(body).expect("failed to spawn thread");
 }

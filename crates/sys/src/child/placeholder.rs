@@ -26,17 +26,19 @@ use crate::signals::replace_mask;
 const SIGSET_BYTES: usize = 8;
 
 pub fn await_program(socket: UnixStream, launcher: i32) -> io::Result<()> {
+    set_death_signal(libc::SIGKILL)?;
+    // Only now: once it is traced, it may be told that its parent has gone when the program has.
+    if std::os::unix::process::parent_id() as i32 != launcher {
+        return Ok(());
+    }
     serve(socket, launcher, true).or_else(|_| kill(std::process::id() as i32, libc::SIGKILL))
 }
 
 fn serve(mut socket: UnixStream, launcher: i32, mut is_launchers: bool) -> io::Result<()> {
     loop {
-        // Any other ends when it finds its socket closed.
+        // An attempt to start a program clears it. All end when they find their sockets closed.
         if is_launchers {
             set_death_signal(libc::SIGKILL)?;
-            if std::os::unix::process::parent_id() as i32 != launcher {
-                return Ok(());
-            }
         }
         pass_news_on(&socket)?;
         match receive(&socket)? {

@@ -24,4 +24,5 @@ rm "$dir/go"; try "seq 1000000 && touch done" read; [ $status = 0 ] || bug "stat
 rm "$dir/go"; try "touch begun; seq 1000000" close; [ $status = 0 ] || bug "status $status for a command that then changes nothing"
 seq 400000 >"$dir/lines"
 rm "$dir/go"; try "sort -S 2M -T . $dir/lines" close; [ $status = 0 ] || bug "status $status for a sort that has only removed its scratch files"
+rm "$dir/go"; try "sort -S 2M -T . $dir/lines && rm $dir/lines" close; [ $status = 125 ] || [ -e "$dir/lines" ] || bug "the excuse for sort hid another's act"
 holds "it halted only when the command had done too much"

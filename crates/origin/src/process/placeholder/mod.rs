@@ -14,8 +14,8 @@ use tessellate_sys::child::{Bell, Event, Exit, Failure, News, Recipe, Reserved, 
 use tessellate_types::Tid;
 
 use super::outside::Sender;
+use crate::Job;
 use crate::files::{Description, Embargo};
-use crate::{Job, start_thread};
 
 /// The process goes when this does, unless it has been started.
 pub struct Placeholder {
@@ -131,6 +131,7 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
             Some(News::Ready) => {
                 let Start { caller, recipe, embargo, outcome } =
                     starts.recv().expect("it follows the bell");
+                let is_orphan = job.has_program_gone();
                 let started = match exec(&job, caller, &process, recipe) {
                     Ok(started) => started,
                     Err(failure) => {
@@ -140,19 +141,32 @@ fn keep(owner: &Owner, id: Tid, process: Reserved, starts: mpsc::Receiver<Start>
                 };
                 drop((starts, process));
                 let _ = outcome.send(Ok(()));
-                let (watcher, (running, has_ended)) = (job.clone(), mpsc::channel::<()>());
-                start_thread("origin-command", move || {
-                    watch(&watcher, id, pid, started);
-                    drop((embargo, running));
-                });
-                // Linux sends the command the death signal that it may ask for when this thread ends.
-                while has_ended.recv_timeout(PARENT_PAUSE) == Err(RecvTimeoutError::Timeout)
-                    && !job.has_program_gone()
-                {}
-                return;
+                let wait = move |job: &Arc<Job>| {
+                    watch(job, id, pid, started);
+                    drop(embargo);
+                };
+                // An orphan has no parent left to lose.
+                return if is_orphan { wait(&job) } else { stand_for_program(&job, wait) };
             }
         }
     }
+}
+
+/// Linux sends a command the death signal that it may ask for when this thread ends. So this leaves
+/// the `wait` to another, if there is room for one, and returns at the end of either or of the program.
+fn stand_for_program<F: FnOnce(&Arc<Job>) + Send + 'static>(job: &Arc<Job>, wait: F) {
+    let ((hand_over, handed), (running, has_ended)) = (mpsc::channel::<F>(), mpsc::channel::<()>());
+    let own = job.clone();
+    let _ = thread::Builder::new().name("origin-command".into()).spawn(move || {
+        handed.into_iter().take(1).for_each(|wait| wait(&own));
+        drop(running);
+    });
+    if let Err(mpsc::SendError(wait)) = hand_over.send(wait) {
+        return wait(job);
+    }
+    while has_ended.recv_timeout(PARENT_PAUSE) == Err(RecvTimeoutError::Timeout)
+        && !job.has_program_gone()
+    {}
 }
 
 fn exec(
