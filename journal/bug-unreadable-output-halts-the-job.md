@@ -1,7 +1,7 @@
 # A job halted if its user could not read its output file
 
 **Showed.** Root's shell opened a file of mode 600 as the output of another user's job. The job halted at its first write, with only "Permission denied".
-So it did at its start, whatever the mode, if the file was in a directory that the user could not enter.
+So it did at its start, whatever the mode and the owner, if the file was in a directory that the user could not enter.
 
 **Cause.** A file is copied before it is first written, and saved with each checkpoint. Both need to read it.
 

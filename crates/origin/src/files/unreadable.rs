@@ -39,22 +39,20 @@ pub fn reopen_as_owner(file: impl AsFd, access: OFlags) -> Result<OwnedFd> {
 
 /// Whether it is another user's file that we can neither read nor make readable, and so cannot roll back.
 pub fn is_write_only(file: impl AsFd) -> bool {
-    is_anothers_output(&file)
+    is_output(&file)
+        && fs::fstat(&file).is_ok_and(|it| it.st_uid != geteuid().as_raw())
         && fs::access(magic_link(&file), Access::READ_OK) == Err(Errno::ACCESS)
 }
 
-/// The same, or else it lies in a directory that is closed to us.
+/// The same, or else it lies in a directory that is closed to us, whoever owns it.
 pub fn is_out_of_reach(file: impl AsFd) -> bool {
     let is_hidden = |name| fs::access(name, Access::EXISTS) == Err(Errno::ACCESS);
     is_write_only(&file)
-        || is_anothers_output(&file) && std::fs::read_link(magic_link(&file)).is_ok_and(is_hidden)
+        || is_output(&file) && std::fs::read_link(magic_link(&file)).is_ok_and(is_hidden)
 }
 
-fn is_anothers_output(file: impl AsFd) -> bool {
-    let is_anothers = |it: fs::Stat| {
-        FileType::from_raw_mode(it.st_mode).is_file() && it.st_uid != geteuid().as_raw()
-    };
-    fs::fstat(&file).is_ok_and(is_anothers)
+fn is_output(file: impl AsFd) -> bool {
+    fs::fstat(&file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
         && fs::fcntl_getfl(&file).is_ok_and(|it| it & OFlags::ACCMODE == OFlags::WRONLY)
 }
 

@@ -7,7 +7,8 @@ needs unshare
 build job
 # On a disk the copy might be a clone, which takes no time.
 mkdir files; mount -t tmpfs tmpfs files || unsure "cannot mount a file system"
-head -c 16M /dev/urandom >files/from
+# It is longer than the copy, so that a call for too much shows.
+head -c 32M /dev/urandom >files/from
 for way in refused ''; do
   rm -f go started "$dir/said"
   "$dir/job" $way >out & pid=$!
@@ -17,6 +18,6 @@ for way in refused ''; do
   cat "$dir/said"
   touch go
   ends 30 $pid || unsure "it did not end"
-  [ $status = 0 ] && cmp files/from files/to || bug "$(cat out)"
+  [ $status = 0 ] && head -c 16M files/from | cmp - files/to || bug "$(cat out)"
 done
 holds "each copy was whole"

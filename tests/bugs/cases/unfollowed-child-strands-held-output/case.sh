@@ -9,10 +9,10 @@ cd "$dir"; cp /bin/true own; chmod u+s own; mkfifo pipe
 exec 3<pipe
 # Nothing is released before the exit is committed, and the pipe cannot take it all.
 read -rt 40 -u 3 || unsure "no output"
-kill -KILL $launcher; wait $launcher; received=$((${#REPLY} + 1 + $(timeout 20 cat <&3 | wc -c))); exec 3<&-
-resume() { timeout 40 "$ts" resume job "$@" 2>said | cat >rest; status=${PIPESTATUS[0]}; cat said; }
+kill -KILL $launcher; wait $launcher; { echo "$REPLY"; timeout 20 cat <&3; } >first; exec 3<&-
+resume() { timeout 40 "$ts" resume job "$@" 2>said | cat >>rest; status=${PIPESTATUS[0]}; cat said; }
 # If the kill came in the midst of a write, as it often does on few cores, `resume` rightly asks.
-resume; ! grep -q -- --output-received said || resume --output-received $received
-[ "$(tail -n 1 rest)" = 199999 ] || bug "status $status, and the output's end is lost"
+resume; ! grep -q -- --output-received said || resume --output-received "$(wc -c <first)"
+cat first rest | cmp - <(seq 0 199999) || bug "status $status, and the output is not whole"
 [ $status = 125 ] || bug "status $status, though not every file can be checked"
 holds "the rest of the output came"

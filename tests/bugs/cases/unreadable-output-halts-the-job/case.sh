@@ -25,6 +25,8 @@ as timeout 30 "$ts" resume job >>out || bug "it was not resumed"
 
 install -d -m 700 "$dir/closed"; install -m 644 /dev/null "$dir/closed/out"
 as timeout 30 "$ts" run --nodes 2 -- /bin/echo line >"$dir/closed/out" && grep -q line "$dir/closed/out" || bug "a file in a closed directory will not do"
+chown 61001 "$dir/closed/out"
+as timeout 30 "$ts" run --nodes 2 -- /bin/echo own >"$dir/closed/out" && grep -q own "$dir/closed/out" || bug "the user's own file in a closed directory will not do"
 
 install -m 622 /dev/null theirs
 as timeout 30 "$ts" run --nodes 2 -- /bin/sh -c 'echo line >>theirs' 2>"$dir/said"
