@@ -39,3 +39,13 @@ A job's `sendfile` with a signal, a time-out, a socket that does not block and a
 
 **Changed tests.** The cases that use a timer on CPU time in place of an `eventfd` are as strict: the refusal still comes after the stop. The one for `sendmmsg` is
 stricter, since it checks the bytes and each length. With its FIFO, `adopt-killed-early-disturbs-a-call` still shows both harms.
+
+## Splices and copies
+
+Held, adopted or refused: a copy of half a file, and one with a length far beyond its end, by the descriptors' own offsets. The fifth and sixth arguments' registers came back as they were.
+
+Broke, and fixed: [a copy within one file went too far](bug-adopt-copies-a-file-into-itself-twice.md).
+
+Weak, by reading: if the call for the rest fails with `EDQUOT` or `ESTALE`, the program gets that error and not the first part's count.
+
+Changed tests: `adopt-cuts-splice-short` demands what it did, and now also after two attempts. `adopt-cuts-copy-short` copied a whole file, which hid a call for too much. Its file is now longer.

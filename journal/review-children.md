@@ -78,3 +78,13 @@ Python's `forkserver` fails, as it always has, since it passes descriptors over 
 **Broke, and is fixed.** [An orphan's command was lost](bug-orphans-command-is-lost.md), and [a command at `ulimit -u` caused a panic](bug-commands-thread-cannot-start.md).
 
 **Weak spots.** At `ulimit -u` the job often halts with advice, where Linux gives `EAGAIN`. A command gets no death signal when only the thread that started it ends.
+
+## Signals by a child's old pid
+
+Held after a resume, as natively: a command's `SIGSTOP`, `SIGCONT`, `SIGWINCH` and `SIGKILL`, and signal 0 once the child has been waited for. So did the cases for watchdogs.
+
+Broke, and fixed: [a launcher that had the old pid](bug-kill-of-program-hits-child-after-resume.md).
+
+Weak, by reading: a command in a pid namespace of its own is taken to mean our pids. If another of the job's processes has the old pid, it gets the child's signal.
+
+Changed test: `forked-child-cannot-be-signalled-after-resume` keeps its check, and adds a real signal. It sends that from the program if the old pid is in use, even by a zombie, and is then only as strict as it was.

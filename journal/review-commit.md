@@ -84,8 +84,27 @@ The warning compares with all the memory that the program may use, so a small pr
 Changed tests:
 
 - `job-runs-on-beyond-its-mirrors` was rightly deleted. It asked for a halt where the documents promise that a job goes on with a warning when its disks are full.
-  `job-that-fits-halts-for-small-mirrors` has the same heap on the same disks, and asks for the remedies at the start. It no longer checks that `--job-dir-is-replicated` then commits that heap.
+  `job-that-fits-halts-for-small-mirrors` has the same heap on the same disks, and asks for the remedies at the start. It also checks that `--job-dir-is-replicated` then commits that heap.
 - `job-outgrows-its-mirrors` has a larger heap and is open, which is honest. Its check of a repeated refusal is now a case of its own. But its other check, of a second whole checkpoint
-  of 48 MiB after the loss of a node, is in no case now. Whoever mends it must put that back.
+  of 48 MiB after the loss of a node, is now in `job-that-fits-halts-for-small-mirrors`. The old limit on memory is given there as an option.
 - `takeover-does-not-wait-after-a-slow-start` is right to try its remount again. Linux refuses to make a mount read-only while anything writes through it, and each beat writes a draft, links it and prunes.
   Against a live job, 3 of 1,713 such remounts failed, all as busy. Beats are 2 s apart, so a later try finds a gap. What the case demands is the same.
+
+## Standbys, inherited locks and open volumes
+
+Held: a worker and then the launcher killed under `flock` of a file, of a directory, shared, by a shell's descriptor and by `lockf`. Each job went on by the same command, by `resume` or by a standby, and none halted.
+A requeue runs the same command again, but was not tried under Slurm. By reading, `run` blanks a finished record before it says where that is, so a standby cannot come between.
+
+Broke, and fixed: [output to one's own file in a closed directory](bug-unreadable-output-halts-the-job.md) still halted the job.
+
+Weak: a takeover halts while the old launcher is only paused, or NFS still keeps a dead machine's lock. A standby that is over 10 s early in a used directory gives the last job's status.
+The stores' refusal of planted files was only read.
+
+Changed tests:
+
+- `scripts/campaign-endurance` had leaks added to the last third of a real run's figures. For memory, descriptors and threads it catches just what it did at 455349f. For one disk it needs 23, 23 and 17 MB where that needed 24, 19 and 17,
+  so one store may grow 4 MB more. For all disks it needs 6 MB each where that needed 17, and the false alarm is gone.
+- `unfollowed-child-strands-held-output` hides nothing by giving `--output-received`: nobody can know how much of a write reached a pipe, and the question is documented. But it looked only at the last line. It now compares every byte.
+- `resized-disk-hides-a-store` and `committed-checkpoint-crowds-out-the-output` are as strict. The new flag only keeps `mount` from repeating the old options, and a failed resize still gives no verdict.
+- `job-directory-can-be-renamed-by-others` asks for more than it did, and is rightly open. That safe places pass is now a unit test. No test looks for the warning itself.
+- The tests of Slurm and ssh are skipped only where `id -un` fails, and say so.

@@ -109,6 +109,11 @@ fn mend_copy(
     let to =
         descriptors::take_one(original.pid, r.rdx as i32).filter(descriptors::takes_whole_file);
     let Some(to) = to.filter(|_| descriptors::is_readable(from)) else { return Ok(None) };
+    // The first part may have made its own source longer, and the rest would copy that too.
+    let inode = |file| fstat(file).map(|it| (it.st_dev, it.st_ino));
+    if inode(from)? == inode(&to)? {
+        return Ok(None);
+    }
     // Another reader may yet empty the pipe.
     let flags = if is_splice { r.r9 | u64::from(libc::SPLICE_F_NONBLOCK) } else { r.r9 };
     let call = call_on(&to, false, [r.rsi, r.rdx, r.r10])?;

@@ -1,0 +1,20 @@
+# Class: wrong answer
+# Promise: docs/adopting.md: a transfer that is under way goes on to its end
+# Shows: a program is adopted while one `copy_file_range` appends a file to itself. The call for the rest also copied what the first part had added.
+# Limit: 90
+needs unshare
+[ -n "${IS_PRIVATE:-}" ] || IS_PRIVATE=1 exec unshare -rm bash -c '. "$lib/lib.sh"; . "$here/case.sh"'
+build job
+mkdir files; mount -t tmpfs tmpfs files || unsure "cannot mount a file system"
+head -c 16M /dev/urandom >files/file
+for attempt in 1 2 3; do
+  rm -f go started "$dir/said"
+  "$dir/job" >out & pid=$!
+  within 20 test -e started || unsure "it did not start"
+  "$ts" adopt $pid -n 2 --job-dir job.$attempt 2>"$dir/said" &
+  within 30 grep -q 'adopted\|cannot adopt' "$dir/said" || unsure "adopt said nothing"
+  touch go
+  ends 30 $pid || unsure "it did not end"
+  [ $status = 0 ] || bug "$(cat out)"
+done
+holds "no copy was longer than its file"
