@@ -6,7 +6,7 @@
 are read from the file again after an eviction or a recovery. Linux refuses to write to a running program, but nothing refuses that here.
 
 **Fix.** The origin marks what it reads from a file that it does not watch: code, and what is under `/usr/lib`. Those pages are kept and saved as they were before,
-unless the mapping is writable or larger than a quarter of a node's memory.
+unless the mapping is writable or larger than a quarter of a node's memory. If it is the program itself that has changed, [the job now halts](bug-overwritten-program-supplies-unread-pages.md).
 
 **Test.** `tests/bugs/cases/overwritten-program-changes-in-mid-run`.
 

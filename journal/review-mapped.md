@@ -94,5 +94,15 @@ file's clock.
 moved, patched under `mprotect` and read by forked children, through three killed workers and a resume on more nodes, with and without eviction. Sleeps and waits were not cut short while another
 process kept writing to a mapped file. LMDB ran with four readers on three nodes, with and without `MDB_WRITEMAP`.
 
-**Only read.** Parts of an overwritten program that had not been read, and unchanged pages of its data, come from the new file. An evicted page of an input that another machine has
+**Only read.** An evicted page of an input that another machine has
 deleted from NFS cannot be read again, which halts the job. No file server was tried.
+
+## Kept code, and dropping among many readers
+
+**Broke, and fixed.** [Unread pages of an overwritten program](bug-overwritten-program-supplies-unread-pages.md). **Open:** `overwritten-library-is-half-old`. Both are older than clean pages.
+
+**Held.** A program, a library and a mapped input were each overwritten or replaced, before and after a checkpoint, and a worker was killed. No answer was worse than before clean pages.
+
+**Only read.** A reused buffer is filled whole, and is only ever compared, to decide on a split. `drop_copies` drops no page that eviction could not, and a sharer that defers takes the path of one whose
+copy has gone. It runs only when a privately mapped file changes or is suspected to have, or when `mremap` moves such a mapping. The simulator does not model it.
+An adopted program is guarded against overwriting only after its first recovery, and a script's interpreter is not. A job that loses a node before its first checkpoint starts again with the program as it then is.

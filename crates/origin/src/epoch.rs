@@ -172,6 +172,7 @@ impl Origin {
                 )?;
                 restored.finish()?;
                 *files.disks.names.lock() = saved.written_by_children.clone();
+                files.note_program(&saved.program);
                 let table = saved.table.clone();
                 let origin = Origin::start(cluster, &saved.program, events, table, files, mark);
                 origin.set_usage(saved.usage);

@@ -155,6 +155,7 @@ impl Request<'_> {
             }),
             Loaded(ref image) => {
                 *self.files.image.lock() = image.clone();
+                self.files.note_program(&self.job.program());
                 Ok(DONE)
             }
 
@@ -192,7 +193,12 @@ impl Request<'_> {
                 Ok(DONE)
             }
             ReadMapped { file, offset, len, will_be_saved, .. } => {
-                mapped.read(file, offset, len, will_be_saved)
+                let reply = mapped.read(file, offset, len, will_be_saved)?;
+                if let Err(why) = mapped.check_if_program(file) {
+                    self.job.events.halt(&why.to_string());
+                    return Err(Errno::EIO.into());
+                }
+                Ok(reply)
             }
             WriteMapped { file, offset, ref bytes, ref occasion } => {
                 self.write_mapped(file, offset, bytes, occasion)

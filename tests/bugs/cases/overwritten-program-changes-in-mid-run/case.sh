@@ -8,7 +8,11 @@ build job -DEDITION=1 && mv "$dir/job" "$dir/program"
 job=$!
 within 60 test -e begun || unsure "it did not begin"
 dd if="$dir/new" of="$dir/program" conv=notrunc status=none || holds "the program cannot be overwritten"
-checkpoint || unsure "no checkpoint"
+if ! checkpoint; then
+  ends 60 $job || bug "it goes on, and can make no checkpoint"
+  [ $status != 0 ] && [ ! -s "$dir/out" ] && holds "it halted"
+  bug "status $status: $(cat "$dir/out")"
+fi
 kill -9 "$(worker 0)"
 touch go
 ends 60 $job || bug "it hangs"

@@ -4,6 +4,7 @@
 mod baselines;
 mod calls;
 mod direct;
+mod program;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,6 +24,7 @@ use tessellate_types::{FileId, Tid};
 
 pub use self::baselines::Baselines;
 use self::direct::Direct;
+use self::program::Program;
 use self::watch::Watch;
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
@@ -57,6 +59,7 @@ pub struct MappedFiles {
     patched: Mutex<BTreeSet<FileId>>,
     /// No other lock is taken under it.
     pub watch: Mutex<Watch>,
+    program: Mutex<Option<Program>>,
 }
 
 #[derive(Default)]
@@ -222,6 +225,7 @@ impl MappedFiles {
         self.direct.lock().clear();
         *self.baselines.lock() = Baselines::default();
         *self.watch.lock() = Watch::default();
+        *self.program.lock() = None;
     }
 
     fn get(&self, id: FileId) -> Option<Mapped> {

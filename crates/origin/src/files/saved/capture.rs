@@ -75,6 +75,9 @@ impl Files {
         ensure!(!tables.is_empty(), "the job has ended");
         let has_posix_locks = tables.values().any(|table| table.has_posix_locks);
         let (mapped, next_mapped) = self.mapped.all();
+        let rollback = self.rollback.as_ref().expect("checkpoints are on");
+        let checked = mapped.keys().try_for_each(|&id| self.mapped.check_if_program(id));
+        checked.inspect_err(|why| _ = rollback.tracker.halt(why.to_string()))?;
         let mapped = mapped.into_iter().map(|(id, it)| {
             let (reader, writer) =
                 (census.index(&it.reader), it.writer.map(|it| census.index(&it)));
@@ -83,7 +86,7 @@ impl Files {
         let mapped = mapped.collect();
 
         let mut capture = Capture {
-            rollback: self.rollback.as_ref().expect("checkpoints are on"),
+            rollback,
             census: &census,
             translation: self.translation(),
             has_locks: self.has_locks.load(Relaxed),

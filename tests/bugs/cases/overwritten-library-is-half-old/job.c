@@ -1,0 +1,18 @@
+#include <dlfcn.h>
+#include <stdio.h>
+#include <unistd.h>
+
+// Far enough apart that to fetch one does not fetch the other.
+enum { FAR = 1 << 20 };
+
+#ifdef EDITION
+const char table[3 * FAR] = {[FAR] = EDITION, [2 * FAR] = EDITION};
+#else
+int main(int count, char **words) {
+  const volatile char *editions = dlsym(dlopen(words[1], RTLD_NOW), "table");
+  editions[FAR];
+  fclose(fopen("begun", "w"));
+  while (access("go", F_OK)) usleep(10000);
+  printf("%d %d\n", editions[FAR], editions[2 * FAR]);
+}
+#endif
