@@ -5,7 +5,7 @@
 **Cause.** Any first listing after three such questions passed for a search for modules.
 
 **Fix.** That holds only while Python starts. Later, the next calls must show that it was a search, [as for a second listing](bug-pythons-second-listing-stops-rerun.md).
-A script that imports a new module straight after such a listing can still be mistaken.
+A script that imports a new module straight after such a listing was [still mistaken](bug-import-hides-a-scripts-listing.md).
 
 **Test.** `tests/bugs/cases/rerun-takes-a-checked-directory-for-pythons`.
 

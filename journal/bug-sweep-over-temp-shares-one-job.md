@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/cases/sweep-over-temp-shares-one-job`.
 
-**Cost.** A program that mentions `HOST` is refused from another machine, if the shell there exports that and not `HOSTNAME`. `tessellate resume` goes on.
+**Cost.** A program that mentions `HOST` is refused from another machine, if the shell there exports that and not `HOSTNAME`, [except at a requeue](bug-requeue-is-refused-for-its-host.md). `tessellate resume` goes on.

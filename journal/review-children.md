@@ -77,7 +77,9 @@ Python's `forkserver` fails, as it always has, since it passes descriptors over 
 
 **Broke, and is fixed.** [An orphan's command was lost](bug-orphans-command-is-lost.md), and [a command at `ulimit -u` caused a panic](bug-commands-thread-cannot-start.md).
 
-**Weak spots.** At `ulimit -u` the job often halts with advice, where Linux gives `EAGAIN`. A command gets no death signal when only the thread that started it ends.
+Since then an orphan's `system`, `popen` and second `execvp` work, as do 20 commands that start while the program ends. An orphan's command dies with a killed launcher.
+
+**Weak spots.** At `ulimit -u` the job often halts with advice, where Linux gives `EAGAIN` (`process-limit-halts-the-job`). A command gets no death signal when only the thread that started it ends.
 
 ## Signals by a child's old pid
 

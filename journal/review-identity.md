@@ -86,4 +86,12 @@ A requeue is not held to it, and neither is a file outside the working directory
 
 **Held.** Listed directories that the job or a child moves or removes, before the checkpoint or after it, that are staged again, or that are behind a link. A named pipe behind a link, and the job's own.
 
-**By reading.** If the mark of Slurm's log could not be settled, and the script then writes more to the emptied log than the job had, the log passes for whole.
+## A fourth look
+
+**Broke, and fixed.** [An import after a listing](bug-import-hides-a-scripts-listing.md), [`HOST` at a requeue](bug-requeue-is-refused-for-its-host.md), and [a preamble in Slurm's log](bug-preamble-hides-a-gap-in-slurms-log.md).
+
+**Open.** `import-hides-a-listing-under-pythonpath` and `early-standby-gives-the-last-jobs-status`.
+
+**Held.** A requeue whose `HOST` is the login's, the node's or a parameter, and whose `TEMP` is another directory. Slurm was imitated.
+
+**By reading.** Under `--binary`, a script that itself exports a `HOST` by which Slurm does not know the node has its runs start afresh on another. The spare log's fix was only read, and its test run.

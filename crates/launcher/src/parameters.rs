@@ -77,8 +77,12 @@ pub(crate) fn changed(earlier: &JobRecord, now: &Recipe, site: &Site) -> Variabl
 }
 
 fn differences(before: &[(OsString, OsString)], after: &[(OsString, OsString)]) -> Vec<OsString> {
+    let [old_id, new_id] = [before, after].map(|env| value(env, "SLURM_JOB_ID".as_ref()));
+    let is_requeue = old_id.is_some() && old_id == new_id;
     let is_same = |name: &OsStr| match (value(before, name), value(after, name)) {
         (Some(old), Some(new)) if old == new => true,
+        // A requeue's shell has named another machine, which Slurm may know by an alias.
+        (Some(_), Some(new)) if name == "HOST" && is_requeue && *new == *crate::host_name() => true,
         // A script that submits itself again adds the same directories once more.
         (Some(old), Some(new)) if name.as_bytes().ends_with(b"PATH") => places(old) == places(new),
         (Some(old), Some(new)) => is_renumbered([old, new], [before, after]),
@@ -127,4 +131,14 @@ fn what_follows_from_another_submission_is_no_difference() {
     assert!(differences(&login, &batch).is_empty());
     let sweep = env("HOST=mouse HOSTNAME=a.org TEMP=310 WINDOW=50 ENVIRONMENT=soil");
     assert_eq!(differences(&batch, &sweep), ["ENVIRONMENT", "HOST", "TEMP", "WINDOW"]);
+}
+
+#[test]
+fn a_requeue_may_name_its_machine_otherwise_than_slurm_does() {
+    let env =
+        |id: &str, host: &str| [("SLURM_JOB_ID".into(), id.into()), ("HOST".into(), host.into())];
+    let (before, here) = (env("7", "elsewhere"), crate::host_name());
+    assert!(differences(&before, &env("7", &here)).is_empty());
+    assert_eq!(differences(&before, &env("7", "mouse")), ["HOST"]);
+    assert_eq!(differences(&before, &env("8", &here)), ["HOST"]);
 }

@@ -17,6 +17,8 @@ pub struct ModuleSearches {
     /// What it last looked for, and how many times in a row.
     last: (PathBuf, u32),
     searched: BTreeSet<Location>,
+    /// Those among them that were on its path when it started.
+    searched_at_start: BTreeSet<Location>,
     /// Until it has come to Python's own modules, no script can have run.
     is_started: bool,
     /// Whether the last listing began as a directory's first one for modules does.
@@ -31,7 +33,9 @@ impl ModuleSearches {
         self.doubtful = None;
         let is_first = self.last.1 >= LOOKS_AT_FIRST && has_name_like(program, "python");
         self.is_like_first = is_first && self.searched.insert(directory.clone());
-        self.is_like_first && !self.is_started
+        let is_sure = self.is_like_first && !self.is_started;
+        self.searched_at_start.extend(is_sure.then(|| directory.clone()));
+        is_sure
     }
 
     /// The listing that it is about to make counts for now.
@@ -50,9 +54,10 @@ impl ModuleSearches {
             self.doubtful = Some(listed);
             return None;
         }
-        // A search that a script begins after its own listing would start with that directory.
+        // A search that a script begins after its own listing would start with the script's directory,
+        // which is put on the path later than these.
         let goes_on =
-            *path != *listed && (is_library(path) || self.searched.contains(&path.into()));
+            *path != *listed && (is_library(path) || self.searched_at_start.contains(&path.into()));
         (goes_on || source_of(path).is_some()).then_some(listed)
     }
 }

@@ -65,8 +65,15 @@ impl Transcript {
         let given = end.saturating_sub(first);
         let has_mark = read(&self.log, offset, bytes.len() as u64)? == *bytes;
         let shortfall = (offset + given).saturating_sub(self.log.metadata()?.len());
-        if given == 0 || if is_settled { has_mark } else { shortfall == 0 } {
+        if given == 0 || is_settled && has_mark {
             return Ok(0);
+        }
+        // Others' bytes may have made up the length, so both ends must be in their places.
+        if !is_settled && shortfall == 0 {
+            let at = given.saturating_sub(MARK_LEN);
+            let last = read(&self.file, HEAD + first + at, given - at)?;
+            let has_last = read(&self.log, offset + at, last.len() as u64)? == last;
+            return Ok(if has_mark && has_last { 0 } else { given });
         }
         // The loop below was cut off, and nothing shows at which byte.
         if has_mark {

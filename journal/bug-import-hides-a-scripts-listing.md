@@ -1,0 +1,12 @@
+# An import hid a script's own listing
+
+**Showed.** A Python script checked a directory, listed it, and then imported a module. The same command gave the old answer after a sample was added there.
+
+**Cause.** The import began in the script's directory, and a step to any directory that had been searched before passed for the rest of a search.
+
+**Fix.** Only Python's library and the directories that it knew at its start count so. The script's directory comes before those on the path.
+If it is among them, or not on the path, the mistake remains: `import-hides-a-listing-under-pythonpath`.
+
+**Test.** `tests/bugs/cases/import-hides-a-scripts-listing`.
+
+**Cost.** A new file in a directory that a script has itself put on its path now mostly has the same command refused. `tessellate resume` goes on.
