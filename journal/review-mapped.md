@@ -106,3 +106,6 @@ deleted from NFS cannot be read again, which halts the job. No file server was t
 **Only read.** A reused buffer is filled whole, and is only ever compared, to decide on a split. `drop_copies` drops no page that eviction could not, and a sharer that defers takes the path of one whose
 copy has gone. It runs only when a privately mapped file changes or is suspected to have, or when `mremap` moves such a mapping. The simulator does not model it.
 An adopted program is guarded against overwriting only after its first recovery, and a script's interpreter is not. A job that loses a node before its first checkpoint starts again with the program as it then is.
+
+Twelve threads stored to a private mapping, and moved others, while its file was written, with checkpoints, eviction and migration. No store was lost. That found [a split page](bug-split-page-stops-following-its-file.md).
+A page that nobody has stored to still stops following its file if `--split-at-random` splits it, and by reading, if it is split ahead of a striding thread.

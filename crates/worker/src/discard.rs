@@ -32,8 +32,10 @@ pub fn drop_copies(
     let mut left = Vec::from_iter(Extent::covering(span).map(|it| (it, it.pages_in(span), None)));
     let mut attempt = move || {
         left.retain_mut(|(extent, pages, pins)| {
+            let tried = *pages;
             *pages =
-                memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, *pages, pins));
+                memory.step(*extent, |shard, host| shard.drop_copies(host, *extent, tried, pins));
+            memory.shard(*extent).splitting().on_file_changed(*extent, tried);
             !pages.is_empty()
         });
         left.is_empty()

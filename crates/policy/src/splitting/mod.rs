@@ -136,6 +136,17 @@ impl Splitting {
         }
     }
 
+    /// These pages have gone because their file has changed. That is no evidence for a split, which
+    /// would count as a store, so that they no longer followed the file.
+    pub fn on_file_changed(&mut self, extent: Extent, pages: PageSet) {
+        let is_gone = |page: Page| page.extent() == extent && pages.contains(page.slot());
+        self.copies.retain(|&(page, _)| !is_gone(page));
+        let records = self.records.range_mut(extent.page(0)..=extent.page(63));
+        records
+            .filter(|(page, _)| is_gone(**page))
+            .for_each(|(_, it)| it.waits = Default::default());
+    }
+
     /// Whether only other parts than that at `addr` have changed since its page left, if that is known.
     ///
     /// A page that has not changed at all left for a join or a prefetch. If that counted, each join
