@@ -103,6 +103,7 @@ fn is_of_interest(Sighting { usage, path, .. }: &Sighting) -> bool {
     let takes_room = matches!(usage, Use::Write | Use::Make | Use::Replace);
     may_matter(path.as_ref())
         || *usage == Use::Seek && python::is_library(path.as_ref())
+        || *usage == Use::Seek && python::shows_start(path.as_ref())
         || takes_room && path != "/dev/null" && path != "/dev/tty"
 }
 

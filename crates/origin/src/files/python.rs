@@ -19,8 +19,9 @@ pub struct ModuleSearches {
     searched: BTreeSet<Location>,
     /// Those among them that were on its path when it started.
     searched_at_start: BTreeSet<Location>,
-    /// Until it has come to Python's own modules, no script can have run.
-    is_started: bool,
+    /// From Python's look for its settings until it comes to its own modules, no script can run.
+    /// A script's threads and forks never pass through that.
+    is_starting: bool,
     /// Whether the last listing began as a directory's first one for modules does.
     is_like_first: bool,
     /// Its next steps will show why it has listed this.
@@ -33,7 +34,7 @@ impl ModuleSearches {
         self.doubtful = None;
         let is_first = self.last.1 >= LOOKS_AT_FIRST && has_name_like(program, "python");
         self.is_like_first = is_first && self.searched.insert(directory.clone());
-        let is_sure = self.is_like_first && !self.is_started;
+        let is_sure = self.is_like_first && self.is_starting;
         self.searched_at_start.extend(is_sure.then(|| directory.clone()));
         is_sure
     }
@@ -47,7 +48,8 @@ impl ModuleSearches {
     /// Returns the directory that it last listed, if this shows that it was looking for a module.
     pub fn will_look_for(&mut self, path: &Path) -> Option<Location> {
         self.last = (path.into(), if self.last.0 == path { self.last.1 + 1 } else { 1 });
-        self.is_started |= self.last.1 >= LOOKS_AT_FIRST && is_library(path);
+        self.is_starting |= shows_start(path);
+        self.is_starting &= self.last.1 < LOOKS_AT_FIRST || !is_library(path);
         let listed = self.doubtful.take()?;
         if path.starts_with(&*listed) && path.extension().is_some_and(|it| it == "py" || it == "so")
         {
@@ -60,6 +62,11 @@ impl ModuleSearches {
             *path != *listed && (is_library(path) || self.searched_at_start.contains(&path.into()));
         (goes_on || source_of(path).is_some()).then_some(listed)
     }
+}
+
+/// Python looks for one of these as it starts, to learn where it is installed.
+pub fn shows_start(path: &Path) -> bool {
+    path.ends_with("pyvenv.cfg") || path.ends_with("Modules/Setup.local")
 }
 
 /// Whether it may be the directory of Python's own modules.
