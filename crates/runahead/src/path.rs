@@ -5,6 +5,8 @@
 //! unknown whatever the loop changes, and turns the test of its counter the other way. In a loop
 //! with no known counter, there is no telling which branch leads out, so all are tried at random.
 
+use std::collections::VecDeque;
+
 use crate::code::{Code, Entry};
 use crate::cpu::{Cpu, Flow, LONGEST_STREAM};
 use crate::memory::{Memory, Word};
@@ -12,6 +14,8 @@ use crate::memory::{Memory, Word};
 /// A loop is left after this many turns that find nothing, and a run after as many dead ends. With
 /// fewer, a loop over objects would be left just because a few in a row were present.
 const FRUITLESS_TURNS: u8 = 16;
+/// Each holds all the registers, and an interpreter stays as large as its longest run made it.
+const MOST_ALTERNATIVES: usize = 512;
 
 #[derive(Default)]
 pub struct Path {
@@ -22,8 +26,8 @@ pub struct Path {
     /// The calls in progress.
     calls: Vec<Call>,
     calls_made: u64,
-    /// The ways not taken at branches that were guessed.
-    alternatives: Vec<Alternative>,
+    /// The ways not taken at the last branches that were guessed.
+    alternatives: VecDeque<Alternative>,
     /// How many misses had been found by the last dead end, and how many have come with no more.
     dead_ends: (u32, u8),
 }
@@ -114,7 +118,7 @@ impl Path {
     pub fn backtrack(&mut self, cpu: &mut Cpu, found: u32) -> bool {
         let (before, count) = self.dead_ends;
         self.dead_ends = (found, if before == found { count.saturating_add(1) } else { 1 });
-        let other = self.alternatives.pop().filter(|_| self.dead_ends.1 <= FRUITLESS_TURNS);
+        let other = self.alternatives.pop_back().filter(|_| self.dead_ends.1 <= FRUITLESS_TURNS);
         let Some(other) = other else { return false };
         self.branches[other.branch].lean(other.taken);
         self.calls.truncate(other.calls);
@@ -177,7 +181,10 @@ impl Path {
                 };
                 cpu.rip = if taken { next } else { target };
                 let other = Alternative { branch: index, taken: !taken, cpu: *cpu, calls: depth };
-                self.alternatives.push(other);
+                if self.alternatives.len() == MOST_ALTERNATIVES {
+                    self.alternatives.pop_front();
+                }
+                self.alternatives.push_back(other);
                 taken
             }
         };
@@ -238,4 +245,40 @@ fn widen(turn: &Turn, cpu: &mut Cpu, memory: &mut Memory) {
         }
     }
     memory.forget_changes(turn.changes);
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_types::{Addr, Extent, PageSet, Registers};
+
+    use crate::{Interpreter, Peek, Present};
+
+    const CODE: Addr = Addr(1 << 30);
+
+    /// Only the code is present.
+    struct Guessing;
+
+    impl Peek for Guessing {
+        fn present(&mut self, extent: Extent) -> Present {
+            let held = if extent == CODE.page().extent() { PageSet::ALL } else { PageSet::EMPTY };
+            Present { held, writable: held, readable: held }
+        }
+
+        /// `again: cmp (%rax), %eax; je next; next: jmp again`
+        fn load(&mut self, _: Addr) -> Option<u64> {
+            Some(u64::from_le_bytes([0x3b, 0x00, 0x74, 0x00, 0xeb, 0xfa, 0, 0]))
+        }
+    }
+
+    #[test]
+    fn a_long_run_of_guesses_keeps_little_memory() {
+        let (mut interpreter, mut peek) = (Interpreter::default(), Guessing);
+        let mut registers = Registers::default();
+        (registers.rip, registers.rax) = (CODE.0, 2 * CODE.0);
+        assert!(interpreter.start(&registers, &mut peek).advance(100_000));
+        let kept = &interpreter.path.alternatives;
+        assert!(!kept.is_empty());
+        let bytes = kept.capacity() * size_of::<super::Alternative>();
+        assert!(bytes <= 1 << 20, "it keeps {bytes} bytes");
+    }
 }
