@@ -108,4 +108,14 @@ copy has gone. It runs only when a privately mapped file changes or is suspected
 An adopted program is guarded against overwriting only after its first recovery, and a script's interpreter is not. A job that loses a node before its first checkpoint starts again with the program as it then is.
 
 Twelve threads stored to a private mapping, and moved others, while its file was written, with checkpoints, eviction and migration. No store was lost. That found [a split page](bug-split-page-stops-following-its-file.md).
-A page that nobody has stored to still stops following its file if `--split-at-random` splits it, and by reading, if it is split ahead of a striding thread.
+
+## The overwritten program, and split pages
+
+**Broke, and fixed.** `--split-at-random` still made a page stop following its file. By reading, so could a split ahead of a striding thread.
+
+**Held.** No job halted, through checkpoints and a killed worker, when its program was replaced by renaming, moved, deleted, linked, touched, rewritten with the same bytes, made execute-only
+for a user who is not root, copied up in overlayfs, or left by `execve`. Nor did one whose script was edited, or one that was resumed on a copy. A sparse program of 2 GiB recovered within 3 s.
+
+**Only read.** A program that has been moved is unguarded after the next recovery. If the program cannot be read when its times have changed, the job halts as if it had been overwritten.
+
+**Changed tests.** `overwritten-program-changes-in-mid-run` had come to end at the halt. It now overwrites a library too, and fails if code that has been read is not kept.

@@ -184,7 +184,13 @@ impl Splitter {
         // Any node may come to need a shadow of every split page.
         let room =
             (MOST_SPLIT_PAGES / 2 / usize::from(self.link.plan.nodes)).saturating_sub(terms.len());
-        let mut due = Vec::from_iter(batch.iter().map(|(conversion, _)| *conversion));
+        let is_at_random = !self.link.plan.shortcuts.split_on_evidence;
+        let mut due = Vec::from_iter(batch.iter().filter_map(|&(conversion, ref wanted)| {
+            let is_guess = is_at_random || !wanted.is_empty();
+            let is_harmful =
+                matches!(conversion, Split(page) if is_guess && self.may_follow_file(page));
+            (!is_harmful).then_some(conversion)
+        }));
         // To fetch a page that has been unmapped since would leave a record of it for good.
         let is_late = |page: Page| {
             memory.window.split().contains(page)
@@ -212,6 +218,14 @@ impl Splitter {
             }
         }
         ahead::fetch(memory, batch.into_iter().flat_map(|(_, wanted)| wanted));
+    }
+
+    /// A split counts as a store, after which such a page would show no more changes to its file.
+    fn may_follow_file(&self, page: Page) -> bool {
+        let region = self.memory.cached_mappings.region(page.addr());
+        let has = self.memory.holdings(page.extent());
+        region.is_some_and(|it| it.mapping.is_private_file())
+            && !(has.writable & has.resident).contains(page.slot())
     }
 
     /// Returns when it ends.

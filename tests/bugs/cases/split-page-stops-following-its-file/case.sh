@@ -3,6 +3,8 @@
 # Shows: threads read one word of a private mapping while `pwrite` changes another. The page is taken for falsely shared and is split. From then on it shows no write.
 # Limit: 120
 build job
-found=$(timeout 60 "$ts" run --nodes 4 --placement spread --checkpoint-every never -- "$dir/job")
-[ "$?:$found" = 0:0 ] && holds "it saw every write"
-bug "it missed write '$found'"
+for option in "" --split-at-random; do
+  found=$(timeout 60 "$ts" run --nodes 4 --placement spread --checkpoint-every never $option -- "$dir/job")
+  [ "$?:$found" = 0:0 ] || bug "it missed write '$found' $option"
+done
+holds "it saw every write"
