@@ -111,7 +111,7 @@ Twelve threads stored to a private mapping, and moved others, while its file was
 
 ## The overwritten program, and split pages
 
-**Broke, and fixed.** `--split-at-random` still made a page stop following its file. By reading, so could a split ahead of a striding thread.
+**Broke, and fixed.** [A mapped script](bug-edited-mapped-script-halts-job.md) could not be edited. `--split-at-random` still made a page stop following its file. By reading, so could a split ahead of a striding thread.
 
 **Held.** No job halted, through checkpoints and a killed worker, when its program was replaced by renaming, moved, deleted, linked, touched, rewritten with the same bytes, made execute-only
 for a user who is not root, copied up in overlayfs, or left by `execve`. Nor did one whose script was edited, or one that was resumed on a copy. A sparse program of 2 GiB recovered within 3 s.

@@ -8,7 +8,7 @@ use rustix::fs::{fstat, stat};
 use rustix::io::{pread, retry_on_intr};
 use tessellate_types::FileId;
 
-use super::MappedFiles;
+use super::{MappedFiles, is_code};
 use crate::files::{Description, Files, Inode};
 
 pub struct Program {
@@ -36,12 +36,12 @@ fn hash_of(file: &Description) -> Option<blake3::Hash> {
 }
 
 impl Files {
-    /// The program has been loaded or restored. A script is not mapped, and may be written.
+    /// The program has been loaded or restored. A script may be written, even if it is mapped.
     pub fn note_program(&self, path: &Path) {
         let id_of = |inode| self.mapped.known.read().ids.get(&inode).copied();
         let id = stat(path).ok().and_then(|status| id_of(Inode::of(&status)));
         *self.mapped.program.lock() = id.and_then(|id| {
-            let file = self.mapped.reader(id)?;
+            let file = self.mapped.reader(id).filter(|it| is_code(it))?;
             Some(Program { id, stamp: stamp_of(&file)?, hash: hash_of(&file)? })
         });
     }
