@@ -10,4 +10,4 @@ and there is one for each core, grew whenever it met a longer run than before. A
 
 **Test.** `a_long_run_of_guesses_keeps_little_memory`.
 
-**Cost.** A run cannot go back to an older guess, which can only lose a prefetch. The stand-in had 889,000 remote faults, against 728,000 and 813,000 in two runs before. Its heap was also larger in that run, so that says little.
+**Cost.** A run cannot go back to an older guess, which can only lose a prefetch. The stand-in had 889,000 remote faults, against 728,000 and 813,000 in two runs before. A run on smaller nodes had 984,000. We made too few runs to tell whether that is noise.

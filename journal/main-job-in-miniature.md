@@ -24,7 +24,19 @@ whose number had most likely been reused. It no longer does.
 of the host, and so had 32 `malloc` arenas, of 3 to 11 MB each. Sampled every ten seconds for eight minutes with full nodes, a worker took 93 to 186 MiB beyond its pages, and up to 30 MiB of page tables.
 Under Slurm it is left 15% of the grant, and at least 512 MiB of a grant of 1 GiB or more. Page tables are the larger danger: a node that touches all of a heap of 240 GB has 470 MB of them.
 
-**It was not seen to level off under constant eviction.** In the last run of the table the mean rose from 96 to 199 MiB in eleven minutes, and by 4 MiB a minute at the end. The largest was 271.
-A small job shows the same: 128 threads that pass slices of 200 MiB round four nodes of 64 MiB gain 3 to 5 MiB a minute on each, for the four minutes that we watched.
-It is in `malloc`'s arenas, also with two of them, and with low thresholds for `mmap` and trimming. Whether it is a leak, or buffers that reach their largest size slowly, is **not known**.
-If it went on, it would be 2.4 GB in ten hours. A run of an hour would tell. [The long run](ninety-minutes.md) was flat.
+**It grows under constant eviction, but we found no leak.** In the last run of the table the mean rose from 96 to 199 MiB in eleven minutes, and by 4 MiB a minute at the end. The largest was 271.
+We then preloaded a `malloc` that counts live blocks by size and by caller, on four nodes. Three things grow, each towards a bound:
+
+| What | Seen | Bound |
+|---|---|---|
+| The interpreters that run ahead | Up to 98 MiB on a worker after a minute of the stand-in | One for each core, as large as its longest run made it. Over half was [saved guesses, now capped](bug-runahead-keeps-every-guess.md). The rest is a few MiB each |
+| `Splitting`'s copies of costly pages | 9 MiB after twelve minutes of the small job below | 32 pages in each of 128 shards: 16 MiB |
+| Free room in `malloc`'s arenas | With eight arenas, 27 MiB after three minutes and 30 after eleven | Not proved. Each arena stays as large as it ever was |
+
+The small job has 128 threads that pass slices of 200 MiB round four nodes of 64 MiB. At minutes 1, 4, 7 and 11 a worker's `malloc` had 52, 60, 64 and 68 MiB from the kernel, on average.
+455349fc had 52, 62 and 65 at the first three. With every node full and crawling, the stand-in's workers did not gain 1 MiB in 100 s, once the guesses were capped.
+In a minute of ordinary running they still reached 110 to 161 MiB, with 70 to 94 in use. The miniature has not been run since, and no run that evicts has been watched for an hour. [The long run](ninety-minutes.md) was flat.
+
+**A review of the script's new sizes** (a4c62fac, 1aada5f8, f1836d5b), by someone who did not write them, found it stricter than before. Threads, nodes, links, disks, the 5 s and the check of the answer are the same,
+and a run whose heap never reached 80% can no longer pass. That check came before those of lost nodes and of the pause, so it could turn a failure into "says nothing". It now comes last.
+One gap is left, as it was before. The 80% is the job's peak, and the checkpoint is asked for as counting begins, when only 74% is certain. So the script does not show that the *saved* heap was 80%.

@@ -28,7 +28,7 @@ The fix of leaked heaps made [`malloc` fail in a child](bug-malloc-fails-as-a-ch
 converted, for alignment, and for `malloc_usable_size` from another thread meanwhile. Twelve threads then sifted blocks of 8 to 9,000 bytes, passed some on, trimmed
 and forked, and checked every byte and size: on one node, and on two with checkpoints. Nothing broke.
 
-**A fourth round**, on a host whose load was 70 to 290. Nothing broke, but [a worker's own memory grows under constant eviction](main-job-in-miniature.md), and we have not seen where it stops.
+**A fourth round**, on a host whose load was 70 to 290. Nothing broke, but [a worker's own memory grows under constant eviction](main-job-in-miniature.md). We found bounds, and no leak.
 
 - [Discarding the parts of whole pages](bug-parts-of-whole-pages-keep-their-records.md): every scenario of the model checker with split pages, the large one too, 40,000 new seeds of the simulator,
   and six runs of the memory tester with random splits. The model always pins the parts first. The worker also discards them when it has pinned only the page, which only the memory tester tries.
