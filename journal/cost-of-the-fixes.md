@@ -20,6 +20,15 @@ The same again, for 13fc655 against f305136, which has about 70 more fixes. All 
 | Writing 512 MiB, and stopping | 1.60 (1.29–2.47) | 2.32 (2.06–2.48) |
 | That, then `resume` and 512 MiB more | 4.03 (3.50–5.62) | 3.75 (3.30–4.46) |
 
+And for 13fc655 against b80cbc8 (the first two rows) and 3577603, which have about 100 more. Again only the stop is slower.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.58 (4.41–4.79) | 4.46 (4.42–4.87) |
+| racon | 7.80 (6.62–7.92) | 6.69 (6.35–7.12) |
+| Writing 512 MiB, and stopping | 1.27 (1.27–1.36) | 2.39 (2.35–2.63) |
+| That, then `resume` and 512 MiB more | 3.79 (3.61–3.83) | 3.54 (3.50–3.82) |
+
 Other costs, measured on a loaded host:
 
 - When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](bug-refused-connection-is-taken-for-death.md).
