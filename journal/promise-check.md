@@ -35,6 +35,10 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | eca23af | 805680† | 28 | 139 | None |
 | eca23af | 805681¶ | 15 | 44 | 4: Q |
 | eca23af | 805682† | 2 | 14 | None |
+| 3577603 | 893949702* | 135 | 624 | None |
+| 3577603 | 272578† | 21 | 112 | None |
+| 3577603 | 272579, 12 trials under Slurm | 18 | 84 | 2: R and S |
+| 3577603 | 394021¶ | 8 | 38 | 2: P |
 
 \* The checker as it was at 13fc655. † Chosen workloads, mostly the new ones. ‡ Run by the author of some of the fixes. § Short trials only, most with a fault at the end. ¶ Under Slurm only.
 
@@ -53,6 +57,10 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **P.** `slight-faults`, with a load of 1.3: a reset of a node's connections took its `srun` too, and so the node. That is `dropped-srun-connection-loses-the-node`.
 - **Q.** `slurm`, every time, with loads of 1.2 to 4.9: the node that ran the script was lost, and Slurm left the job idle. That is `lost-first-node-leaves-slurm-job-idle`.
   The first five showed as errors of the harness, which did not expect it. Where it also struck an array's other task, it broke `no-hang` and `no-strays` too.
+- **R.** `finishes`, with a load of 1.7: P struck the launcher's host, where every `srun` runs. All four nodes were lost, and the job halted. Submitted again, it gave the right answer.
+  That is `reset-on-first-node-halts-slurm-job`, which is open. 455349f does the same.
+- **S.** `finishes` and `output-file`, with a load of 1.2: J again, after a loss of power. `status` showed the finished job as halted, and `resume >out` emptied its output and gave 125.
+  The status is honest, but the output is lost. That is `resume-empties-a-finished-jobs-output`, which is open. 455349f does the same.
 
 ## The fault campaign
 
@@ -74,6 +82,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 | cc3de79 | 177723, 28 trials, 117 faults | None |
 | cc3de79 | 468103, 12 trials, 47 faults | 1: M (8) |
 | eca23af | 338790, 24 trials, 119 faults | None |
+| 3577603 | 350657, 24 trials, 102 faults | 1: I (9) |
 
 - **E.** `adopted-output-is-counted-from-the-adoption`, since fixed.
 - **F.** A commit moved a file's `ctime`. That was a regression, [since fixed](bug-commit-changes-a-files-ctime.md).
@@ -83,6 +92,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
   The message [now says what was only moved](bug-lost-log-invites-deleting-moved-data.md). Trial 46 then still ended in a halt, which was `lost-log-loses-what-job-first-changed`.
 - **I, still open.** `RunsAgainSoon` is missed by a guest that has yet to make its first step. Python takes about 70 s to start with `--split-at-random` and `--migrate-every 20ms`:
   71 s at 13fc655 and 67 s at c132023, with a load of 1.3.
+  In three pairs of runs side by side, with a load of 1.3, the workload's imports took 114, 157 and 176 s at 455349f, and 140, 200 and 202 s at 3577603. Nobody has looked for the cause of that difference.
 - **K.** A node was paused just as a recovery began, and threads stood still for 68 s: `pause-during-recovery-stalls-a-minute`. Until then the campaign set no limit after two faults.
 - **M.** A wrong answer: a directory's listing differed after a rollback. A restore keeps any FIFO, or symbolic link with the right target, that it finds at a name.
   So two that the job has made hard links of each other since its checkpoint stay one file. A small program shows that at cc3de79 and at b3363f6.
@@ -130,3 +140,46 @@ where `disk-bounded` allows 170. It grew during two `chaos` faults, and had 59 M
 
 Of 2,100 random trees of FIFOs, sockets and links, 108 came back wrong at b3363f6 and 5 here: `rollback-parts-older-links-of-a-fifo`.
 The last fix also brought `rollback-gives-a-served-fifo-to-another-name`.
+
+## At 3577603
+
+The checker of 13fc655 ran for 20 minutes with seed 893949702, with loads of 0.6 to 2.0. It used all 100 kinds of fault, and no promise was broken. Today's judge, which is stricter, passes the same histories.
+Of its 135 jobs, 130 finished. The other five were made to lose both copies of their checkpoint.
+
+| Promise | Exercised | Promise | Exercised | Promise | Exercised |
+|---|--:|---|--:|---|--:|
+| `order` | 24,926 | `order-one-node` | 7,495 | `no-lost-store` | 2,820,728 |
+| `locks` | 24,926 | `migrate-once` | 3,261 | `never-stale` | 65 |
+| `old-threads-stop` | 7 | `little-memory` | 13 | `as-linux` | 130 |
+| `clock` | 24,926 | `together` | 681 | `two-machines` | 60 |
+| `confirmed-kept` | 619 | `right-answer` | 811 | `no-hang` | 541 |
+| `finishes` | 541 | `halt` | 38 | `runs-again-soon` | 137 |
+| `slight-faults` | 28 | `old-disk` | 11 | `damage` | 16 |
+| `scrubbing` | 6 | `full-disk` | 14 | `stalled-disk` | 17 |
+| `old-directory` | 6 | `from-copies` | 4 | `one-launcher` | 39 |
+| `standby` | 78 | `drain-join` | 20 | `no-panic` | 681 |
+| `disk-bounded` | 437 | `no-strays` | 130 | `stop` | 40 |
+| `same-command` | 59 | `changed-input` | 6 | `remove` | 6 |
+| `files` | 695 | `identity` | 439 | `output-file` | 564 |
+| `output-pipe` | 247 | `piped-input` | 30 | `signals` | 6 |
+| `sockets` | 110 | `forked-child` | 43 | `exec-child` | 49 |
+| `adopt` | 51 | `strangers` | 3 | `private` | 552 |
+| `key-unseen` | 86 | `no-root` | 43 |  |  |
+
+It did not exercise `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features`, `slurm`, `written-behind`, `lost-undo`, `wire`, `no-data-in-logs`.
+
+### Tests that had been changed
+
+Someone who wrote none of the changes read them, and ran each case. All are at least as strict as before, but for one small gap.
+
+| Test | Changed by | Verdict |
+|---|---|---|
+| `unreadable-output-halts-the-job` | 9bad547 | Stricter: it only gains a check. It fails at 455349f |
+| `unfollowed-child-strands-held-output` | 9bad547 | Stricter: it compares every byte, where it looked at the last line. It still demands status 125 |
+| `job-that-fits-halts-for-small-mirrors` | 9bad547 | Stricter: it only gains two checks |
+| `adopt-cuts-copy-short` | 9bad547 | Stricter: it fails at 455349f, and now also if the call for the rest asks for too much. But its copy no longer ends at the end of the file |
+| `overwritten-program-changes-in-mid-run` | 4712b1a | As strict again as before 3bde747 let it end at a halt: it fails, with the library, if code that has been read is not kept |
+| `split-page-stops-following-its-file` | 4712b1a | Stricter: the first run is the same, and the second fails without the new guard. It does not try a split ahead of a striding thread |
+| The seeded bug `dropped-copy-supplied` | 53f043e | The same bug: only the test for a dropped copy goes, and the other is always false in the models. The model checker and the simulator both catch it |
+
+d66acd1 adds a case, and changes none.
