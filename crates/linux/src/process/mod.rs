@@ -41,7 +41,7 @@ crate::table::syscall_table! {
 
     full getpid => identity::getpid;
     full gettid => identity::gettid;
-    full getppid => identity::getppid, "The launcher's parent, so it changes at a resume.";
+    full getppid => identity::getppid, "The launcher's parent, so it changes at a resume. For an orphan it is 1.";
     full getuid => identity::getuid;
     full geteuid => identity::geteuid;
     full getgid => identity::getgid;
