@@ -32,7 +32,7 @@ Now a heap of 384 MiB, which is killed natively under a limit of 380, gives the 
 
 The origin's own tests were run on NFS too, by hand. All but two pass. One takes `flock` and `fcntl` locks on one file, which conflict on NFS for any program. The other is the random model of file operations, which compares
 directory listings and so sees the renamed files. With those hidden from it, it found the mistake about hard links above. It still fails, in a step where a paused launcher on the same client has a deleted file open. The restore
-then cannot remove that file's directory, and sets it aside with a warning. We left that, since nothing is lost.
+then cannot remove that file's directory, and sets it aside with a warning. We left that, since nothing is lost. It has [since been run again](suspicions.md#the-origins-random-model-of-files-on-nfs).
 
 ## Containers
 

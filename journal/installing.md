@@ -34,7 +34,7 @@ files over 9p. Under nested KVM it printed nothing in 100 s, so it emulates.
 That is slow, and the host was overloaded. Our first attempt on 6.1 ran three tests at a time, and 9 of its first 15 failed. We stopped it before it said why;
 three of them then passed alone, in 7 to 12 s, and all that failed beside it on 6.12 were time-outs. We blamed the emulated clock, but changing it made no clear difference. With one
 spread test at a time and a quieter host, four of 192 still ran out of their minute: `spawn`, `signal_order` and two cases of `map_file_races`.
-Alone and with no such limit they passed, in 44 to 127 s. The two `large_fresh` runs and the `churn::madvise` that timed out on 6.12 were not repeated.
+Alone and with no such limit they passed, in 44 to 127 s. The two `large_fresh` runs and the `churn::madvise` that timed out on 6.12 were [looked into later](suspicions.md#three-guests-that-timed-out-on-linux-612).
 
 The code needs only 5.11. We say 6.1 because Debian 11 and 12 have nothing in between to boot.
 

@@ -93,3 +93,60 @@ Each was stopped at 240 s and resumed, and ended some 250 s later with the nativ
 
 Not reproduced. Twelve daemons ran a thread each, and three of them, in a network namespace of their own, lost all packets after a checkpoint. Threads ran again
 after 10 to 11 s, for nodes 3, 6 and 9, for 0, 4 and 8, and for 1, 5 and 11. The heap was small, and the cause of the 25 s is not known.
+
+## Three guests that timed out on Linux 6.12
+
+Slowness, as far as an emulator can show. They were run at 35776034 on Debian's 6.12.124, on two emulated cores. Which two modes of `large_fresh` had timed out was not recorded.
+
+| Options, all with four nodes | `madvise` | `large_fresh` |
+|---|---|---|
+| `auto` | Not run | Right, in 7 s |
+| `spread` | Right, in 26 s | Right, in 32 s |
+| `churn`, but with a move every 100 ms | Right, in 39 s | Right, in 41 s |
+| The same, every 20 ms | Right, in 77 s, at an even pace. Another run was stopped at 70 s | Not run |
+| `churn` itself, every 2 ms | Had not reached its first round after 140 s | Not run |
+
+`--migrate-every` does not wait for the last move to end, so there the one thread does little but move. It did go from node to node, and gained pages.
+On 6.1 it had not reached the first round after 70 s either. So nothing points to 6.12, but `churn` itself has still not passed on it. That needs a real machine.
+
+## LTP's `sigwait/6-1`
+
+The explanation holds. We wrote a program of the same shape, which after 3 s asks which of its five threads have ended. With a plain increment, 14 of 30 spread runs stuck.
+In each of them all five had returned from `sigwait` and ended, and the count was short: an addition was lost, and no signal. With an atomic one, none of 150 runs stuck on two nodes, and none of 100 on four.
+[The test itself](../docs/third-party.md) had passed 60 of 60 with that change.
+
+## A self-checking model of files, on two mounts of one NFS client
+
+Running it again found a bug, which is open: `renamed-directory-stops-resume-on-nfs`. We have neither the first sighting's message nor its program, so it cannot be said whether it was that.
+
+We ran `tools/promises/guests/fsfuzz.c` on the kernel's NFS 4.2 under `scripts/in-kernel`, without `O_TMPFILE` and `RENAME_EXCHANGE`, which NFS lacks. The launcher was struck three times in a trial,
+and each `resume` used the other mount. The first trial halted with "restoring .../.nfsXXXX: it is missing". A directory that moves has all its entries recorded, and that takes in the hidden name of a deleted file.
+A small program showed it on one mount too, in four ways. In two the resume halted. In two the name came back for good, and `rmdir` failed.
+With a trial patch that skips such names in `Ledger::will_move`, all four were right, and the model passed two trials with its renames. The patch is not applied.
+
+Without its renames of directories the model passed three trials: two with kills, on mounts with and without a shared cache, and one with pauses. That is few.
+Natively it fails on NFS within seconds, since it counts the `.nfs` names in its listings.
+
+## The origin's random model of files on NFS
+
+It still fails there, in four of six seeds, but it reads the directories itself and so sees what the program no longer does. With `.nfs` names and our own left out of its survey,
+all six agreed with the model at every step. The three whose undo directory was on NFS too then failed the last check, that this directory is empty but for one name.
+We take the others for `.nfs` names of files that the test still has open, but did not list them. The test is unchanged, and CI runs it only on a local disk.
+
+What has been fixed since: [the listing](bug-replaced-file-shows-in-listing-on-nfs.md), [`rmdir` over files that we hold](bug-rmdir-fails-on-nfs-over-files-we-hold.md)
+and [over what was set aside](bug-set-aside-keeps-a-directory-from-going.md), [a second takeover](bug-second-takeover-halts-on-nfs.md), and [a stale name](bug-stale-nfs-name-makes-rollback-delete-a-file.md).
+Their cases imitate NFS.
+
+## Only the plain ledger is short of memory, or has more than three nodes
+
+That is still so in the fault campaign, and `--link-rate` is as it was. Other tests now cover the gap.
+
+| Test | What it has | In CI |
+|---|---|---|
+| [The promise check](promise-check.md) | `tight` has 120 MB on four nodes of 64 MiB. `full` has 80 MB on four of 32 MiB, over a link that the kernel shapes. Its other workloads get two to four nodes, or six or nine with `--fan-out` | No: its three trials there are small |
+| [The miniature](main-job-in-miniature.md) | The stand-in on eight nodes, up to 92% full, over shaped links, with a checkpoint and a lost node | No |
+| `slow-link-false-out-of-memory`, `evictions-hold-up-checkpoint-pause` | Eviction over a shaped link | Yes |
+| `nearly-full-cluster-halts`, `drain-halts-a-job-that-barely-fits`, `third-lost-worker-halts-a-full-job` | Nearly full nodes; in the last two, one is drained or lost | Yes |
+
+One trial each of `tight` and `full` held at 35776034 (seed 145847), with 14 faults and 469,290 evicted pages.
+Still lacking: under random faults, only the ledger and `witness.c` are ever short of memory. The workloads that fork, map files or read a pipe are not.
