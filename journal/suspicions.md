@@ -117,7 +117,7 @@ In each of them all five had returned from `sigwait` and ended, and the count wa
 
 ## A self-checking model of files, on two mounts of one NFS client
 
-Running it again found a bug, which is open: `renamed-directory-stops-resume-on-nfs`. We have neither the first sighting's message nor its program, so it cannot be said whether it was that.
+Running it again found a bug, [since fixed](bug-renamed-directory-stops-resume-on-nfs.md). We have neither the first sighting's message nor its program, so it cannot be said whether it was that.
 
 We ran `tools/promises/guests/fsfuzz.c` on the kernel's NFS 4.2 under `scripts/in-kernel`, without `O_TMPFILE` and `RENAME_EXCHANGE`, which NFS lacks. The launcher was struck three times in a trial,
 and each `resume` used the other mount. The first trial halted with "restoring .../.nfsXXXX: it is missing". A directory that moves has all its entries recorded, and that takes in the hidden name of a deleted file.

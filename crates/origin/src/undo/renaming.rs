@@ -14,7 +14,7 @@ use super::identity::time;
 use super::kept::Form;
 use super::ledger::{Found, Ledger};
 use super::log::{Deed, Record};
-use super::saved::Location;
+use super::saved::{Location, is_silly_name};
 use crate::disk;
 use crate::files::{Inode, Kind};
 
@@ -153,7 +153,10 @@ impl Ledger {
         if is_directory && !self.is_closed_book(from) {
             for entry in fs::read_dir(&**from)? {
                 let name = entry?.file_name();
-                self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
+                // A deleted file's name goes when its last user does, and must not return.
+                if !is_silly_name(&name) {
+                    self.will_move(&from.join(&name).into(), &to.join(&name).into(), renaming)?;
+                }
             }
         }
         self.touch(to)?;

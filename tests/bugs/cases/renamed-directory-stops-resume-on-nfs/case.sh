@@ -4,8 +4,6 @@
 #   The launcher dies, and the hidden name goes with the file's last descriptor. `resume` halts with "restoring .../.nfsXXXX: it is missing".
 #   NFS is imitated: the case makes and removes the hidden name itself. The kernel's real NFS 4.2 (Linux 6.12) does the same, for a file
 #   that the program or another process deleted. If the checkpoint has the file's content, the name comes back for good instead, and `rmdir` fails.
-# Cause: `Ledger::will_move` records every entry of a directory that moves, and so takes the hidden name for one that must return.
-# Tried: skipping those for which `is_silly_name` holds. This case then holds. That came too late to be reviewed.
 # Control: it holds with CONTROL=1, where the directory holds no such name.
 # Limit: 60
 build move
