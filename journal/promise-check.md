@@ -183,3 +183,14 @@ Someone who wrote none of the changes read them, and ran each case. All are at l
 | The seeded bug `dropped-copy-supplied` | 53f043e | The same bug: only the test for a dropped copy goes, and the other is always false in the models. The model checker and the simulator both catch it |
 
 d66acd1 adds a case, and changes none.
+
+## The long campaigns, at 3577603
+
+All ran on one host with 32 cores, beside other work.
+
+| Campaign | Result |
+|---|---|
+| `scripts/campaign-protocol 100000 9100000` | No violation. The four older seeds of the recovery model that fail are still [a known issue](#tests-that-no-longer-excuse-a-failure) |
+| `scripts/seeded-bugs` (at b80cbc8) | All 85 were caught |
+| `scripts/campaign-endurance`, four nodes of one core, a fault every 75 s | The native answer after 20.7 minutes and 16 faults, and nothing grew |
+| `scripts/campaign-miniature` | The native answer. The heap reached 93%, and the pause was 180 ms. Its one checkpoint held 2.4 GB, of the nodes' 5.6 |
