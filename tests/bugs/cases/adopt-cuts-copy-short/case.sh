@@ -7,13 +7,14 @@ needs unshare
 build job
 # On a disk the copy might be a clone, which takes no time.
 mkdir files; mount -t tmpfs tmpfs files || unsure "cannot mount a file system"
-# It is longer than the copy, so that a call for too much shows.
 head -c 32M /dev/urandom >files/from
-for way in refused ''; do
+# At first it is longer than the copy, so that a call for too much shows. Then the copy ends where it does.
+for trial in 32M:refused 32M: 16M:refused 16M:; do
+  truncate -s ${trial%:*} files/from; way=${trial#*:}
   rm -f go started "$dir/said"
   "$dir/job" $way >out & pid=$!
   within 20 test -e started || unsure "it did not start"
-  "$ts" adopt $pid -n 2 --job-dir job.d 2>"$dir/said" &
+  "$ts" adopt $pid -n 2 --job-dir job.${trial%:*} 2>"$dir/said" &
   within 30 grep -q 'adopted\|cannot adopt' "$dir/said" || unsure "adopt said nothing"
   cat "$dir/said"
   touch go
