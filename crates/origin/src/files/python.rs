@@ -21,7 +21,9 @@ pub struct ModuleSearches {
     searched_at_start: BTreeSet<Location>,
     /// From Python's look for its settings until it comes to its own modules, no script can run.
     /// A script's threads and forks never pass through that.
-    is_starting: bool,
+    has_sought_settings: bool,
+    /// This is for good, since its module `site` looks for the settings again.
+    has_come_to_library: bool,
     /// Whether the last listing began as a directory's first one for modules does.
     is_like_first: bool,
     /// Its next steps will show why it has listed this.
@@ -34,7 +36,7 @@ impl ModuleSearches {
         self.doubtful = None;
         let is_first = self.last.1 >= LOOKS_AT_FIRST && has_name_like(program, "python");
         self.is_like_first = is_first && self.searched.insert(directory.clone());
-        let is_sure = self.is_like_first && self.is_starting;
+        let is_sure = self.is_like_first && self.has_sought_settings && !self.has_come_to_library;
         self.searched_at_start.extend(is_sure.then(|| directory.clone()));
         is_sure
     }
@@ -48,8 +50,8 @@ impl ModuleSearches {
     /// Returns the directory that it last listed, if this shows that it was looking for a module.
     pub fn will_look_for(&mut self, path: &Path) -> Option<Location> {
         self.last = (path.into(), if self.last.0 == path { self.last.1 + 1 } else { 1 });
-        self.is_starting |= shows_start(path);
-        self.is_starting &= self.last.1 < LOOKS_AT_FIRST || !is_library(path);
+        self.has_sought_settings |= shows_start(path);
+        self.has_come_to_library |= self.last.1 >= LOOKS_AT_FIRST && is_library(path);
         let listed = self.doubtful.take()?;
         if path.starts_with(&*listed) && path.extension().is_some_and(|it| it == "py" || it == "so")
         {
