@@ -177,7 +177,7 @@ Someone who wrote none of the changes read them, and ran each case. All are at l
 | `unreadable-output-halts-the-job` | 9bad547 | Stricter: it only gains a check. It fails at 455349f |
 | `unfollowed-child-strands-held-output` | 9bad547 | Stricter: it compares every byte, where it looked at the last line. It still demands status 125 |
 | `job-that-fits-halts-for-small-mirrors` | 9bad547 | Stricter: it only gains two checks |
-| `adopt-cuts-copy-short` | 9bad547 | Stricter: it fails at 455349f, and now also if the call for the rest asks for too much. But its copy no longer ends at the end of the file |
+| `adopt-cuts-copy-short` | 9bad547 | Stricter: it fails at 455349f, and now also if the call for the rest asks for too much. Its copy no longer ended at the end of the file; it now tries both |
 | `overwritten-program-changes-in-mid-run` | 4712b1a | As strict again as before 3bde747 let it end at a halt: it fails, with the library, if code that has been read is not kept |
 | `split-page-stops-following-its-file` | 4712b1a | Stricter: the first run is the same, and the second fails without the new guard. It does not try a split ahead of a striding thread |
 | The seeded bug `dropped-copy-supplied` | 53f043e | The same bug: only the test for a dropped copy goes, and the other is always false in the models. The model checker and the simulator both catch it |

@@ -48,4 +48,4 @@ Broke, and fixed: [a copy within one file went too far](bug-adopt-copies-a-file-
 
 Weak, by reading: if the call for the rest fails with `EDQUOT` or `ESTALE`, the program gets that error and not the first part's count.
 
-Changed tests: `adopt-cuts-splice-short` demands what it did, and now also after two attempts. `adopt-cuts-copy-short` copied a whole file, which hid a call for too much. Its file is now longer.
+Changed tests: `adopt-cuts-splice-short` demands what it did, and now also after two attempts. `adopt-cuts-copy-short` copied a whole file, which hid a call for too much. Its file is now longer at first, and then as long as the copy again. No bug had hidden meanwhile.

@@ -95,3 +95,11 @@ A requeue is not held to it, and neither is a file outside the working directory
 **Held.** A requeue whose `HOST` is the login's, the node's or a parameter, and whose `TEMP` is another directory. Slurm was imitated.
 
 **By reading.** Under `--binary`, a script that itself exports a `HOST` by which Slurm does not know the node has its runs start afresh on another. The spare log's fix was only read, and its test run.
+
+## Python's start
+
+**Broke, and fixed.** [Python seemed to start twice](bug-python-seems-to-start-twice.md).
+
+**Held,** as a child and as the program itself: with 3.6, 3.8, 3.10, 3.11 and 3.13, a script's own listing counted. With 3.8, 3.11 and 3.13, a new file beside the script did not.
+
+**Weak.** With 3.8, a new file beside the script and one on `PYTHONPATH` together have the same command refused. By reading, a thread or fork that itself asks for `pyvenv.cfg` passes for a Python that is starting.

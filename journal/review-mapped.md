@@ -119,3 +119,5 @@ for a user who is not root, copied up in overlayfs, or left by `execve`. Nor did
 **Only read.** A program that has been moved is unguarded after the next recovery. If the program cannot be read when its times have changed, the job halts as if it had been overwritten.
 
 **Changed tests.** `overwritten-program-changes-in-mid-run` had come to end at the halt. It now overwrites a library too, and fails if code that has been read is not kept.
+
+**Held later.** Four threads strode through a private mapping, and stored to three quarters of its pages. No store was lost, and just the other pages followed the file, also with `--split-at-random`.

@@ -65,3 +65,7 @@ Files that are continued by seeking, ZIP archives among them, came back right wi
 **Only read.** Renames on overlayfs, and links that others make after the cut.
 
 **Changed test.** `line-appended-by-holder-before-the-cut-is-lost` is stricter on ext4. It used to run on any file system; that part is now an open case, which runs the same script.
+
+## NFS's hidden names in a directory that moves
+
+**Held,** with NFS imitated: a rollback across the move, with the hidden name in a directory below. It moves back with that directory, and nothing is set aside. A resume also went on after the name had gone.
