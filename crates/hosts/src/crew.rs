@@ -1,4 +1,4 @@
-//! The daemons that one launcher has started on other machines. One that dies stays dead.
+//! The daemons that one launcher has started on other machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
@@ -206,11 +206,15 @@ impl Chorus {
         if ![libc::SIGTERM, libc::SIGHUP].contains(&signal) {
             return Some(signal);
         }
-        let all = self.living.keys().filter(|it| counts(it)).count();
+        // By host, since an `srun` that we hold still can outlast its daemon, and that be replaced.
+        let hosts = |daemons: &mut dyn Iterator<Item = &usize>| {
+            BTreeSet::from_iter(daemons.filter(|it| counts(it)).map(|it| &self.living[it])).len()
+        };
+        let all = hosts(&mut self.living.keys());
         let daemons = self.heard.entry(signal).or_default();
         daemons.insert(daemon);
         daemons.retain(counts);
-        (2 * daemons.len() > all).then(|| daemons.clear()).map(|()| signal)
+        (2 * hosts(&mut daemons.iter()) > all).then(|| daemons.clear()).map(|()| signal)
     }
 }
 
@@ -252,5 +256,12 @@ mod tests {
         assert_eq!(news.map(|(daemon, news)| chorus.hear(daemon, news)), [None; 4]);
         assert_eq!(chorus.hear(2, Some(10)), Some(10));
         assert_eq!(chorus.hear(3, Some(15)), Some(15));
+    }
+
+    #[test]
+    fn a_replaced_daemon_is_not_waited_for() {
+        let mut chorus = super::Chorus::default();
+        chorus.living.extend((0..4).map(|daemon| (daemon, format!("n{}", daemon % 2))));
+        assert_eq!([2, 3].map(|daemon| chorus.hear(daemon, Some(15))), [None, Some(15)]);
     }
 }

@@ -108,9 +108,7 @@ impl Driver {
                 Ok(End::Regroup(order)) => self.regroup(&order, members.len()),
                 Err(error) => self.bear_failure(error, &members),
             };
-            let has_run = self.has_run();
-            let next =
-                goes_on.and_then(|()| commit::reopen(&self.board.keeper, &mut self.pool, has_run));
+            let next = goes_on.and_then(|()| self.reopen());
             if self.board.is_stopping() && !next.as_ref().is_err_and(Error::is::<Deposed>) {
                 return Err(self.step_down());
             }
@@ -119,6 +117,19 @@ impl Driver {
                 None => error,
             })?;
         }
+    }
+
+    fn reopen(&mut self) -> Result<Opened> {
+        let has_run = self.has_run();
+        commit::reopen(&self.board.keeper, &mut self.pool, has_run).or_else(|error| {
+            if error.is::<Deposed>()
+                || self.board.is_stopping()
+                || !self.pool.replace_dead_daemons()
+            {
+                return Err(error);
+            }
+            commit::reopen(&self.board.keeper, &mut self.pool, has_run)
+        })
     }
 
     pub fn has_run(&self) -> bool {
@@ -239,7 +250,9 @@ impl Driver {
         self.fruitless_epochs += 1;
         self.false_starts += 1;
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
-        if error.is::<TooLittleMemory>() && self.pool.overlook_strikes() {
+        if error.is::<TooLittleMemory>()
+            && (self.pool.overlook_strikes() || has_hope && self.pool.replace_dead_daemons())
+        {
             return Ok(());
         }
         let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {

@@ -6,19 +6,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
-use std::net::SocketAddr;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tessellate_hosts::{Access, Crew, Daemon, Failure, Host, Shelf, Venue};
 use tessellate_net::Credentials;
-use tessellate_store::Store;
+use tessellate_store::{Store, at_each};
 
 use super::Name;
 use super::local::{self, is_local};
 use crate::state_files::StateFiles;
 use crate::{Site, tell_user};
 
+const KNOCK_PATIENCE: Duration = Duration::from_secs(5);
 const MIRROR_PREFIX: &str = "the disk of ";
 /// For a job whose hosts have no room for the second copy.
 pub const OTHER_PLACES: &str = "give --store DIR to keep both copies on a disk that each node has, \
@@ -29,6 +32,7 @@ pub struct Hired {
     crew: Crew,
     /// Those that answered, each with its own store's name.
     hosts: Vec<(Name, Host)>,
+    shelves: BTreeMap<Name, Shelf>,
     addresses: BTreeMap<Name, String>,
     /// Second daemons, for stores in the job's directory whose own have stopped answering.
     stand_ins: BTreeMap<Name, String>,
@@ -59,10 +63,11 @@ impl Hired {
             (_, None) => (name_of(host), Shelf::None),
         };
         let (names, shelves): (Vec<_>, Vec<_>) = venue.hosts.iter().enumerate().map(place).unzip();
-        let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves)))?;
+        let answers = crew.hire(&Vec::from_iter(venue.hosts.iter().zip(shelves.clone())))?;
+        let shelves = names.iter().cloned().zip(shelves).collect();
 
         let (hosts, addresses, stand_ins, mirrors) = Default::default();
-        let mut hired = Hired { crew, hosts, addresses, stand_ins, mirrors, job_dir };
+        let mut hired = Hired { crew, hosts, shelves, addresses, stand_ins, mirrors, job_dir };
         // An allocation still lists the nodes that it has lost.
         let can_do_without = (site.may_lack_hosts || matches!(venue.access, Access::Srun))
             && answers.iter().any(Result::is_ok);
@@ -132,6 +137,29 @@ impl Hired {
         let has_helped = !served.is_empty();
         self.stand_ins.extend(served);
         Ok(has_helped)
+    }
+
+    /// Starts new daemons for those of the `wanted` whose machines are up and have none, as after a
+    /// reset of the connection of their `srun` or `ssh`. Says whether any has started.
+    pub fn replace_dead(&mut self, wanted: &[Name]) -> Result<bool> {
+        let hosts = Vec::from_iter(self.hosts.iter().filter(|(name, _)| wanted.contains(name)));
+        let addresses = Vec::from_iter(hosts.iter().map(|(name, _)| &self.addresses[name]));
+        let are_dead = at_each(&addresses, refuses_calls);
+        let dead = Vec::from_iter(hosts.into_iter().zip(are_dead).filter(|it| it.1).map(|it| it.0));
+        let posts = dead.iter().map(|(name, host)| (host, self.shelves[name].clone()));
+        let answers = self.crew.hire(&Vec::from_iter(posts))?;
+        let mut started = Vec::new();
+        for ((name, host), answer) in dead.into_iter().zip(answers) {
+            let Ok(daemon) = answer else { continue };
+            self.addresses.insert(name.clone(), daemon.address);
+            self.addresses.extend(daemon.mirror.and_then(|it| Some((mirror_of(host), it.ok()?))));
+            self.stand_ins.remove(name);
+            started.push(&*host.name);
+        }
+        if !started.is_empty() {
+            tell_user(format_args!("started new daemons on {}", started.join(", ")));
+        }
+        Ok(!started.is_empty())
     }
 
     pub fn stand_in(&self, name: &Name) -> Option<String> {
@@ -212,6 +240,14 @@ fn served(
     answers: Vec<Result<Daemon, Failure>>,
 ) -> Vec<(Name, String)> {
     names.zip(answers).filter_map(|(name, answer)| Some((name, answer.ok()?.address))).collect()
+}
+
+/// A machine that is down does not even refuse.
+fn refuses_calls(address: &str) -> bool {
+    let knock = |it| TcpStream::connect_timeout(&it, KNOCK_PATIENCE).map_err(|why| why.kind());
+    let answers = Vec::from_iter(address.to_socket_addrs().into_iter().flatten().map(knock));
+    answers.iter().all(Result::is_err)
+        && answers.iter().any(|it| matches!(it, Err(ErrorKind::ConnectionRefused)))
 }
 
 fn name_of(host: &Host) -> Name {

@@ -131,6 +131,11 @@ impl Pool {
         self.hired.as_mut().is_some_and(|hired| hired.stand_in_for(&absent).unwrap_or(false))
     }
 
+    /// For a job that would halt otherwise. Says whether that has brought any node back.
+    pub fn replace_dead_daemons(&mut self) -> bool {
+        self.hired.as_mut().is_some_and(|it| it.replace_dead(&self.candidates).unwrap_or(false))
+    }
+
     /// The address of a second daemon for this node's store. It runs no worker.
     pub fn stand_in(&self, name: &Name) -> Option<String> {
         self.hired.as_ref()?.stand_in(name)

@@ -2,7 +2,6 @@
 # Promise: docs/promises.md, `SlightFaultsOnlyStall` and `Finishes`
 # Shows: in a real Slurm, the connections of every `srun` are reset at once, as when those of the launcher's host are. The job halts
 #   with "no node is left", though every machine is well. Nothing requeues it. Its checkpoint is kept.
-# Cause: that of `dropped-srun-connection-loses-the-node`. Every `srun` runs on the launcher's host, and no daemon is started again.
 # Seen: every time. Control: it holds with CONTROL=1, where all of Tessellate's own connections are reset instead.
 if [ $$ != 1 ]; then
   needs_root; needs unshare ip ss salloc /usr/sbin/{slurmd,slurmctld,munged}

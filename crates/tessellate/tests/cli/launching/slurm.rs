@@ -8,8 +8,8 @@ use tessellate_harness::{SlurmCluster, repository};
 use super::{ACCOUNTS, Desk};
 use tessellate_harness::lacks;
 
-use crate::live::signal;
-use crate::support::{Owned, eventually, guest};
+use crate::live::{DAEMON, signal};
+use crate::support::{Owned, eventually, guest, is_alive};
 
 /// `words` are separated by spaces.
 fn start(slurm: &SlurmCluster, desk: &Desk, words: &str) -> Owned {
@@ -61,6 +61,35 @@ fn a_job_outlives_a_node_a_warning_and_its_allocation() {
     assert!(desk.read("slurm.log").contains("running on 3 nodes (n[1-3])"));
 
     submit(&slurm, &desk, "--nodelist=n[4-5]");
+    desk.await_progress(2);
+    desk.close_accounts();
+    await_statuses(&desk, &["143", "0"]);
+}
+
+#[test]
+fn a_job_that_loses_every_daemon_starts_new_ones() {
+    if SlurmCluster::is_missing() {
+        return;
+    }
+    let (slurm, desk) = (SlurmCluster::start(3), Desk::new());
+    let job = submit(&slurm, &desk, "--nodes=3");
+    desk.await_progress(3);
+    desk.checkpoint();
+    let daemons = [0, 1, 2].map(|node| desk.pids(node)[DAEMON]);
+    // So that the launcher finds them all gone at once.
+    let launcher = desk.launcher();
+    signal(launcher, Signal::STOP);
+    daemons.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    eventually("their end", || (!daemons.into_iter().any(is_alive)).then_some(()));
+    signal(launcher, Signal::CONT);
+    eventually("a recovery", || (desk.status()["recoveries"] == 1).then_some(()));
+    desk.await_progress(3);
+
+    slurm.ask(&format!("scancel --signal=USR1 {job}"));
+    await_statuses(&desk, &["143"]);
+    assert_eq!(desk.status()["checkpoints_committed"], 2);
+    desk.await_no_process();
+    submit(&slurm, &desk, "--nodes=2");
     desk.await_progress(2);
     desk.close_accounts();
     await_statuses(&desk, &["143", "0"]);
