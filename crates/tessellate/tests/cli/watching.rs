@@ -49,7 +49,11 @@ fn a_report_names_the_hot_page_and_lock_and_a_browser_shows_it() {
     // A chain, so that every figure but the first node's is merged on its way.
     let options = ["--nodes", "3", "--fan-out", "1", "--report", &page, "--log", &log];
     let mut job = LiveJob::of("crowd", &options);
-    eventually("the culprits", || names_the_culprits(&report(&job.job_dir)).then_some(()));
+    eventually("the culprits", || {
+        // Sooner, the misses of the start and the end could still outweigh them.
+        let run = report(&job.job_dir);
+        (names_the_culprits(&run) && run["pages"][0]["waited_s"].as_f64() > Some(3.0)).then_some(())
+    });
     assert!(tessellate(["checkpoint", &job.job_dir]).succeeded());
     eventually("top to agree", || {
         let top = tessellate(["top", &job.job_dir]).stdout;
@@ -87,6 +91,8 @@ fn check_in_browser(scratch: &TempDir, page: &str) {
     let probe = r#"<script>
         document.querySelectorAll('details').forEach((it) => it.open = true);
         const box = (it) => document.querySelector(it).getBoundingClientRect();
+        // As when no sample of a short run found a thread getting on.
+        document.querySelector('#estimates .bar i').style.width = '0';
         const drawn = ['#verdict h1', '#estimates .bar i', '#timeline path.lock', '#traffic .sent', '#pages b', '#locks b'];
         const faults = drawn.filter((it) => !(box(it).width > 1 && box(it).height > 1));
         if (document.documentElement.scrollWidth > innerWidth) faults.push('too wide');

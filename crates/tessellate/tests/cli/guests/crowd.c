@@ -22,7 +22,8 @@ __attribute__((noinline)) void *take_turns(void *unused) {
   volatile char secret[] = SECRET;
   while (!done && secret[0]) {
     pthread_mutex_lock(&big_lock);
-    usleep(2000);
+    // Long enough that the lock's own page moves far less than the counter's.
+    usleep(40000);
     pthread_mutex_unlock(&big_lock);
   }
   return unused;
