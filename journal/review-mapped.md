@@ -99,7 +99,7 @@ deleted from NFS cannot be read again, which halts the job. No file server was t
 
 ## Kept code, and dropping among many readers
 
-**Broke, and fixed.** [Unread pages of an overwritten program](bug-overwritten-program-supplies-unread-pages.md). **Open:** `overwritten-library-is-half-old`. Both are older than clean pages.
+**Broke, and fixed.** [Unread pages of an overwritten program](bug-overwritten-program-supplies-unread-pages.md). **Fixed later:** `overwritten-library-is-half-old`. Both are older than clean pages.
 
 **Held.** A program, a library and a mapped input were each overwritten or replaced, before and after a checkpoint, and a worker was killed. No answer was worse than before clean pages.
 

@@ -9,13 +9,15 @@ use libc::{
     MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, MSG_WAITFORONE, POLLERR, POLLHUP, POLLIN, POLLOUT,
     mmsghdr, msghdr,
 };
+use procfs::process::Process;
 use rustix::fs::fstat;
 use rustix::net::sockopt::{Timeout, socket_error, socket_timeout};
+use rustix::process::Pid;
 use tessellate_sys::frozen::{AfterRest, Frozen, Rest};
 use tessellate_types::{Addr, RED_ZONE, Registers, Span};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::{Original, descriptors};
+use crate::{Obstacles, Original, descriptors};
 
 /// An `iovec`.
 type Piece = [u64; 2];
@@ -45,6 +47,34 @@ enum Form {
     Message,
     /// It has only a length, since the bytes come from a file.
     File,
+}
+
+/// Looks for a thread that waits in a call which could not be mended, before any is stopped.
+pub fn check(process: &Process, obstacles: &mut Obstacles) -> anyhow::Result<()> {
+    let pid = Pid::from_raw(process.pid).expect("it exists");
+    for task in process.tasks()?.flatten() {
+        let Some((number, [file, _, count, flags])) = waiting_call(task.tid) else { continue };
+        let name = match (number, flags as i32) {
+            (_, flags) if flags & MSG_DONTWAIT != 0 => continue,
+            (libc::SYS_recvmmsg, flags) if flags & MSG_WAITALL != 0 => "recvmmsg",
+            (libc::SYS_sendmmsg, _) if u64::from(count as u32) > MOST_MESSAGES => "sendmmsg",
+            _ => continue,
+        };
+        let file = descriptors::take_one(pid, file as i32);
+        if file.is_some_and(|it| descriptors::is_blocking_stream(&it)) {
+            obstacles.add(format!("it is in a {name}, which a stop could cut short: try later"));
+        }
+    }
+    Ok(())
+}
+
+/// With its first arguments.
+fn waiting_call(thread: i32) -> Option<(i64, [u64; 4])> {
+    let text = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
+    let mut words = text.split(' ');
+    let number = words.next()?.parse().ok()?;
+    let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    Some((number, [argument()?, argument()?, argument()?, argument()?]))
 }
 
 /// If the thread's call was cut short, it will finish that when it runs on, even if we die.

@@ -194,7 +194,11 @@ impl Request<'_> {
             }
             ReadMapped { file, offset, len, will_be_saved, .. } => {
                 let reply = mapped.read(file, offset, len, will_be_saved)?;
-                if let Err(why) = mapped.check_if_program(file) {
+                let checked = mapped.check_if_program(file).and_then(|()| match &reply {
+                    FileReply::Code(bytes) => mapped.note_served(file, offset, bytes),
+                    _ => Ok(()),
+                });
+                if let Err(why) = checked {
                     self.job.events.halt(&why.to_string());
                     return Err(Errno::EIO.into());
                 }

@@ -1,4 +1,4 @@
-// Receives three bytes as one message. The peer sends all but the first once there is a file `go`.
+// Receives three bytes as one message, once there is a file `enter`. The peer sends all but the first once there is a file `go`.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <stdio.h>
@@ -19,7 +19,9 @@ int main(void) {
     write(out, "bc", 2), _exit(0);
   }
   wait(0), close(listener);
-  char got[3];
+  char got[3], ready[32];
+  sprintf(ready, "ready.%d", getpid()), fclose(fopen(ready, "w"));
+  while (access("enter", F_OK)) usleep(20000);
   struct mmsghdr message = {{.msg_iov = &(struct iovec){got, 3}, .msg_iovlen = 1}};
   recvmmsg(in, &message, 1, MSG_WAITALL, 0);
   printf("%d of 3 bytes were received\n", message.msg_len);

@@ -176,6 +176,7 @@ impl Request<'_> {
         self.files.mapped.direct.lock().retain(|id, _| files.contains_key(id));
         self.files.mapped.patched.lock().retain(|id| files.contains_key(id));
         self.files.mapped.watch.lock().retain(|id| files.contains_key(id));
+        self.files.mapped.served.lock().retain(|id, _| files.contains_key(id));
         *survivors = files.len();
         Ok(DONE)
     }

@@ -5,6 +5,7 @@ mod baselines;
 mod calls;
 mod direct;
 mod program;
+mod served;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -25,6 +26,7 @@ use tessellate_types::{FileId, Tid};
 pub use self::baselines::Baselines;
 use self::direct::Direct;
 use self::program::Program;
+pub use self::served::Served;
 use self::watch::Watch;
 use super::description::{Inode, Kind, reopen};
 use super::read::read_once;
@@ -60,6 +62,8 @@ pub struct MappedFiles {
     /// No other lock is taken under it.
     pub watch: Mutex<Watch>,
     program: Mutex<Option<Program>>,
+    /// Of those that are not watched. No other lock is taken under it.
+    pub served: Mutex<BTreeMap<FileId, Served>>,
 }
 
 #[derive(Default)]
@@ -226,6 +230,7 @@ impl MappedFiles {
         *self.baselines.lock() = Baselines::default();
         *self.watch.lock() = Watch::default();
         *self.program.lock() = None;
+        self.served.lock().clear();
     }
 
     fn get(&self, id: FileId) -> Option<Mapped> {

@@ -18,9 +18,9 @@ pub struct Program {
     hash: blake3::Hash,
 }
 
-type Stamp = (i64, [(i64, u64); 2]);
+pub type Stamp = (i64, [(i64, u64); 2]);
 
-fn stamp_of(file: &Description) -> Option<Stamp> {
+pub fn stamp_of(file: &Description) -> Option<Stamp> {
     let it = fstat(file).ok()?;
     Some((it.st_size, [(it.st_mtime, it.st_mtime_nsec), (it.st_ctime, it.st_ctime_nsec)]))
 }

@@ -137,7 +137,9 @@ impl MappedFiles {
     /// The file is about to be mapped.
     pub(super) fn start_watching(&self, id: FileId, is_private: bool) {
         if !self.watch.lock().includes(id) {
-            let Some(file) = self.reader(id).filter(|it| is_worth_watching(it)) else { return };
+            let Some(file) = self.reader(id).filter(|it| is_worth_watching(it)) else {
+                return self.start_serving(id);
+            };
             let stamp = fstat(&file).ok().map(stamp_of);
             self.watch.lock().files.entry(id).or_insert(Watched { stamp, ..Watched::default() });
         }
@@ -159,6 +161,7 @@ impl MappedFiles {
 
     /// The thread's call will change the file, and will itself bring the mappings up to date.
     pub(super) fn begin_own_change(&self, thread: Tid, id: FileId) {
+        self.note_own_change(id);
         self.look(id, false);
         let mut watch = self.watch.lock();
         watch.changers.insert(thread, id);

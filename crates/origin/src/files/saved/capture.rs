@@ -106,6 +106,7 @@ impl Files {
             mapped,
             direct: self.mapped.direct_files(),
             baselines: self.mapped.baselines.lock().clone(),
+            served: self.mapped.served.lock().clone(),
             next_mapped,
             loaded: self.image.lock().clone(),
         };

@@ -15,7 +15,7 @@ use tessellate_types::{FileId, Tid};
 
 use self::channels::{SavedPipe, SavedSocket};
 use super::description::Former;
-use super::mapped::Baselines;
+use super::mapped::{Baselines, Served};
 use super::sockets::SavedEndpoint;
 use super::timer::Schedule;
 use crate::undo::{Attributes, Key, Location};
@@ -35,6 +35,7 @@ pub struct SavedDescriptors {
     mapped: BTreeMap<FileId, (Index, Option<Index>, bool, bool, bool)>,
     direct: Vec<FileId>,
     baselines: Baselines,
+    served: BTreeMap<FileId, Served>,
     next_mapped: u32,
     loaded: Image,
 }

@@ -110,6 +110,7 @@ impl SavedDescriptors {
         });
         files.mapped.restore(mapped.collect(), self.next_mapped, &self.direct);
         *files.mapped.baselines.get_mut() = self.baselines.clone();
+        files.mapped.served.get_mut().extend(self.served.clone());
         *files.image.get_mut() = self.loaded.clone();
         *files.network.was_used.get_mut() = self.has_used_network;
         *files.has_locks.get_mut() = self.descriptions.iter().any(|it| !it.locks.is_empty());
