@@ -4,8 +4,8 @@
 # Cause: a large mapping is a copy. It is dropped when the file's size or time changes, or if a process is seen to have it mapped to write
 #   (origin/src/files/mapped/watch.rs). At most the first store to a page alters the time. For the same reason others see the program's stores only once
 #   they are saved, and no instruction is atomic between them.
-# Tried: a direct access takes some 20 microseconds, which no large file can bear. Hashing the content finds such stores, but is affordable only for
-#   small files. A lease is refused while the program has the file open to write.
+# Tried: two fixes were written and run. With files of any size kept direct this case holds, but to fill a file of 4 MiB took 20 s for 0.2 s.
+#   With files of any size hashed at the periodic looks, it still failed 5 times of 5. A lease is refused while the program has the file open to write.
 # Control: the native run, which is checked first.
 # Limit: 120
 needs unshare
