@@ -60,7 +60,7 @@ scripts/campaign-promises --seed NEW --jobs 4 --minutes 20
 - **R.** `finishes`, with a load of 1.7: P struck the launcher's host, where every `srun` runs. All four nodes were lost, and the job halted. Submitted again, it gave the right answer.
   That is `reset-on-first-node-halts-slurm-job`, which is open. 455349f does the same.
 - **S.** `finishes` and `output-file`, with a load of 1.2: J again, after a loss of power. `status` showed the finished job as halted, and `resume >out` emptied its output and gave 125.
-  The status is honest, but the output is lost. That is `resume-empties-a-finished-jobs-output`, which is open. 455349f does the same.
+  The status is honest, but the output is lost. That is `resume-empties-a-finished-jobs-output`, [since fixed](bug-resume-empties-a-finished-jobs-output.md). 455349f does the same.
 
 ## The fault campaign
 

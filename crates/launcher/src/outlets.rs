@@ -106,6 +106,9 @@ impl Outlets {
         if let Some(control) = control {
             control.close(status, outcome.as_ref().err());
         }
+        if state == State::Finished {
+            commit::drop_copies(site.job_dir.as_deref(), keeper.record().job);
+        }
         outcome
     }
 }

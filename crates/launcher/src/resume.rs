@@ -102,6 +102,7 @@ fn take_over(resumption: &Resumption, site: &Site, has_waited: &mut bool) -> Res
         // A standby sees the job end, and by then its output may rightly have been moved on.
         if !*has_waited {
             commit::check_outputs(&record, site.job_dir.as_deref(), status)?;
+            commit::drop_copies(site.job_dir.as_deref(), record.job);
         }
         return Ok(Takeover::TooLate(status));
     }

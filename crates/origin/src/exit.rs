@@ -76,7 +76,9 @@ impl Origin {
             files.disks.sync_own().context(SYNCING)?;
             outputs.extend(names.describe(&outputs)?);
         }
-        Ok(Outputs::new(outputs, names.is_incomplete))
+        let outputs = Outputs::new(outputs, names.is_incomplete);
+        files.tracker().inspect(|tracker| outputs.keep_copies(&tracker.fence));
+        Ok(outputs)
     }
 
     /// Whether a successor may be putting the job's files back.

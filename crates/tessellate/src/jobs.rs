@@ -149,6 +149,8 @@ impl Wanted {
     fn suits(self, job: &Job) -> bool {
         match (self, job.status.state) {
             (Wanted::Running, state) => state.is_active(),
+            // Its launcher was lost at the very end, and `resume` has yet to give its status.
+            (Wanted::Stopped, State::Finished) => job.status.error.is_some(),
             (Wanted::Stopped, state) => matches!(state, State::Stopped | State::Halted),
             (Wanted::Any, state) => state != State::Finished,
             (Wanted::Sole, _) => true,

@@ -53,7 +53,8 @@ pub fn conclude_for_another(
     Ending { status, tail, outputs }: Ending,
     Opened { scribe, catalog, .. }: Opened,
 ) -> Result<u8> {
-    outputs.check().context(finished(status)).map_err(Unrestorable)?;
+    let undo_directory = undo_directory(keeper.job_dir.as_deref(), keeper.record().job);
+    outputs.check(undo_directory.as_deref()).context(finished(status)).map_err(Unrestorable)?;
     let mut source = Stored(Reader::new(scribe.client.clone(), catalog));
     tail.release(host, scribe.client.epoch, &mut source).context(UNRELEASED)?;
     let is_recorded = record_exit(keeper, status, &outputs)?;
@@ -67,8 +68,17 @@ pub fn check_outputs(record: &JobRecord, job_dir: Option<&Path>, status: u8) -> 
     let whole =
         job_dir.and_then(|it| record::decode(&ours::read(&list_of(it, record.job)).ok()?).ok());
     let outputs = whole.as_ref().unwrap_or(&record.outputs);
-    outputs.check().context(finished(status))?;
+    outputs.check(undo_directory(job_dir, record.job).as_deref()).context(finished(status))?;
     check_complete(outputs, status)
+}
+
+/// Call it last of all: until the caller has the status, it may go on with `resume DIR >out`.
+pub fn drop_copies(job_dir: Option<&Path>, job: JobId) {
+    undo_directory(job_dir, job).inspect(|it| tessellate_origin::drop_large_copies(it));
+}
+
+fn undo_directory(job_dir: Option<&Path>, job: JobId) -> Option<PathBuf> {
+    job_dir.map(|it| JobDir::undo_directory(it, job))
 }
 
 fn list_of(job_dir: &Path, job: JobId) -> PathBuf {

@@ -13,7 +13,7 @@ mod witness;
 
 pub use bulk::Stored;
 pub use ending::{
-    check_outputs, conclude, conclude_for_another, forget, is_closed, is_outdated,
+    check_outputs, conclude, conclude_for_another, drop_copies, forget, is_closed, is_outdated,
     warn_of_leftovers,
 };
 pub use landmark::Landmark;

@@ -10,6 +10,7 @@ use tessellate_sys::ours;
 use tessellate_types::{NodeId, Tid};
 
 use super::{LAST_LIVE, LAST_STATUS, Request, SOCKET, State, Status};
+use crate::record;
 use crate::state_files::StateFiles;
 
 /// Longer than the launcher waits for a thread to move.
@@ -48,10 +49,20 @@ pub fn status(job_dir: &Path) -> Result<Status> {
     }
     let mut status = last_status(job_dir)?;
     if status.exit_status.is_none() && !is_running_elsewhere(&status) {
-        status.state = State::Halted;
+        status.exit_status = recorded_exit(job_dir, &status);
+        status.state = if status.exit_status.is_some() { State::Finished } else { State::Halted };
         status.error = Some("the launcher is gone".into());
     }
     Ok(status)
+}
+
+/// A launcher records the exit some time before it leaves its last note. A record in etcd is not
+/// asked, since an outage there must not hold up a list of jobs.
+fn recorded_exit(job_dir: &Path, last: &Status) -> Option<u8> {
+    let register = record::open(job_dir, None).ok()?;
+    let (_, record) = record::read(&register).ok()??;
+    // One that `remove` has ended has no holder.
+    record.exit_status.filter(|_| last.is_of(record.job) && record.holder.is_some())
 }
 
 pub fn last_status(job_dir: &Path) -> Result<Status> {

@@ -16,7 +16,7 @@ pub struct Status {
     pub recoveries: u64,
     pub launcher_pid: u32,
     pub exit_status: Option<u8>,
-    /// Why the job halted.
+    /// Why the job halted, or why a finished one's status was not given.
     pub error: Option<String>,
     /// What the job is waiting for, if it is stalled.
     pub stall: Option<String>,

@@ -3,13 +3,15 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::undo::Location;
+use super::copies;
+use crate::undo::{Fence, Location};
 
 const BLOCK: u64 = 1 << 20;
 /// The job's record must stay small.
@@ -27,7 +29,7 @@ pub struct Outputs {
 pub struct Output {
     pub(super) name: Location,
     is_given: bool,
-    len: u64,
+    pub(super) len: u64,
     hash: [u8; 16],
 }
 
@@ -43,13 +45,15 @@ impl Output {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 self.name.metadata().is_ok_and(|it| it.len() >= self.len)
             }
-            file => file.is_ok_and(|file| {
-                file.metadata().is_ok_and(|it| it.len() >= self.len)
-                    && hash(&file, self.len).is_ok_and(|it| it == self.hash)
-            }),
+            file => file.is_ok_and(|file| self.is_in(&file)),
         };
         ensure!(is_whole, "{} is no longer as the program left it", self.name.display());
         Ok(())
+    }
+
+    pub(super) fn is_in(&self, file: &File) -> bool {
+        file.metadata().is_ok_and(|it| it.len() >= self.len)
+            && hash(file, self.len).is_ok_and(|it| it == self.hash)
     }
 }
 
@@ -74,16 +78,42 @@ impl Outputs {
         self.is_incomplete
     }
 
-    pub fn check(&self) -> Result<()> {
+    fn redirected(&self) -> impl Iterator<Item = &Output> {
+        self.listed.iter().filter(|it| it.is_given && it.len > 0)
+    }
+
+    pub(crate) fn keep_copies(&self, fence: &Fence) {
+        self.redirected().enumerate().for_each(|(index, it)| copies::keep(it, index, fence));
+    }
+
+    /// What the shell has just emptied is first filled again, if the undo directory has a copy.
+    pub fn check(&self, undo_directory: Option<&Path>) -> Result<()> {
         tessellate_sys::revalidate_paths(self.listed.iter().map(|output| &*output.name));
+        for output in self.redirected() {
+            let refilled = undo_directory.map_or(Ok(()), |it| copies::refill(output, it));
+            refilled.with_context(|| format!("putting {} back", output.name.display()))?;
+        }
         self.listed.iter().try_for_each(Output::check)
     }
 }
 
-/// Of its first `len` bytes. Holes are not read, so blocks of zeroes are left out.
+/// Of its first `len` bytes.
 fn hash(file: &File, len: u64) -> io::Result<[u8; 16]> {
-    let (mut bytes, mut hasher, mut at) =
-        (vec![0; len.min(BLOCK) as usize], blake3::Hasher::new(), 0);
+    let mut hasher = blake3::Hasher::new();
+    each_block(file, len, |at, block| {
+        hasher.update(&(at + BLOCK).to_le_bytes()).update(block);
+        Ok(())
+    })?;
+    Ok(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+/// Holes are not read, so blocks of zeroes are left out.
+pub(super) fn each_block(
+    file: &File,
+    len: u64,
+    mut take: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut bytes, mut at) = (vec![0; len.min(BLOCK) as usize], 0);
     while at < len {
         let block = &mut bytes[..BLOCK.min(len - at) as usize];
         match file.read_exact_at(block, at) {
@@ -93,7 +123,7 @@ fn hash(file: &File, len: u64) -> io::Result<[u8; 16]> {
         }
         at += BLOCK;
         if block.iter().any(|&byte| byte != 0) {
-            hasher.update(&at.to_le_bytes()).update(block);
+            take(at - BLOCK, block)?;
         } else {
             at = match seek(file, SeekFrom::Data(at)) {
                 Ok(data) => at.max(data - data % BLOCK),
@@ -102,7 +132,7 @@ fn hash(file: &File, len: u64) -> io::Result<[u8; 16]> {
             };
         }
     }
-    Ok(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+    Ok(())
 }
 
 #[test]

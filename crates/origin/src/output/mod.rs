@@ -4,9 +4,11 @@
 //! answers for the rest: what children write, and everything in a job without checkpoints.
 //!
 //! - `names` has the files, where they are known, and `listed` what is recorded of them at the end.
+//! - `copies` can put back what the shell empties after that.
 //! - A file system that the job is known to use is synced, and any write that fails there counts.
 //! - The machine's `other` disks are synced too, but the job may have nothing to do with those.
 
+pub mod copies;
 mod listed;
 mod names;
 mod other;

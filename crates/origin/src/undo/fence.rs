@@ -30,6 +30,8 @@ const HIGH_NUMBER: i32 = 700;
 const FINISHED: &str = "finished";
 /// What the job has left, if its record has no room for the list.
 pub const OUTPUT_LIST: &str = "outputs";
+/// Begins the names of the copies of a finished job's redirected output.
+pub const OUTPUT_COPY: &str = "output-copy-";
 
 pub struct Fence {
     pub epoch: Epoch,
@@ -187,11 +189,14 @@ impl Fence {
         self.check()
     }
 
-    /// The mark and the list stay, for a launcher that comes after the job has ended.
+    /// The mark, the list and the output's copies stay, for a launcher that comes after the job has ended.
     pub fn clear_directory(&self) -> Result<()> {
         self.spare.lock().remove();
         let can_go = |name: &String| {
-            name != FINISHED && name != OUTPUT_LIST && !is_silly_name(name.as_ref())
+            name != FINISHED
+                && name != OUTPUT_LIST
+                && !name.starts_with(OUTPUT_COPY)
+                && !is_silly_name(name.as_ref())
         };
         for name in self.list("")?.into_iter().filter(can_go) {
             remove_if_there(&self.held.path.join(name))?;

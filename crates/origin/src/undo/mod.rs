@@ -35,7 +35,7 @@ use anyhow::{Result, bail};
 pub use appends::Tail;
 pub use attributes::Attributes;
 pub use cut::{FilesCut, OpenFiles};
-pub use fence::{Fence, OUTPUT_LIST, SHORTCUT};
+pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, SHORTCUT};
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use inputs::{
