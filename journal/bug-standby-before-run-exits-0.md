@@ -9,4 +9,4 @@ It never answers for a job that had finished in another directory: after a minut
 
 **Test.** `tests/bugs/cases/standby-before-run-exits-0`.
 
-**Cost.** A standby that comes after the end takes 10 s, or halts if it does not share the directory. One that is over 10 s early in a reused directory cannot be told from a late one, and gives the status of the job that is there.
+**Cost.** A standby that comes after the end takes 10 s, or halts if it does not share the directory. One that is over 10 s early in a reused directory cannot be told from a late one, and gave the status of the job that was there. So [it now halts in either case](bug-early-standby-gives-the-last-jobs-status.md).

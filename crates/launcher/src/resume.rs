@@ -18,9 +18,7 @@ use crate::record::{self, Deposed, JobRecord, Keeper, Predecessor, Register};
 use crate::{Nodes, Recipe, Site, commit, earlier, tell_user};
 
 const STANDBY_PAUSE: Duration = Duration::from_millis(200);
-/// How long a standby that finds a finished job waits for the next, if that one had its directory.
-const WAIT_FOR_RERUN: Duration = Duration::from_secs(10);
-/// The same if it had not, so that it is more likely an earlier job with the same key.
+/// How long a standby that finds a finished job waits for the next.
 const WAIT_FOR_RUN: Duration = Duration::from_secs(60);
 
 /// How to go on with a job. What is `None` stays as it was.
@@ -225,6 +223,7 @@ fn locate(site: &Site) -> Result<Register> {
 
 /// The record may not be there yet, nor what says where it is. Its keepers may be out of reach for a time.
 /// A job that had finished before we came may be the one before ours, whose `run` is yet to come.
+/// Nothing tells the two apart, so we never answer for it.
 fn stand_by(
     register: &mut Register,
     site: &Site,
@@ -242,7 +241,12 @@ fn stand_by(
                 });
                 if job != record.job {
                     *has_waited = true;
-                } else if !is_meant(record, since, site)? {
+                } else {
+                    ensure!(
+                        since.elapsed() < WAIT_FOR_RUN,
+                        "no job has started, and the one in the record had finished before this \
+                         standby came: `tessellate resume` without --standby gives that one's status"
+                    );
                     found = Ok(None);
                 }
             }
@@ -265,19 +269,4 @@ fn stand_by(
         }
         sleep(STANDBY_PAUSE);
     }
-}
-
-/// Whether to answer for a job that was over when the standby first looked, at `since`.
-fn is_meant(record: &JobRecord, since: Instant, site: &Site) -> Result<bool> {
-    let job_dir = site.job_dir.as_deref().expect("a record needs one");
-    if earlier::is_its_job(job_dir, record.job) {
-        return Ok(since.elapsed() > WAIT_FOR_RERUN);
-    }
-    ensure!(
-        since.elapsed() < WAIT_FOR_RUN,
-        "no job has started, and the finished one in the record never used {}: `tessellate resume` \
-         without --standby gives that one's status",
-        job_dir.display()
-    );
-    Ok(false)
 }

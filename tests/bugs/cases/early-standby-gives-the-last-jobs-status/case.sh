@@ -1,8 +1,6 @@
 # Class: wrong answer
 # Promise: docs/failures.md: "If the job ends first, the standby exits with the job's status."
-# Shows: last night's job gave 0. Tonight's standby starts in the same directory over 10 s before `run`, whose job gives 7. The standby gives 0.
-# Cause: it waits only 10 s for a new job, since it may also have come just after its own has ended (crates/launcher/src/resume.rs).
-# Tried: nothing. The two look alike, and a standby that always waited would hang after a short job.
+# Shows: last night's job gave 0. Tonight's standby starts in the same directory over 10 s before `run`, whose job gives 7. The standby gave 0.
 "$ts" run --nodes 2 --job-dir "$dir/job" -- /bin/true || unsure "the first job failed"
 "$ts" resume "$dir/job" --standby 2>"$dir/said" & standby=$!
 within 30 grep -q finished "$dir/said" || unsure "the standby did not look at the record"

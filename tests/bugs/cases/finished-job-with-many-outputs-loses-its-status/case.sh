@@ -1,6 +1,6 @@
 # Class: broken promise
 # Promise: docs/promises.md, `RightAnswer`: the exit status is the program's
-# Shows: A job leaves more files than its record has room for. `resume`, or a standby that comes late, gives 125 for good, though all are there.
+# Shows: A job leaves more files than its record has room for. `resume` gives 125 for good, though all are there.
 # Control: it still halts once the smallest is gone (part of this case).
 deep=$(printf '%0250d/' {1..10}); mkdir -p $deep
 "$ts" run -n 2 --job-dir "$dir/job" -- bash -c "for n in {1..150}; do echo \$n >$deep\$n; done; : >${deep}empty" || unsure "the job failed"
