@@ -4,7 +4,7 @@
 
 **Cause.** Every file that is given open for writing counts as output.
 
-**Fix.** A new launcher halts if standard input is such a file, the job has never written it, and it has changed. Other numbers are still open, as `resume-undoes-edit-to-input-given-for-update`.
+**Fix.** A new launcher halts if standard input is such a file, the job has never written it, and it has changed. Other numbers [came later](bug-resume-undoes-edit-to-input-given-for-update.md).
 
 **Test.** `tests/bugs/cases/resume-undoes-edit-to-standard-input`.
 

@@ -199,6 +199,17 @@ impl Given {
         pipe.is_some_and(|pipe| self.slots.lock().values().any(|slot| pipe.has_inode_of(slot)))
     }
 
+    /// Whether the job's first launcher had it as from `<>`.
+    pub fn was_for_update(&self, number: i32) -> bool {
+        let originals = self.originals.lock();
+        let original = |number| originals.as_ref().and_then(|all| all.0.get(&number));
+        // Our own messages change that one.
+        let log = original(libc::STDERR_FILENO).map(|it| &it.name);
+        original(number).is_some_and(|it| {
+            it.can_be_read() && !it.flags().contains(OFlags::APPEND) && log != Some(&it.name)
+        })
+    }
+
     /// Moves an offset back to where a job without a checkpoint first found it.
     pub fn rewind(&self, number: i32, offset: u64) -> Result<()> {
         let Ok(slot) = self.get(number) else { return Ok(()) };

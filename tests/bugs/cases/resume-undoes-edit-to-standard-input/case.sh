@@ -5,7 +5,7 @@
 # Control: it goes on once the file has its old content again (part of this case).
 number=${NUMBER:-0}
 script="read -u $number line; echo waiting >&2; until [ -e ../gate ]; do :; done; echo \$line"
-submit() { eval "exec $number<>in"; exec "$ts" run -n 2 --job-dir "$dir/job" -- bash -c "$script" >out; }
+submit() { eval "exec $number<>in; ${PREPARE:-}"; exec "$ts" run -n 2 --job-dir "$dir/job" -- bash -c "$script" >out; }
 echo old >in
 (submit) 2>"$dir/err" & job=$!
 within 20 grep -q waiting "$dir/err" && kill $job && ends 20 $job && [ $status = 143 ] || unsure "the job did not stop"

@@ -16,6 +16,9 @@ use crate::image::Source;
 use crate::undo::kept::{self, Form};
 use crate::undo::saved::Key;
 
+/// Room for a process number, a host's name and a date.
+const MOST_LOCK_FILE_BYTES: u64 = 256;
+
 impl Plan<'_> {
     /// Whether the job was given this file open, and has done nothing to it since the cut. Others
     /// may have it too, such as the other steps of a script, and what they have written must stay.
@@ -34,7 +37,7 @@ impl Plan<'_> {
         let Some(number) = wanted.saved.given.filter(|_| !wanted.is_only_copy()) else {
             return Ok(None);
         };
-        if number == libc::STDIN_FILENO && !self.is_recovery {
+        if !self.is_recovery && self.may_be_input(number, wanted) {
             self.refuse_edited_input(key, wanted)?;
         }
         let slot = self.host.given.get(number).ok().filter(|slot| slot.role == Role::Written);
@@ -108,9 +111,24 @@ impl Plan<'_> {
         Ok(Some(Staged { given: Some(slot.leader), ..staged }))
     }
 
+    /// Whether it was given besides standard output, and the job has yet to write it.
+    pub(super) fn is_unwritten(&self, wanted: &Wanted) -> bool {
+        !matches!(wanted.saved.given, Some(libc::STDOUT_FILENO | libc::STDERR_FILENO))
+            && !wanted.saved.is_written
+            && self.is_left_alone(wanted)
+    }
+
+    /// A script may write its own number in the file that it locks, each time that it is run.
+    fn may_be_input(&self, number: i32, wanted: &Wanted) -> bool {
+        let given = &self.host.given;
+        let is_lock_file = wanted.saved.len <= MOST_LOCK_FILE_BYTES
+            && given.get(number).is_ok_and(|slot| given.came_locked(slot.inode));
+        number == libc::STDIN_FILENO || given.was_for_update(number) && !is_lock_file
+    }
+
     /// After `<>`, a file that the job has never written is its input. Others' edits must stay.
     fn refuse_edited_input(&self, key: Key, wanted: &Wanted) -> Result<()> {
-        let is_input = !wanted.saved.is_written && self.is_left_alone(wanted);
+        let is_input = self.is_unwritten(wanted);
         for name in wanted.names.iter().filter(|it| is_input && it.is_file()) {
             let file = File::open(&**name)?;
             ensure!(

@@ -327,7 +327,8 @@ impl<'a> Plan<'a> {
         for (key, Staged { inode, way, given, .. }) in staged {
             let Wanted { saved, names, .. } = &self.files[&key];
             let mut state = State::default();
-            (state.is_written, state.given) = (saved.content.is_some(), given);
+            state.is_written = saved.content.is_some() && !self.is_unwritten(&self.files[&key]);
+            state.given = given;
             (state.names, state.status) = (names.clone(), (saved.len, saved.attributes.clone()));
             (state.links, state.tail) =
                 (saved.links, saved.is_appended.then(|| Tail::at(saved.len)));
