@@ -51,7 +51,9 @@ impl ModuleSearches {
     pub fn will_look_for(&mut self, path: &Path) -> Option<Location> {
         self.last = (path.into(), if self.last.0 == path { self.last.1 + 1 } else { 1 });
         self.has_sought_settings |= shows_start(path);
-        self.has_come_to_library |= self.last.1 >= LOOKS_AT_FIRST && is_library(path);
+        // A shell that is about to become Python looks as often at `bin/python3`.
+        self.has_come_to_library |=
+            self.has_sought_settings && self.last.1 >= LOOKS_AT_FIRST && is_library(path);
         let listed = self.doubtful.take()?;
         if path.starts_with(&*listed) && path.extension().is_some_and(|it| it == "py" || it == "so")
         {

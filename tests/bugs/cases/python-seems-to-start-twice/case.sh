@@ -2,7 +2,7 @@
 # Promise: docs/promises.md: "it does not go on with another program or other input"
 # Shows: a Python script in a virtual environment checks a directory and lists it. A sample is added there, and the same command gives the old answer.
 #   So it does if Python is the program itself.
-# Control: a new file does not count in the script's own directory, nor in one on $PYTHONPATH (part of this case).
+# Control: a new file does not count in the script's own directory, nor in one on $PYTHONPATH, also after a shell's `exec python3` (part of this case).
 needs /usr/bin/python3; . "$lib/twice/lib.sh"
 expect() { stop; eval "$2"; again; [ "${outcome%%:*}" = $1 ] || bug "$outcome after \`$2\`"; }
 mkdir -p samples modules "$dir/venv/bin"; python=$dir/venv/bin/python
@@ -11,6 +11,8 @@ echo 'import os; assert os.path.exists("samples") and os.path.isdir("samples") a
 begin "run $python count.py"; expect 125 'touch samples/a.fq'
 echo 'import json; print(1)' >show.py
 begin "run PYTHONPATH=modules $python show.py"; expect 0 'touch notes modules/notes'
+echo 'PATH=/usr/bin PYTHONPATH=modules exec python3 show.py' >wrapper
+begin "run /bin/bash wrapper"; expect 0 'touch more modules/more'
 
 cat count.py - >wait.py <<END
 import time; os.write(2, b"waiting\n")
