@@ -31,7 +31,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 pub use appends::Tail;
 pub use attributes::Attributes;
 pub use cut::{FilesCut, OpenFiles};
@@ -139,6 +139,12 @@ impl Tracker {
         let name = Location::of(&open).filter(|name| !name.is_kernels());
         let file = Held::new(ledger.track(&open, name.as_ref())?);
         if let Some(name) = name {
+            ensure!(
+                name.find().err() != Some(rustix::io::Errno::ACCESS),
+                "descriptor {number} is {}, in a directory that is closed to you, so it could not \
+                 be rolled back: put the file where you can reach it",
+                name.display()
+            );
             let (entry, _) = ledger.look(&name)?;
             ledger.names.insert(name, entry);
         }

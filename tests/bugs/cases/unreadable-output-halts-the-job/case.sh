@@ -27,6 +27,8 @@ install -d -m 700 "$dir/closed"; install -m 644 /dev/null "$dir/closed/out"
 as timeout 30 "$ts" run --nodes 2 -- /bin/echo line >"$dir/closed/out" && grep -q line "$dir/closed/out" || bug "a file in a closed directory will not do"
 chown 61001 "$dir/closed/out"
 as timeout 30 "$ts" run --nodes 2 -- /bin/echo own >"$dir/closed/out" && grep -q own "$dir/closed/out" || bug "the user's own file in a closed directory will not do"
+as timeout 30 "$ts" run --nodes 2 -- /bin/sh -c 'echo third >&3' 3>"$dir/closed/out" 2>"$dir/said"
+grep -q third "$dir/closed/out" || grep -q 'closed/out.*where you can reach it' "$dir/said" || bug "there is no remedy in: $(cat "$dir/said")"
 
 install -m 622 /dev/null theirs
 as timeout 30 "$ts" run --nodes 2 -- /bin/sh -c 'echo line >>theirs' 2>"$dir/said"
