@@ -102,4 +102,6 @@ A requeue is not held to it, and neither is a file outside the working directory
 
 **Held,** as a child and as the program itself: with 3.6, 3.8, 3.10, 3.11 and 3.13, a script's own listing counted. With 3.8, 3.11 and 3.13, a new file beside the script did not.
 
-**Weak.** With 3.8, a new file beside the script and one on `PYTHONPATH` together have the same command refused. By reading, a thread or fork that itself asks for `pyvenv.cfg` passes for a Python that is starting.
+**Broke, and fixed,** in that fix: after bash's `exec python3`, a new file beside the script had the same command refused. Virtual environments and Snakemake went on.
+
+**Weak.** A Python that another starts by `os.execv` is not seen to start, so a new file on its path may have the same command refused. With 3.8, a new file beside the script and one on `PYTHONPATH` together have the same command refused. By reading, a thread or fork that itself asks for `pyvenv.cfg` passes for a Python that is starting.

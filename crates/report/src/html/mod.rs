@@ -180,3 +180,22 @@ fn location(it: &Location) -> Markup {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessellate_figures::Totals;
+
+    use super::*;
+    use crate::Node;
+
+    #[test]
+    fn the_native_times_bar_has_its_length() {
+        // No thread is busy, so it takes as long on any machines.
+        let mut second = Totals::default();
+        second.watched_micros = 2_000_000;
+        let (nodes, timeline) = (vec![Node::default(); 2], vec![second]);
+        let run = Run { nodes, timeline, cpu_s: f64::MAX, ..Run::default() };
+        let table = estimates(&run, Machines::like(&run)).into_string();
+        assert!(table.contains(r#"<i class="threads" style="width: 100.0%">"#), "{table}");
+    }
+}
