@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::file::Complaint;
 use crate::undo::{Location, is_left_by_restore};
+
+/// How the hidden names begin that we, file systems, editors and workflow engines make by themselves.
+const BY_TOOLS: &str = ".tessellate .tmp .nfs .fuse_hidden .smb .__afs ._ .DS_Store .Trash .# .~lock. \
+    .git .idea .vscode .ipynb_checkpoints .Rhistory .snakemake .nextflow .command. .exitcode";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Searches {
@@ -117,7 +122,7 @@ impl Searches {
         }
         let listing = name.parent().and_then(|it| self.listings.get_mut(&it.into()));
         if let (Some(Listing { names, .. }), Some(entry)) = (listing, name.file_name()) {
-            match (names.contains(entry), is_shown(entry) && is_there(name)) {
+            match (names.contains(entry), may_be_input(name) && is_there(name)) {
                 (true, false) => drop(Arc::make_mut(names).remove(entry)),
                 (false, true) => drop(Arc::make_mut(names).insert(entry.into())),
                 _ => {}
@@ -146,15 +151,17 @@ impl Searches {
         })
     }
 
-    /// None for a directory that has gone itself.
-    pub fn changed_entries(&self, only_named: bool) -> Vec<(Location, Complaint)> {
+    /// None for a directory that has gone itself. Nobody is there to answer for a requeue, so a
+    /// hidden name does not stop one.
+    pub fn changed_entries(&self, is_requeue: bool) -> Vec<(Location, Complaint)> {
         let mut all = Vec::new();
         for (directory, Listing { names, is_named }) in &self.listings {
-            if (*is_named || !only_named) && directory.is_dir() {
+            if (*is_named || !is_requeue) && directory.is_dir() {
                 let now = names_in(directory);
                 let added = now.difference(names).map(|name| (name, Complaint::Added));
                 let lost = names.difference(&now).map(|name| (name, Complaint::Missing));
-                all.extend(added.chain(lost).map(|(it, what)| (directory.join(it).into(), what)));
+                let changes = added.chain(lost).filter(|it| !is_requeue || !is_hidden(it.0));
+                all.extend(changes.map(|(it, what)| (directory.join(it).into(), what)));
             }
         }
         all
@@ -163,19 +170,31 @@ impl Searches {
     /// Whether its directory had a name with the same ending.
     pub fn had_one_like(&self, name: &Location) -> bool {
         let listing = name.parent().and_then(|it| self.listings.get(&it.into()));
-        let is_alike = |it: &OsString| std::path::Path::new(it).extension() == name.extension();
+        let is_alike = |it: &OsString| Path::new(it).extension() == name.extension();
         listing.is_some_and(|it| it.names.iter().any(is_alike))
     }
 }
 
 fn names_in(directory: &Location) -> BTreeSet<OsString> {
     let entries = fs::read_dir(&**directory).into_iter().flatten().flatten();
-    entries.map(|entry| entry.file_name()).filter(|it| is_shown(it)).collect()
+    entries.filter(|it| may_be_input(&it.path())).map(|entry| entry.file_name()).collect()
 }
 
-/// We, NFS and editors make hidden names. Nor does the program see what a restore leaves.
-fn is_shown(name: &OsStr) -> bool {
-    !name.as_encoded_bytes().starts_with(b".") && !is_left_by_restore(name.as_encoded_bytes())
+/// The program does not see what a restore leaves. Any login may add a hidden name to the home directory.
+fn may_be_input(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default();
+    let bytes = name.as_encoded_bytes();
+    let is_noise = || {
+        let home = std::env::home_dir().and_then(|it| it.canonicalize().ok());
+        BY_TOOLS.split(' ').any(|it| bytes.starts_with(it.as_bytes()))
+            || matches!(bytes, [.., b'.', b's', b'w', _] | [.., b'~'])
+            || path.parent() == home.as_deref()
+    };
+    !(is_left_by_restore(bytes) || is_hidden(name) && is_noise())
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b".")
 }
 
 fn is_there(name: &Location) -> bool {
