@@ -7,7 +7,7 @@ fault campaign's seed 9041.
 
 **Fix.** From such a change until the next commit, the log is also kept in the user's state directory, with up to 64 MiB of old data. `resume` undoes what that says, and
 still looks for more. A changed file for which there was no room is listed, and the job halts. If the state directory is lost too, see
-`lost-log-and-home-lose-what-job-first-changed`, which is open.
+`lost-log-and-home-lose-what-job-first-changed`.
 
 **Test.** `tests/bugs/cases/lost-log-loses-what-job-first-changed`.
 

@@ -79,5 +79,13 @@ pub fn encode_ledger(ledger: &Ledger) -> Vec<u8> {
 
 pub fn decode_ledger(bytes: &[u8]) -> Option<Ledger> {
     let (hash, body) = bytes.strip_prefix(LEDGER_MAGIC)?.split_at_checked(blake3::OUT_LEN)?;
-    postcard::from_bytes(body).ok().filter(|_| blake3::hash(body) == *hash)
+    // One from release 0.1.0 lacks the last field.
+    postcard::from_bytes(&[body, &[0]].concat()).ok().filter(|_| blake3::hash(body) == *hash)
+}
+
+#[test]
+fn a_ledger_from_the_first_release_can_be_read() {
+    let body = [0, 0, 0, 7];
+    let bytes = [&LEDGER_MAGIC[..], blake3::hash(&body).as_bytes(), &body].concat();
+    assert_eq!(decode_ledger(&bytes), Some(Ledger { witnessed: 7, ..Ledger::default() }));
 }

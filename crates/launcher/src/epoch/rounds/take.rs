@@ -159,6 +159,7 @@ impl Rounds {
         let manifest = Manifest { cluster, time, origin: files?, nodes };
         self.board.check_bystanders(self.job.origin())?;
         self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
+        *self.job.holders.lock() = Some(self.scribe.way_to_holders());
 
         self.base = Some(self.attempt);
         self.board.signals.lock().note_commit(self.attempt);

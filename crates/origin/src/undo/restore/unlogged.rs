@@ -6,7 +6,7 @@ use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rustix::fs::{FileType, Statx};
 
 use super::Plan;
@@ -15,7 +15,7 @@ use crate::undo::fence::remove_if_there;
 use crate::undo::identity::{FileIdentity, Time, time};
 use crate::undo::kept::{self, Form};
 use crate::undo::log::Deed;
-use crate::undo::saved::{Entry, Location, SavedFiles};
+use crate::undo::saved::{Entry, Location, Mark, SavedFiles};
 
 /// Threads are stopped while they are listed.
 const MOST_AT_HOME: usize = 1024;
@@ -65,6 +65,18 @@ impl Plan<'_> {
             }
         }
         Ok(lost)
+    }
+
+    /// The stores have heard of the last generation that changed something older, but not what it was.
+    pub(super) fn refuse_lost_change(&self, altered: Option<(u32, u32)>) -> Result<()> {
+        let altered = altered.map(|(epoch, cut)| Mark { epoch, cut });
+        ensure!(
+            altered.is_none_or(|it| it < self.mark() || self.fence.spare.lock().has_log_of(it)),
+            "the undo log and its spare are gone, and since its last checkpoint the job has changed, \
+             moved or deleted an older file; put back as they were all that it may have touched, \
+             and resume with --keep-new-files"
+        );
+        Ok(())
     }
 
     /// It can look only where the job is known to have worked.
