@@ -15,7 +15,7 @@ use super::{Description, Files};
 use crate::Host;
 use crate::epoch::Rollback;
 use crate::given::Role;
-use crate::undo::{Location, Usage, is_name_cache, links_along, possible_names, values_used};
+use crate::undo::{Location, Look, Usage, is_name_cache, links_along, possible_names, values_used};
 
 /// The machine's own programs differ between machines, and the rest would mean the launcher's files.
 const NEVER_GUESSED: [&str; 6] = ["/bin", "/sbin", "/usr/bin", "/usr/sbin", "/dev/fd", "/proc"];
@@ -51,14 +51,13 @@ impl Files {
         }
     }
 
-    /// `to_read` if it is to open it, and does not only ask.
-    pub fn will_look_for(&self, name: &Name, to_read: bool) {
+    pub fn will_look_for(&self, name: &Name, look: Look) {
         let is_wanted = |it: &&Rollback| it.tracker.fence.is_durable && !name.path.is_empty();
         if let Some(rollback) = self.rollback.as_ref().filter(is_wanted)
             && let Some(path) = name.whole()
         {
             rollback.follow_search(&path, &mut rollback.host.module_searches.lock());
-            rollback.will_look_for(&path, to_read);
+            rollback.will_look_for(&path, look);
         }
     }
 

@@ -13,20 +13,20 @@ use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::{Name, Target};
 use super::unreadable::examine_at;
 use super::{Description, Kind};
-use crate::undo::FileIdentity;
+use crate::undo::{FileIdentity, Look};
 
 impl Request<'_> {
     /// Whether it is there may decide the job's answer.
-    fn sought(&self, subject: &Subject) -> Outcome<Target> {
+    fn sought(&self, subject: &Subject, look: Look) -> Outcome<Target> {
         let target = self.target(subject)?;
         if let Target::Real(name) = &target {
-            self.files.will_look_for(name, false);
+            self.files.will_look_for(name, look);
         }
         Ok(target)
     }
 
     pub fn status(&self, subject: &Subject) -> Outcome {
-        let target = self.sought(subject)?;
+        let target = self.sought(subject, Look::Measure)?;
         let made_up =
             if let Target::MadeUp(path, _) = &target { Some(inode_of(path)) } else { None };
         let Name { from, path, flags } = self.lookalike(target)?;
@@ -77,7 +77,7 @@ impl Request<'_> {
     }
 
     pub fn access(&self, subject: &Subject, mode: u32, effective: bool) -> Outcome {
-        let name = self.lookalike(self.sought(subject)?)?;
+        let name = self.lookalike(self.sought(subject, Look::Test)?)?;
         let mode = Access::from_bits(mode).filter(|_| mode < 8).ok_or(Errno::EINVAL)?;
         let mut flags = name.flags - AtFlags::EMPTY_PATH;
         flags.set(AtFlags::EACCESS, effective);
@@ -86,7 +86,7 @@ impl Request<'_> {
     }
 
     pub fn read_link(&self, subject: &Subject) -> Outcome {
-        let target = match self.sought(subject)? {
+        let target = match self.sought(subject, Look::Test)? {
             Target::Real(name) => {
                 self.files.will_read_link(&name);
                 fs::readlinkat(name.from, name.path, Vec::new())?.into_bytes()
@@ -114,7 +114,7 @@ impl Request<'_> {
     }
 
     pub fn change_directory(&self, subject: &Subject) -> Outcome {
-        let name = match self.sought(subject)? {
+        let name = match self.sought(subject, Look::Test)? {
             Target::Real(name) => name,
             Target::MadeUp(path, _) => {
                 let what = format!("working in {}", String::from_utf8_lossy(&path));

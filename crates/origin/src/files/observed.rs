@@ -13,7 +13,7 @@ use super::inputs::{mark, named_places, note_input};
 use super::python::{self, ModuleSearches};
 use crate::epoch::Rollback;
 use crate::output::Disks;
-use crate::undo::{Finding, Location, Usage, links_along};
+use crate::undo::{Finding, Location, Look, Usage, links_along};
 use crate::{Job, start_thread};
 
 /// These differ between machines, or would mean the launcher's own files.
@@ -139,7 +139,10 @@ impl Rollback {
         let found = place.symlink_metadata().ok();
         match usage {
             Use::Seek | Use::Read => {
-                self.will_look_for(path, usage == Use::Read);
+                self.will_look_for(
+                    path,
+                    if usage == Use::Read { Look::Read } else { Look::Measure },
+                );
                 if found.is_some() && *place != *path {
                     self.note_links(path);
                 }
@@ -160,8 +163,8 @@ impl Rollback {
         }
     }
 
-    /// `to_read` if it is to open it, and does not only ask.
-    pub(super) fn will_look_for(&self, path: &Path, to_read: bool) {
+    pub(super) fn will_look_for(&self, path: &Path, look: Look) {
+        let to_read = look == Look::Read;
         let is_wanted = self.tracker.fence.is_durable && may_matter(path);
         let Some(name) = is_wanted.then(|| name_of(path)).flatten() else { return };
         let source = python::source_of(&name).filter(|_| to_read);
@@ -171,9 +174,15 @@ impl Rollback {
         }
         // A link that leads nowhere stands for its target.
         let name = if name.exists() { name } else { end_of(&name).unwrap_or(name) };
+        let there = |file: &Location| match look {
+            Look::Test if !self.tracker.ledger.lock().inputs.knows_length(file) => {
+                Finding::There(None)
+            }
+            _ => Finding::there(file, self.is_by_the_way(&name)),
+        };
         let finding = match name.symlink_metadata() {
             Ok(found) if found.is_dir() || !self.is_users(&name) => None,
-            Ok(_) => Some(Finding::there(&name, self.is_by_the_way(&name))),
+            Ok(_) => Some(there(&name)),
             Err(_) => Some(if to_read { Finding::Lacking } else { Finding::NotYet }),
         };
         // What it finds, or does not, depends on where these lead.
@@ -184,7 +193,7 @@ impl Rollback {
         // The job may write the file behind a link, and that is known by the file's own name.
         let is_link = finding.is_some() && name.is_symlink();
         let target = is_link.then(|| end_of(&name)).flatten().filter(|it| it.is_file());
-        let target = target.map(|it| (Some(Finding::there(&it, self.is_by_the_way(&name))), it));
+        let target = target.map(|it| (Some(there(&it)), it));
         for (finding, name) in target.into_iter().chain([(finding, name)]) {
             if may_matter(&name) {
                 self.tracker.ledger.lock().inputs.note_search(&name, finding);

@@ -21,6 +21,7 @@ use super::request::{DONE, Outcome, Request, Stop, done};
 use super::resolve::Target;
 use super::table::Slot;
 use super::{Description, may_be_locked};
+use crate::undo::Look;
 
 /// `eventfd` and sockets use the same bit as `open`.
 const CLOSE_ON_EXEC: u32 = libc::O_CLOEXEC as u32;
@@ -53,7 +54,7 @@ impl Request<'_> {
             Target::Real(name) => {
                 self.files.refuse_name_cache(&name)?;
                 if !how.intersects(OFlags::WRONLY | OFlags::CREATE) {
-                    self.files.will_look_for(&name, true);
+                    self.files.will_look_for(&name, Look::Read);
                 }
                 let file = self.open_real(name.clone(), how, mode)?;
                 if !how.contains(OFlags::WRONLY) {

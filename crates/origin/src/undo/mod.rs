@@ -39,7 +39,7 @@ pub use fence::{Fence, OUTPUT_COPY, OUTPUT_LIST, SHORTCUT};
 pub use file::{EVERYTHING, Held};
 pub use identity::{FileIdentity, Translation};
 pub use inputs::{
-    Finding, Usage, Variables, is_name_cache, links_along, possible_names, values_used,
+    Finding, Look, Usage, Variables, is_name_cache, links_along, possible_names, values_used,
 };
 pub use ledger::Ledger;
 pub use log::{discard_undone, frame, unframe};

@@ -25,8 +25,8 @@ pub use self::file::Usage;
 use self::file::{Input, Version};
 use self::link::Link;
 pub use self::link::links_along;
-pub use self::searches::Finding;
 use self::searches::Searches;
+pub use self::searches::{Finding, Look};
 pub use self::variables::Variables;
 pub use self::words::{possible_names, values_used};
 use super::identity::Translation;
@@ -112,6 +112,10 @@ impl Inputs {
         if finding.is_none() || self.searches.finding(name).is_some() || self.has_room() {
             self.searches.note(name, finding);
         }
+    }
+
+    pub fn knows_length(&self, name: &Location) -> bool {
+        matches!(self.searches.finding(name), Some(Finding::There(Some(_))))
     }
 
     /// Returns whether it is the first of that directory.

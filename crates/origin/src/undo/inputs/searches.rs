@@ -33,6 +33,15 @@ pub enum Finding {
     NotYet,
 }
 
+/// What the job may learn of a file by looking for it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Look {
+    /// Only that it is there.
+    Test,
+    Measure,
+    Read,
+}
+
 impl Finding {
     /// A log's length is not kept, since it grows by itself.
     pub fn there(name: &Location, is_by_the_way: bool) -> Finding {
