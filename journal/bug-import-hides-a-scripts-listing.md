@@ -6,7 +6,7 @@
 And each new thread or fork passed for a Python that was starting, whose listings are all for modules.
 
 **Fix.** Only Python's library and the directories that it knew at its start count so. The script's directory comes before those on the path.
-If it is among them, or not on the path, the mistake remains: `import-hides-a-listing-under-pythonpath`.
+If it is among them, or not on the path, see `import-hides-a-listing-under-pythonpath`.
 A start is known by the look for `pyvenv.cfg` or `Modules/Setup.local`.
 
 **Test.** `tests/bugs/cases/import-hides-a-scripts-listing`.

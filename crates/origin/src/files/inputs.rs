@@ -76,7 +76,7 @@ impl Files {
         path.filter(|it| rollback.is_named(it)).inspect(|it| rollback.note_for_rerun(it));
     }
 
-    pub fn will_list(&self, directory: &Description, program: &Path) {
+    pub fn will_list(&self, directory: &Description, is_cwd: bool, program: &Path) {
         if let Some(rollback) = &self.rollback
             && fs::tell(directory) == Ok(0)
             && let Some(location) = Location::of(directory)
@@ -84,6 +84,7 @@ impl Files {
             let searches = &rollback.host.module_searches;
             // It is not held meanwhile, since the disk may be slow.
             let mut own = std::mem::take(&mut *searches.lock());
+            own.has_listed_cwd = is_cwd;
             rollback.will_list(location, program, &mut own);
             *searches.lock() = own;
         }

@@ -152,6 +152,8 @@ impl Rollback {
             }
             Use::List => {
                 let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
+                let cwd = fs::read_link(format!("/proc/{thread}/cwd")).unwrap_or_default();
+                searches.has_listed_cwd = *place == *cwd;
                 self.will_list(place, &program, searches);
             }
             Use::Signal | Use::Trespass => {}

@@ -2,6 +2,8 @@
 //! changed. What else is there does not matter to it, so those listings are told from a script's own.
 
 use std::collections::BTreeSet;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::undo::Location;
@@ -26,6 +28,8 @@ pub struct ModuleSearches {
     has_come_to_library: bool,
     /// Whether the last listing began as a directory's first one for modules does.
     is_like_first: bool,
+    /// Whether that was of its working directory.
+    pub has_listed_cwd: bool,
     /// Its next steps will show why it has listed this.
     doubtful: Option<Location>,
 }
@@ -64,8 +68,18 @@ impl ModuleSearches {
         // which is put on the path later than these.
         let goes_on =
             *path != *listed && (is_library(path) || self.searched_at_start.contains(&path.into()));
-        (goes_on || source_of(path).is_some()).then_some(listed)
+        // Unless that is one of these, or is not on the path. Then only what was listed can tell.
+        let may_be_on_path = || !self.is_like_first || self.has_listed_cwd || has_program(&listed);
+        (goes_on && may_be_on_path() || source_of(path).is_some()).then_some(listed)
     }
+}
+
+fn has_program(directory: &Path) -> bool {
+    let is_executable = |it: Metadata| it.is_file() && it.mode() & 0o111 != 0;
+    fs::read_dir(directory).into_iter().flatten().flatten().any(|entry| {
+        entry.path().extension().is_some_and(|it| it == "py")
+            || entry.metadata().is_ok_and(is_executable)
+    })
 }
 
 /// Python looks for one of these as it starts, to learn where it is installed.
