@@ -251,8 +251,13 @@ impl Driver {
         self.false_starts += 1;
         let has_hope = self.fruitless_epochs < FRUITLESS_EPOCHS && self.false_starts < FALSE_STARTS;
         if error.is::<TooLittleMemory>()
+            && self.can_recover()
             && (self.pool.overlook_strikes() || has_hope && self.pool.replace_dead_daemons())
         {
+            if has_run {
+                let cause = "the nodes that were left had too little memory".into();
+                self.outage.get_or_insert((cause, self.stopped_at));
+            }
             return Ok(());
         }
         let Some(mishap) = error.downcast_ref::<Mishap>().filter(|_| self.can_recover()) else {

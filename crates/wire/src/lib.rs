@@ -27,6 +27,9 @@ use tessellate_protocol::loan::{Descriptor, ToBorrower, ToLender};
 use tessellate_types::{Capacity, CpuModel, FanOut, NodeId, Tid, Usage};
 pub use tree::{Answer, Down, Order, Up};
 
+/// How a [`ToLauncher::Failed`] begins if more nodes would have averted it.
+pub const OUT_OF_MEMORY: &str = "out of memory";
+
 /// Chosen by a worker, to match a reply with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);

@@ -56,14 +56,10 @@ pub struct Mishap {
     text: String,
 }
 
+/// The checkpoint does not fit on the members, or the program has outgrown them.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or memory"
-)]
-pub struct TooLittleMemory {
-    needed: u64,
-    room: u64,
-}
+#[error("{0}")]
+pub struct TooLittleMemory(String);
 
 impl Mishap {
     fn of(node: NodeId, text: String) -> Mishap {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tessellate_policy::Urgency;
 use tessellate_types::PAGE_SIZE;
+use tessellate_wire::OUT_OF_MEMORY;
 
 use self::offers::{Batch, Offloader};
 pub use self::offers::{adopt, still_to_come};
@@ -58,7 +59,7 @@ pub fn evict(link: &'static Link, memory: &'static Memory, stats: &Stats, mailbo
                 let all: u64 = link.plan.capacities.iter().map(|it| it.memory_bytes).sum();
                 let mib = (all, frames.marks.budget * PAGE_SIZE);
                 link.fail(format!(
-                    "out of memory: the program needs more than the cluster's {} MiB ({} MiB on \
+                    "{OUT_OF_MEMORY}: the program needs more than the cluster's {} MiB ({} MiB on \
                      this node); add nodes or raise --memory-per-node, or try --no-allocator",
                     mib.0 >> 20,
                     mib.1 >> 20,

@@ -87,7 +87,13 @@ fn restore(
     let (plan, _) = plan::gather(&driver.recipe, job, supervisor, scribe, former)?;
     if let Some(manifest) = &manifest {
         let (needed, room) = (manifest.resident_bytes().div_ceil(1 << 20), plan::room(&plan) >> 20);
-        ensure!(needed <= room, TooLittleMemory { needed, room });
+        ensure!(
+            needed <= room,
+            TooLittleMemory(format!(
+                "too little memory is left: {room} MiB, for {needed} MiB; resume with more nodes or \
+                 memory"
+            ))
+        );
     }
     disks::check(&plan, driver, scribe, manifest.is_none())?;
     plan::announce(&plan, job, supervisor)?;

@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, anyhow};
 use tessellate_net::Loss;
 use tessellate_types::NodeId;
-use tessellate_wire::{HEARTBEAT, NodeStats, Order};
+use tessellate_wire::{HEARTBEAT, NodeStats, OUT_OF_MEMORY, Order};
 
 use self::rota::Rota;
 use self::silence::Silences;
-use super::Mishap;
 use super::fleet::Fleet;
 use super::job::{Event, Job, Trouble};
+use super::{Mishap, TooLittleMemory};
 
 /// The least patience where a loss would halt the job, and with a worker that is starting.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
@@ -168,6 +168,9 @@ impl<'a> Supervisor<'a> {
         }
         let name = self.fleet.name(node);
         let (loss, witness) = match trouble {
+            Trouble::Failed(why) if why.starts_with(OUT_OF_MEMORY) => {
+                return TooLittleMemory(format!("{name}: {why}")).into();
+            }
             Trouble::Failed(why) => return anyhow!("{name}: {why}"),
             Trouble::Panicked(why) => {
                 return Mishap { is_panic: true, ..Mishap::of(node, format!("{name}: {why}")) }
