@@ -60,3 +60,17 @@ Eleven trials of the promise check (seed 771203, with 8 such losses) broke nothi
 
 **The changed case** is fair. It kills children first, since a machine that loses power wakes nobody, and it still fails without the fix. In the old order 1 run of 4 was left idle,
 probably because the `srun`s woke and ended the daemons first. That would be the open case again.
+
+## New daemons for those that have died
+
+**Held.** All daemons were killed at once, four times in one job, with mirrors and with `--store`, and once from inside a container. In a real Slurm, every `srun` was reset twice.
+Later checkpoints and a `SIGTERM` to the new daemons worked. A drained node stayed out. Nodes that Slurm had marked as down did not delay the halt.
+When a firewall refused calls to living daemons, second ones were started on the same stores, and the output was right. The stand-in for `ssh` was a script.
+
+**Broke.** A job that went on with fewer nodes [ran out of memory later](bug-job-outgrows-the-daemons-that-are-left.md).
+
+**Weak spots.**
+
+- While any node is silent, dead daemons are replaced only after the minute's wait for it: 84 s in all. By reading, a halt that this cannot avert then waits a second minute.
+- Before the first checkpoint, a stop waits for an `ssh` or `srun` that is slow to start.
+- A job that fits on the one node that is left stays there, and takes no checkpoint: `dropped-srun-connection-loses-the-node`.
