@@ -8,7 +8,7 @@ and got no death signal that it had asked for itself. A forked child found `/pro
 **Fix.** Once the program has ended and its files are closed, the tracer answers those three calls as Linux would, and the origin does so for forked children.
 The launcher's thread that is a command's parent now leaves the waiting to another, and ends with the program, so the kernel sends the death signal.
 
-**Commands that are not traced** have [a fix of their own](bug-untraced-watchdog-misses-programs-end.md).
+**What remains** is open as `untraced-watchdog-misses-programs-end`.
 
 **Test.** `tests/bugs/cases/watchdog-misses-programs-end`.
 

@@ -90,3 +90,9 @@ Broke, and fixed: [a launcher that had the old pid](bug-kill-of-program-hits-chi
 Weak, by reading: a command in a pid namespace of its own is taken to mean our pids. If another of the job's processes has the old pid, it gets the child's signal.
 
 Changed test: `forked-child-cannot-be-signalled-after-resume` keeps its check, and adds a real signal. It sends that from the program if the old pid is in use, even by a zombie, and is then only as strict as it was.
+
+## Tracing the children that outlive the program
+
+This cured `untraced-watchdog-misses-programs-end`, and **was undone**. It seized only threads that were asleep, but one can wake between the look and the stop, which then cuts its `write` short.
+A child with 30 threads that each slept for 8 ms and wrote 8 KiB to a pipe of 4 KiB got a short count in 1 job of 60, with status 0. Nothing closes that gap, and a status of 125 is the lesser harm.
+`gzip`, `xz` and `sort` behind a slow pipe all finished whole, since they check their counts.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
-use tessellate_sys::child::{self, Mark, Observer, Reaper};
+use tessellate_sys::child::{self, Mark, Reaper};
 use tessellate_sys::process::Stat;
 use tessellate_types::OWN_FAILURE;
 
@@ -17,8 +17,6 @@ use super::patience::{LOOK, Patience, Verdict, WAITING};
 use crate::{Job, start_thread};
 
 const PAUSE: Duration = Duration::from_millis(100);
-/// Children that use less than a quarter of this time may be waiting for the program's end.
-const QUIET: Duration = Duration::from_secs(1);
 
 pub struct Family {
     pub mark: Mark,
@@ -54,17 +52,6 @@ impl Family {
     pub fn cpu_time(&self) -> Duration {
         let living = self.mark.living().unwrap_or_default();
         living.into_iter().filter_map(Stat::of).flat_map(|it| it.cpu_times()).sum()
-    }
-
-    /// The program has ended, but its pid is the launcher's. Only a tracer can tell them otherwise.
-    fn tell_watchdogs(&self) {
-        let living = self.mark.living().unwrap_or_default();
-        let _ = thread::Builder::new().name("origin-observer".into()).spawn(move || {
-            if let Some(observer) = Observer::of_resting(&living) {
-                let _ = observer.watch(drop, || true, |_, _| false);
-                observer.let_go();
-            }
-        });
     }
 
     /// For when a child has ended, before the table hears of it. Until then the table answers for it.
@@ -164,19 +151,11 @@ impl Job {
             None => (Patience::new(status == 0, Duration::ZERO), Verdict::Wait),
         };
         let (mut last_look, mut verdict) = (Instant::now(), Verdict::Wait);
-        let (mut last_glance, mut cpu) = (last_look, Duration::ZERO);
         while verdict == Verdict::Wait && self.has_descendant() {
             if is_to_stop() {
                 return None;
             }
             thread::sleep(PAUSE.min(last_look.elapsed() / 4));
-            if last_glance.elapsed() >= QUIET {
-                let before = std::mem::replace(&mut cpu, self.family.cpu_time());
-                if cpu.abs_diff(before) < QUIET / 4 {
-                    self.family.tell_watchdogs();
-                }
-                last_glance = Instant::now();
-            }
             if last_look.elapsed() >= LOOK {
                 self.events.warn(WAITING);
                 (verdict, last_look) = (patience.look(self.family.cpu_time()), Instant::now());

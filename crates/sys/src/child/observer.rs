@@ -3,7 +3,6 @@
 //! A seccomp filter would be quicker. But it stops `sudo` for good, cannot be taken off a child that
 //! outlives us, and lets a signal fail any `open`. A tracer can let go, and all is as it was.
 
-use std::fs;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
@@ -44,45 +43,10 @@ enum Report {
 
 const FORBIDDEN: &str = "could not be traced";
 
-/// The waits that Linux takes up again after a stop, as if there had been none.
-const RESTS: [i64; 10] = [
-    libc::SYS_nanosleep,
-    libc::SYS_clock_nanosleep,
-    libc::SYS_restart_syscall,
-    libc::SYS_poll,
-    libc::SYS_ppoll,
-    libc::SYS_select,
-    libc::SYS_pselect6,
-    libc::SYS_futex,
-    libc::SYS_wait4,
-    libc::SYS_waitid,
-];
-
 impl Observer {
     /// For a process that waits for its program. An error completes "a child ...".
     pub fn new(child: i32, matters: fn(&Sighting) -> bool) -> Result<Observer, String> {
-        Observer::start(|| Tracee::seize_calls(child), matters)
-    }
-
-    /// For processes that are already running, and that need only be told of the program's end. It
-    /// follows those of their threads that rest, if there are any, and reports no file.
-    pub fn of_resting(processes: &[i32]) -> Option<Observer> {
-        let tasks = processes.iter().filter_map(|it| fs::read_dir(format!("/proc/{it}/task")).ok());
-        let threads = tasks.flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-        let threads = Vec::from_iter(threads.filter(is_resting_untraced));
-        let seize = || {
-            let resting = threads.iter().copied().filter(is_resting_untraced);
-            resting.for_each(|it| drop(Tracee::seize_calls(it)));
-            Ok(())
-        };
-        threads.first().and_then(|_| Observer::start(seize, |_| false).ok())
-    }
-
-    fn start(
-        seize: impl FnOnce() -> io::Result<()>,
-        matters: fn(&Sighting) -> bool,
-    ) -> Result<Observer, String> {
-        let forked = fork_helper(|socket| life(&socket, seize, matters));
+        let forked = fork_helper(|socket| life(&socket, child, matters));
         let (pid, socket) = forked.map_err(|_| FORBIDDEN)?;
         let observer = Observer { pid, socket };
         match receive(&observer.socket) {
@@ -93,6 +57,11 @@ impl Observer {
 
     /// Whether one of this process's follows it.
     pub fn is_on(child: i32) -> bool {
+        let field = |pid: u32, name| {
+            let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
+            let status = String::from_utf8_lossy(&status);
+            status.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+        };
         let tracer = field(child as u32, "TracerPid:");
         tracer.and_then(|it| field(it, "PPid:")) == Some(std::process::id())
     }
@@ -133,30 +102,11 @@ impl Drop for Observer {
     }
 }
 
-fn field(pid: u32, name: &str) -> Option<u32> {
-    let status = fs::read(format!("/proc/{pid}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    status.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-}
-
-/// A thread stops as it is seized, which would cut a `write` short.
-fn is_resting_untraced(thread: &i32) -> bool {
-    let call = || {
-        let text = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
-        text.split(' ').next()?.parse().ok()
-    };
-    field(*thread as u32, "TracerPid:") == Some(0) && call().is_some_and(|it| RESTS.contains(&it))
-}
-
-fn life(
-    socket: &UnixStream,
-    seize: impl FnOnce() -> io::Result<()>,
-    matters: fn(&Sighting) -> bool,
-) -> io::Result<()> {
+fn life(socket: &UnixStream, child: i32, matters: fn(&Sighting) -> bool) -> io::Result<()> {
     // If we were stopped with the launcher's group, we could not end when it is killed.
     set_group(0, 0)?;
     let launcher = Launcher::heed()?;
-    seize()?;
+    Tracee::seize_calls(child)?;
     send(socket, &Report::Attached)?;
     let mut shields = Shields::default();
     let is_urgent = follow(socket, matters, &launcher, &mut shields).unwrap_or(true);
