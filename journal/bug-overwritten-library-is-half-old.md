@@ -10,7 +10,7 @@ size or times have changed, it compares all of the pieces, and halts the job if 
 A new mapping of a changed file starts afresh, so a library may be rewritten between `dlclose` and `dlopen`. A file that the job itself writes is not checked.
 
 **Limits.** The job halts where Linux would have shown the new bytes. Not noticed: a change to a file that is mapped shared, one that is followed by a second mapping while the first is still in use,
-and one to pages that a program had read before its adoption.
+and one to pages that a program had read before its adoption. Those are open as `overwritten-library-is-mixed-if-mapped-twice`.
 
 **Test.** `tests/bugs/cases/overwritten-library-is-half-old`.
 

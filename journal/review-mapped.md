@@ -121,3 +121,10 @@ for a user who is not root, copied up in overlayfs, or left by `execve`. Nor did
 **Changed tests.** `overwritten-program-changes-in-mid-run` had come to end at the halt. It now overwrites a library too, and fails if code that has been read is not kept.
 
 **Held later.** Four threads strode through a private mapping, and stored to three quarters of its pages. No store was lost, and just the other pages followed the file, also with `--split-at-random`.
+
+## The hashes of libraries
+
+**Held,** with no false halt: a library rewritten between `dlclose` and `dlopen` by `write`, `sendfile`, `cp`, `dd` and `cc`. So did the job's own writes, copies, truncations and holes under a private mapping of one,
+and another process's appending to it, copying the same bytes over it, touching, renaming and deleting it. After a halt, the job resumes once the old library is back.
+
+**Weak spots.** `overwritten-library-is-mixed-if-mapped-twice` is open. A checkpoint that was taken after the overwrite cannot be resumed, with either library. No file server was tried.

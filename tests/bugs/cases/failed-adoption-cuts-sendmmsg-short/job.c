@@ -9,7 +9,7 @@
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
-enum { ALL = 64 << 20, MOST = 64 };
+enum { ALL = 64 << 20, MOST = 512 };
 static char data[ALL];
 static void peer(int in) {
   char *got = malloc(ALL + 1);

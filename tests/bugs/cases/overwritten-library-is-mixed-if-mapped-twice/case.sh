@@ -1,0 +1,28 @@
+# Class: wrong answer
+# Promise: as on Linux, where a page of a private mapping shows the file until the program stores to that page
+# Shows: as overwritten-library-is-half-old, if the program maps the library's file again after the change, or has also mapped it shared. By reading, the same
+#   goes for the pages that a program had read before its adoption.
+# Cause: a new mapping forgets what was read, since the old one may have gone (origin/src/files/mapped/served.rs). Files that are mapped shared are not checked.
+# Tried: to watch such a file like any data file was written and run. The second mapping still gave a mix, since the pages that were read as code are kept, so it was
+#   given up. To halt at the second mapping was not tried: it would stop programs that are done with the first.
+# Control: the native run, which is checked first.
+# Limit: 120
+build job -shared -fPIC -DEDITION=2 && mv "$dir/job" "$dir/new"
+build job -shared -fPIC -DEDITION=1 && mv "$dir/job" "$dir/old"
+build job
+attempt() {
+  rm -f begun go; cp "$dir/old" "$dir/library"
+  "$@" "$dir/job" "$dir/library" $way >"$dir/out" & job=$!
+  within 60 test -e begun || unsure "it did not begin"
+  dd if="$dir/new" of="$dir/library" conv=notrunc status=none; touch go
+  ends 60 $job || bug "$way: it hangs"
+  found=$status:$(cat "$dir/out")
+}
+mixed=
+for way in again shared; do
+  attempt; [ "$found" = "0:2 2" ] || unsure "the control failed"
+  attempt "$ts" run --nodes 2 --checkpoint-every never --
+  [ "$found" = "0:2 2" ] || [ "$found" = 125: ] || mixed+="$way: $found; "
+done
+[ -z "$mixed" ] || bug "$mixed"
+holds "no answer was a mix"
