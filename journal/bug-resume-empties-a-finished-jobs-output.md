@@ -9,4 +9,5 @@ The commit protocol is as it was. `status` now looks at the directory's record i
 
 **Test.** `tests/bugs/cases/resume-empties-a-finished-jobs-output`.
 
-**Cost.** That output is written once more at the exit. A copy of up to 16 MiB stays in the job's directory. A larger one goes as the launcher's last act, which leaves `resume-empties-a-large-output-at-the-last-instant` open.
+**Cost.** That output is written once more at the exit: a job that only writes 1.5 GB took 6 to 9 s, where it took 2 to 3 s.
+The copy [goes as the launcher's last act](bug-resume-puts-back-an-earlier-jobs-output.md), which leaves `resume-empties-an-output-at-the-last-instant` open.

@@ -57,3 +57,12 @@ Broke, and fixed: [the wait before a first write or child](bug-first-write-waits
 
 Left as it is: a checkpoint that saves a file on a local disk waits for all that is unwritten there, while the threads run. A stop took 2.4 s, not 0.2 s. One that outlasts a time limit leaves the
 checkpoint before it, and a `drain` fails after 34 s. Without that sync a checkpoint may hold a lost write. Network file systems are not synced for this.
+
+## Copies of finished output
+
+Tried: `2>&1`, `>>`, Slurm's log, 1.5 GB of output, a quota on an imitated NFS at 26 sizes around that of the copy, a refill that is killed or finds no room, and a directory that is used again.
+
+Broke, and fixed: [last night's output](bug-resume-puts-back-an-earlier-jobs-output.md), which was new.
+
+Left as it is: a quota may not show as a lack of free room, so the copy can fill it for a moment. Where the copy fitted to the last block, the exit could not be recorded: the job warned, and gave its status
+and whole output. A refill that is cut short needs `>` again, since `>>` finds the file neither empty nor whole. The part of a copy that a killed launcher leaves stays until the job ends.

@@ -39,7 +39,7 @@ pub use given::Originals;
 pub use host::{Host, Settings, Trust};
 pub use image::{OriginImage, Sink, Source};
 pub use output::Outputs;
-pub use output::copies::drop_large_copies;
+pub use output::copies::drop_copies;
 use parking_lot::{Condvar, Mutex, RwLock};
 pub use process::{Repeat, Stance, ignored_signals};
 pub use program::{CannotRun, resolve_program};

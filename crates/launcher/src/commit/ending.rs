@@ -74,7 +74,7 @@ pub fn check_outputs(record: &JobRecord, job_dir: Option<&Path>, status: u8) -> 
 
 /// Call it last of all: until the caller has the status, it may go on with `resume DIR >out`.
 pub fn drop_copies(job_dir: Option<&Path>, job: JobId) {
-    undo_directory(job_dir, job).inspect(|it| tessellate_origin::drop_large_copies(it));
+    undo_directory(job_dir, job).inspect(|it| tessellate_origin::drop_copies(it));
 }
 
 fn undo_directory(job_dir: Option<&Path>, job: JobId) -> Option<PathBuf> {

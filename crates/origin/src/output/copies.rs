@@ -16,8 +16,8 @@ use super::listed::{Output, each_block};
 use crate::files::{Inode, reopen};
 use crate::undo::{Fence, OUTPUT_COPY};
 
-/// A copy up to this size stays until the job is removed, or its directory is used again.
-const MOST_LASTING_BYTES: u64 = 16 << 20;
+/// A copy up to this size is freed in no time.
+const MOST_QUICK_BYTES: u64 = 16 << 20;
 
 /// The job is no less finished without a copy, so this cannot fail.
 pub(super) fn keep(output: &Output, index: usize, fence: &Fence) {
@@ -54,13 +54,14 @@ pub(super) fn refill(output: &Output, undo_directory: &Path) -> io::Result<()> {
     given.iter().try_for_each(|(_, file)| Ok(seek(file, SeekFrom::End(0)).map(drop)?))
 }
 
-/// For the last moment before the launcher gives the program's status.
-pub fn drop_large_copies(undo_directory: &Path) {
+/// For the last moment before the launcher gives the program's status. A copy that stayed
+/// could pass for the output of a later command, if that failed before it began.
+pub fn drop_copies(undo_directory: &Path) {
     let Ok(directory) = ours::hold(undo_directory) else { return };
-    let is_large = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() > MOST_LASTING_BYTES);
-    for path in list(&directory.path).filter(is_large) {
+    let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > MOST_QUICK_BYTES);
+    for path in list(&directory.path) {
         // Freeing its room takes time, which is thus put off until the status can no longer change.
-        std::mem::forget(File::open(&path));
+        std::mem::forget(File::open(&path).ok().filter(is_large));
         let _ = fs::remove_file(path);
     }
 }
