@@ -105,3 +105,9 @@ A requeue is not held to it, and neither is a file outside the working directory
 **Broke, and fixed,** in that fix: after bash's `exec python3`, a new file beside the script had the same command refused. Virtual environments and Snakemake went on.
 
 **Weak.** A Python that another starts by `os.execv` is not seen to start, so a new file on its path may have the same command refused. With 3.8, a new file beside the script and one on `PYTHONPATH` together have the same command refused. By reading, a thread or fork that itself asks for `pyvenv.cfg` passes for a Python that is starting.
+
+## Files given with `<>`, and late standbys
+
+Tried: descriptor 3 given by `>`, `>>` and `<>`, locked or not, written by the script, the job or a child, over two stops and a lost worker. Each ended as it did before the change.
+
+Left as it is: a standby that starts in the instant after its job has ended halts with 125. The long fault campaign could meet that with an assembler, and would report it.
