@@ -5,7 +5,7 @@
 **Cause.** All hidden names were left out of what a checkpoint keeps of a listing.
 
 **Fix.** They count as others do. Left out are only those that we, file systems, editors and workflow engines make by themselves (`BY_TOOLS` in
-`crates/origin/src/undo/inputs/searches.rs`), and those in the home directory itself. A requeue is the same submission, and goes on with what it had listed, as before.
+`crates/origin/src/undo/inputs/searches.rs`), and those in the home directory itself (`rerun-ignores-a-hidden-name-like-a-tools`, which is open). A requeue is the same submission, and goes on with what it had listed, as before.
 
 **Test.** `tests/bugs/cases/rerun-ignores-a-new-hidden-name`.
 

@@ -111,3 +111,10 @@ A requeue is not held to it, and neither is a file outside the working directory
 Tried: descriptor 3 given by `>`, `>>` and `<>`, locked or not, written by the script, the job or a child, over two stops and a lost worker. Each ended as it did before the change.
 
 Left as it is: a standby that starts in the instant after its job has ended halts with 125. The long fault campaign could meet that with an assembler, and would report it.
+
+## Hidden names, `access` and listings under `PYTHONPATH`
+
+**Held.** The same command goes on after a commit in git, after names like those of Nextflow, Snakemake and NFS have been made by hand, and after the job or a child has made or removed hidden names.
+It is refused if a file has grown whose length was taken before or after an `access`, also through a link or by a child. A new file beside a Python script does not count with `-c`, `-m`, `#!` or a shell's `exec`.
+
+**Open.** `rerun-ignores-a-hidden-name-like-a-tools`.

@@ -49,8 +49,6 @@ The first now holds the checkpoint up where it raced with it. The second removes
 **Tried, and held.** On a disk of 50 MiB with a spare of 8, 46 MiB of output is whole: by small writes, after `posix_fallocate`, through a shared mapping, after a lost worker, and after a resume.
 A child that began before the spare was made, and fills the disk, halts the job with a remedy. Free room changes what the spare does only below 1 GiB.
 
-**Only read.** A spare from before a rollback does not give way until the job changes something older again, which a rerun nearly always does. The next commit removes it.
-
 ## Padding, nodes and new links
 
 **Tried, and held.** Shortening a held file on XFS, ext4 and ext4 with `bigalloc`: beside a fast appender, on a full disk, and with a kill or an error at each step.
@@ -69,3 +67,17 @@ Files that are continued by seeking, ZIP archives among them, came back right wi
 ## NFS's hidden names in a directory that moves
 
 **Held,** with NFS imitated: a rollback across the move, with the hidden name in a directory below. It moves back with that directory, and nothing is set aside. A resume also went on after the name had gone.
+
+## The stores' note of a change
+
+**Broke, and fixed.** [A change during the first checkpoint](bug-change-during-first-checkpoint-is-told-to-no-store.md).
+
+**Open.** `change-that-no-store-heard-of-is-made-twice`, and `lost-log-halts-for-a-change-that-was-undone`, a needless halt that the note brought.
+
+**Held.** A paused store holds the change up for 2 s, once for each cut, and no node is declared lost. A checkpoint, a stop, a killed worker and a silent node during that wait.
+`--from-copies` with a node away, and from mirrors over a stand-in for ssh. Output given by `>>`, `3>>` and `4>`. The promise check's `from-copies` trials.
+
+**Changed tests.** `lost-log-and-home-lose-what-job-first-changed` asks for a halt where it asked for status 0, which nothing could give. It still refuses the wrong answer, and now also a needless halt.
+`damaged-spare-log-halts-without-a-remedy` now follows the whole of the remedy that the message gives, and checks the same result.
+
+**Weak.** The call goes straight to every store, with a thread for each, and was tried with no more than six nodes.

@@ -78,7 +78,7 @@ pub struct Job {
     pub exit_status: OnceLock<u8>,
     pub wants_checkpoint: AtomicBool,
     pub post: Mutex<Option<Post>>,
-    /// The stores of the last checkpoint.
+    /// The stores of the last checkpoint, or of the one that is being taken.
     pub holders: Mutex<Option<(Client, Vec<String>)>>,
     /// The longest that any node has said that its saving has stood still, since it was last taken.
     pub save_stall: Mutex<Duration>,

@@ -121,6 +121,8 @@ impl Rounds {
     }
 
     fn cut(&self, patience: Duration) -> Result<Snapshot> {
+        // The program goes on while this is saved, and may change an older file at once.
+        *self.job.holders.lock() = Some(self.scribe.way_to_holders());
         let mut signals = self.board.signals.lock();
         let origin = self.job.origin().cut().map_err(Delayed)?;
         signals.note_cut(self.attempt);
@@ -159,7 +161,6 @@ impl Rounds {
         let manifest = Manifest { cluster, time, origin: files?, nodes };
         self.board.check_bystanders(self.job.origin())?;
         self.scribe.commit(self.attempt, &Stage::Running(&manifest))?;
-        *self.job.holders.lock() = Some(self.scribe.way_to_holders());
 
         self.base = Some(self.attempt);
         self.board.signals.lock().note_commit(self.attempt);
