@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{OFlags, SeekFrom, fcntl_getfl, fstat, fstatvfs, seek};
+use rustix::process::{Resource, getrlimit};
 use tessellate_sys::descriptor::duplicate_inherited;
 use tessellate_sys::ours;
 
@@ -18,15 +19,17 @@ use crate::undo::{Fence, OUTPUT_COPY};
 
 /// A copy up to this size is freed in no time.
 const MOST_QUICK_BYTES: u64 = 16 << 20;
+/// Room for the record of the exit, which is written after the copies.
+const RESERVED_BYTES: u64 = 4 << 20;
 
 /// The job is no less finished without a copy, so this cannot fail.
 pub(super) fn keep(output: &Output, index: usize, fence: &Fence) {
     let path = fence.own(format!("{OUTPUT_COPY}{index}"));
     let copy = || {
         let copy = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-        // The record of the exit needs room too, and so do other jobs.
         let disk = fstatvfs(&copy)?;
-        if disk.f_blocks > 0 && output.len > disk.f_bavail.saturating_mul(disk.f_frsize) / 2 {
+        let free = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
+        if !fits(output.len, free) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         fill(&copy, &File::open(&*output.name)?, output.len).and_then(|()| fence.sync_directory())
@@ -35,6 +38,12 @@ pub(super) fn keep(output: &Output, index: usize, fence: &Fence) {
     if copy().is_err() {
         let _ = fs::remove_file(&path);
     }
+}
+
+/// Other jobs need room too. And a write beyond `ulimit -f` would kill us.
+fn fits(len: u64, free: Option<u64>) -> bool {
+    free.is_none_or(|it| len <= it.saturating_sub(RESERVED_BYTES) / 2)
+        && getrlimit(Resource::Fsize).current.is_none_or(|it| len <= it)
 }
 
 /// Only if the file is empty, and this launcher was given it to write to.
@@ -76,4 +85,10 @@ fn fill(empty: &File, from: &File, len: u64) -> io::Result<()> {
     each_block(from, len, |at, block| empty.write_all_at(block, at))?;
     empty.set_len(len)?;
     empty.sync_all()
+}
+
+#[test]
+fn a_copy_leaves_room_for_the_record() {
+    assert!(!fits(100, Some(4096)));
+    assert!(fits(100, Some(1 << 30)) && fits(100, None));
 }
