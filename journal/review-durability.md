@@ -66,3 +66,11 @@ Broke, and fixed: [last night's output](bug-resume-puts-back-an-earlier-jobs-out
 
 Left as it is: a quota may not show as a lack of free room, so the copy can fill it for a moment. Where the copy fitted to the last block, the exit could not be recorded: the job warned, and gave its status
 and whole output. A refill that is cut short needs `>` again, since `>>` finds the file neither empty nor whole. The part of a copy that a killed launcher leaves stays until the job ends.
+
+A second review killed the launcher at 67 of its last calls, with a checkpoint and without, and then ran `resume >out`. The output was whole unless the copy had already gone, and then the status was 125.
+It also tried a user who is not root, a damaged copy, `ulimit -f`, and a directory with 0 to 64 KiB free.
+
+Broke, and fixed: [the limit on a file's size, and the record's last block](bug-copy-of-output-kills-the-launcher.md). Found, and open: `finished-job-leaves-another-output-file-empty`.
+
+Left as it is: output that its owner may not read has no copy. A standby that only sees the job end leaves a lost launcher's copy, since that launcher's caller may still need it.
+So until a `resume` or `remove`, that job's output can be put back, also for a later `run` that failed before it began.
