@@ -6,5 +6,4 @@ start_etcd() {
   etcd=$!
   within 20 grep -q "ready to serve client requests" "$dir/etcd.log" || unsure "etcd did not start"
 }
-free_port() { python3 -c 'import socket; s=socket.socket(); s.bind(("127.0.0.1",0)); print(s.getsockname()[1])'; }
 eport=$(free_port) pport=$(free_port)

@@ -3,7 +3,6 @@
 # Shows: last night's job gave 0. Tonight's standby starts before `run`, once with the same directory and once with only the same key in etcd.
 #   Tonight's job gives 7, and so must the standby. It gave 0 at once.
 needs etcd
-free_port() { python3 -c 'import socket; s=socket.socket(); s.bind(("127.0.0.1",0)); print(s.getsockname()[1])'; }
 clients=http://127.0.0.1:$(free_port) peers=http://127.0.0.1:$(free_port)
 etcd --data-dir "$dir/etcd" --listen-client-urls $clients --advertise-client-urls $clients --listen-peer-urls $peers \
   --initial-advertise-peer-urls $peers --initial-cluster default=$peers >>"$dir/etcd.log" 2>&1 &
