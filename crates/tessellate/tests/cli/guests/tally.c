@@ -41,11 +41,13 @@ int main(void) {
 
     while (getchar() != EOF) {}
     stop = 1;
+    // `total` is left alone until all have ended, since any of them may have one more to add.
+    long counted = 0;
     for (int i = 0; i < THREADS; i++) {
         void *theirs;
         pthread_join(threads[i], &theirs);
-        total -= (long)theirs;
+        counted += (long)theirs;
     }
-    puts(total == 0 ? "agreed" : "disagreed");
-    return total != 0;
+    puts(total == counted ? "agreed" : "disagreed");
+    return total != counted;
 }
