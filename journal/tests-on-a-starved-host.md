@@ -62,3 +62,18 @@ ever to be gathered.
 My first cure had the threads take turns to spin (`86de076`). A review seeded a controller that takes spinning for work: the old guest
 caught it in 9 of 9 runs, and mine in none. Now a scatterer changes places with a spinner only when all three share a node. That passed
 90 of 90 runs, and caught the bug in 19 of 32. So one run is weaker than it was, and each of the four tests now makes two.
+
+## A total that disagreed
+
+`a_running_job_is_not_disturbed` once ended with status 1, which is how `guests/tally.c` reports a wrong total. Many tests use that guest.
+The fault was its own. As each thread was joined, the first subtracted that one's count from the total, without the lock, while the others could
+still add to it. Natively the load and the store are a nanosecond apart, but here a fault can come between them.
+
+With naps of 20 µs and a move every millisecond, 8 of 920 short jobs lost one addition. With the subtraction under the lock none of 817 did, and with
+the counts summed apart, as they are now, none of 1,767. ThreadSanitizer found no race like it in the other guests that it could run.
+
+## Ports that another case could take
+
+The cases chose a port, closed it, and then gave it to a daemon or to etcd. Until that listened, and whenever it was down, the kernel could give the
+port to a job of another case. This was found by reading, and never seen. `free_port` now leaves the port in TIME_WAIT. Of 100,000 requests for any
+port, 37 got one of five that had been chosen in the old way, and none got one of five chosen in the new.

@@ -10,3 +10,4 @@ A fresh clone of 8856a7ea or just after, a user with only a number, and two core
 - The promise check is skipped by name.
 
 **Unexplained.** `loans_survive_checkpoints_migration_and_killed_workers` once waited a minute for more output, with no panic. It then passed 22 times, and so did 71 jobs like it.
+Later it passed 37 times more on two cores, and so did 77 jobs without root that each lost 30 workers.
