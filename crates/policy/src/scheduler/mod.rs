@@ -8,6 +8,8 @@
 //!   slice it joins the first queue.
 //! - The rest are ordered by *virtual runtime*, as in Linux's CFS. It grows while a thread runs, and
 //!   stays within a slice or two of the least, so that neither sleeping nor running is saved up.
+//!   Hundreds of threads that run for moments take many seconds to catch up with one that ran for
+//!   a slice, so every second turn goes to the longest waiter, if that has missed a round.
 //!
 //! A thread is never stopped here: it is named as a victim, and then calls [`Scheduler::preempt`].
 
@@ -86,6 +88,9 @@ pub struct Scheduler<T> {
     /// By virtual runtime, and then in order of arrival. Each with its last core.
     fair: BTreeMap<(Duration, u64), (T, usize)>,
     arrivals: u64,
+    /// The keys of `fair`, and when they came, oldest first. Some have left it since.
+    by_age: VecDeque<((Duration, u64), JobTime)>,
+    last_turn_was_by_age: bool,
     /// Threads that were preempted when just woken. The latest goes next, after those with replies.
     displaced: VecDeque<(T, History, JobTime)>,
     /// The least virtual runtime of any thread that wants a core. It never falls.
@@ -104,6 +109,8 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             replied: VecDeque::new(),
             fair: BTreeMap::new(),
             arrivals: 0,
+            by_age: VecDeque::new(),
+            last_turn_was_by_age: false,
             displaced: VecDeque::new(),
             // So that a sleeper can be a slice behind it.
             floor: SLICE,
@@ -262,8 +269,19 @@ impl<T: Clone + PartialEq> Scheduler<T> {
             return self.displaced.pop_back().map(|(thread, past, _)| (thread, past));
         }
         self.fair_turn = now;
-        let ((runtime, _), (thread, last_core)) = self.fair.pop_first()?;
+        let key @ (runtime, _) = self.whose_turn(now)?;
+        let (thread, last_core) = self.fair.remove(&key).expect("it is queued");
         Some((thread, History { runtime, last_core, is_displaced: false }))
+    }
+
+    /// Chooses from the fair queue.
+    fn whose_turn(&mut self, now: JobTime) -> Option<(Duration, u64)> {
+        while self.by_age.front().is_some_and(|(key, _)| !self.fair.contains_key(key)) {
+            self.by_age.pop_front();
+        }
+        let &(oldest, since) = self.by_age.front()?;
+        self.last_turn_was_by_age = !self.last_turn_was_by_age && now.since(since) >= LONGEST_ROUND;
+        if self.last_turn_was_by_age { Some(oldest) } else { self.fair.keys().next().copied() }
     }
 
     fn enqueue(&mut self, thread: T, past: History, now: JobTime) {
@@ -272,6 +290,7 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         }
         self.arrivals += 1;
         self.fair.insert((past.runtime, self.arrivals), (thread, past.last_core));
+        self.by_age.push_back(((past.runtime, self.arrivals), now));
     }
 
     fn seat(&mut self, thread: T, past: History, core: usize, since: JobTime) -> Grant<T> {

@@ -162,3 +162,29 @@ fn a_displaced_thread_gets_a_core_though_replies_never_stop() {
     }
     panic!("it has waited for {now:?}");
 }
+
+#[test]
+fn a_thread_that_ran_for_a_slice_need_not_wait_until_hundreds_have_caught_up() {
+    let (mut scheduler, mut now) = (started(1, 256), at(2 * SLICE));
+    let mut running = 0;
+    while now < at(2 * LONGEST_ROUND) {
+        running = scheduler.preempt(&running, None, false, now).unwrap().thread;
+        if running == 0 {
+            return;
+        }
+        now = now + SHORTEST_RUN;
+    }
+    panic!("it has waited for {now:?}");
+}
+
+#[test]
+fn a_sleeper_waits_for_one_turn_at_most_though_all_others_have_missed_a_round() {
+    let (mut scheduler, now) = (started(1, 256), at(2 * LONGEST_ROUND));
+    scheduler.request(256, History::default(), Wake::Signal, now);
+    let mut running = 0;
+    let mut turn = || {
+        running = scheduler.release(&running, None, now).1.unwrap().thread;
+        running
+    };
+    assert!([turn(), turn()].contains(&256));
+}
