@@ -153,6 +153,13 @@ impl<T: Clone + PartialEq> Scheduler<T> {
         None
     }
 
+    /// The thread was told to give way before it had begun to run. Its turn begins now.
+    pub fn begin_late(&mut self, thread: &T, now: JobTime) {
+        let running = self.cores.iter_mut().flatten().find(|it| it.thread == *thread);
+        let running = running.expect("it has been given a core");
+        (running.since, running.is_victim) = (now, false);
+    }
+
     /// The thread, which is running, stops. `found_on` is the core that the host really had it on.
     pub fn release(
         &mut self,

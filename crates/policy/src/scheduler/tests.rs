@@ -188,3 +188,13 @@ fn a_sleeper_waits_for_one_turn_at_most_though_all_others_have_missed_a_round() 
     };
     assert!([turn(), turn()].contains(&256));
 }
+
+#[test]
+fn a_thread_that_the_host_was_slow_to_wake_still_gets_to_run() {
+    let (mut scheduler, woke) = (started(1, 1), at(5 * MS));
+    scheduler.request(1, History::default(), Wake::Reply, JobTime(0));
+    assert_eq!(scheduler.review(None, at(MS)), Review::Preempt(0));
+    scheduler.begin_late(&0, woke);
+    assert_eq!(scheduler.review(None, woke), Review::Again(woke + SHORTEST_RUN));
+    assert_eq!(scheduler.review(None, woke + SHORTEST_RUN), Review::Preempt(0));
+}

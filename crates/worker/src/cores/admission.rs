@@ -115,6 +115,7 @@ pub struct Admission {
     task: Arc<Task>,
     /// Spent on the node's work and on spinning, and not on the thread's own.
     borrowed: Cell<Duration>,
+    began_late: Cell<bool>,
     /// The one core that the program lets it use, by the program's number.
     only_core: Cell<Option<u32>>,
 }
@@ -131,7 +132,13 @@ impl Admission {
             is_confined: Mutex::new(false),
             is_victim: false.into(),
         });
-        Admission { cores, task, borrowed: Cell::default(), only_core: Cell::default() }
+        Admission {
+            cores,
+            task,
+            borrowed: Cell::default(),
+            began_late: Cell::default(),
+            only_core: Cell::default(),
+        }
     }
 
     pub fn task(&self) -> &Arc<Task> {
@@ -238,6 +245,11 @@ impl Admission {
         });
     }
 
+    /// Whether it was kicked before it could begin a turn, since this was last asked.
+    pub fn take_late_start(&self) -> bool {
+        self.began_late.take()
+    }
+
     pub fn take_borrowed_time(&self) -> Duration {
         self.borrowed.take()
     }
@@ -295,6 +307,14 @@ impl Admission {
         if self.task.is_pinned.swap(false, Relaxed) {
             // It fails only if cores have been taken from the process, and then it is moved anyway.
             self.task.steer(&self.cores.allowed);
+        }
+        // On a host that is slow to wake threads, each in turn would give way without having run.
+        if self.task.is_victim.load(SeqCst) {
+            let mut scheduler = self.cores.scheduler.lock();
+            scheduler.begin_late(&self.task, monotonic_now());
+            self.task.is_victim.store(false, SeqCst);
+            self.cores.carry_out(scheduler, None);
+            self.began_late.set(true);
         }
     }
 

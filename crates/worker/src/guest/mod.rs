@@ -242,7 +242,7 @@ impl Guest {
             }
             Trap::Stepped | Trap::Interrupted => Flow::Resume,
             Trap::Fault(fault) => {
-                self.spin.on_fault();
+                self.spin.on_wait();
                 match self.faults.on_fault(&mut thread.registers, fault) {
                     // If it was interrupted, the instruction faults again wherever it next runs.
                     Ok(()) | Err(Miss::Interrupted) => Flow::Resume,
@@ -269,6 +269,9 @@ impl Guest {
     /// `registers` are those that the thread was let go with, and those that it was found with.
     fn on_kick(&mut self, registers: [&Registers; 2]) {
         let window = self.services.faults.memory.window;
+        if self.mailbox.admission().take_late_start() {
+            self.spin.on_wait();
+        }
         let verdict = self.spin.on_kick(window, registers, self.link.cores.is_crowded());
         self.profile.on_kick(registers[1], verdict.is_useful);
         if verdict.must_yield {

@@ -16,7 +16,7 @@ pub struct SpinDetector {
     last_found: Registers,
     spinning: Spinning,
     /// Since the last kick.
-    has_faulted: bool,
+    has_waited: bool,
 }
 
 pub struct Verdict {
@@ -25,8 +25,8 @@ pub struct Verdict {
 }
 
 impl SpinDetector {
-    pub fn on_fault(&mut self) {
-        self.has_faulted = true;
+    pub fn on_wait(&mut self) {
+        self.has_waited = true;
     }
 
     pub fn on_kick(
@@ -35,8 +35,8 @@ impl SpinDetector {
         [let_go, found]: [&Registers; 2],
         is_crowded: bool,
     ) -> Verdict {
-        // The kick came while it waited for a page. If it gave way now, it would lose that unused.
-        if std::mem::take(&mut self.has_faulted) && let_go == found {
+        // The kick came while it waited for a page or a core. If it gave way now, it would lose that unused.
+        if std::mem::take(&mut self.has_waited) && let_go == found {
             return Verdict { is_useful: false, must_yield: false };
         }
         let mut code = [0; 2 * NEARBY_BYTES];
