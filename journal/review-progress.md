@@ -74,3 +74,15 @@ When a firewall refused calls to living daemons, second ones were started on the
 - While any node is silent, dead daemons are replaced only after the minute's wait for it: 84 s in all. By reading, a halt that this cannot avert then waits a second minute.
 - Before the first checkpoint, a stop waits for an `ssh` or `srun` that is slow to start.
 - A job that fits on the one node that is left stays there, and takes no checkpoint: `dropped-srun-connection-loses-the-node`.
+
+## Turns by age, and turns that begin late
+
+This is about the later fixes of [displaced-threads-starve](bug-displaced-threads-starve.md).
+
+**Held,** with 64 to 1,024 threads on one or two cores: test-and-set locks, ticket locks, spinning barriers and mutexes. Signals and an exit among 300 busy threads, also with frequent
+checkpoints and moves. Peterson's lock under `--consistency sequential`. Each of the three unit tests fails when its part of the fix is taken out.
+
+The stand-in assembler gave the native output every time. On two nodes of two cores, the median of seven runs was 3.3 s with 256 threads, where it had been 3.2 s, and 7.5 s with 1,024,
+where it had been 6.8 s. The host was busy, and runs of one binary differed by a factor of two, so a cost of a tenth can be neither shown nor ruled out.
+
+**Weak spot.** No unit test covers the worker's part, in `await_core` and `on_kick`.
