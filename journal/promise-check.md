@@ -8,6 +8,45 @@ The *saved* check is the checker as it was at 13fc655. The *present* one adds a 
 scripts/campaign-promises --seed NEW --jobs 3 --minutes 20
 ```
 
+## At dd36da0, the final code
+
+| Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|--:|--:|--:|---|
+| Saved check | 381095096 | 136 | 659 | None |
+| Saved check | 164570280 | 115 | 615 | None |
+| Present check, 3 trials under Slurm | 216211 | 34 | 162 | None |
+| Present check, 11 trials under Slurm | 802082 | 17 | 71 | 2: P (trials 7 and 13) |
+| Fault campaign | 532803 | 24 | 104 | 1: I (trial 9) |
+
+No trial gave a wrong answer, and no break was new. Both causes are open known issues. In P, `dropped-srun-connection-loses-the-node`, the jobs lost 73 and 5 steps.
+In I, `python-starts-slowly-under-random-splits`, the first step came 22 s after a fault. The load was at most about 1.5 for each core when it was looked at, which is less than in earlier runs.
+
+These are the sums over the 302 trials of the two checks. The fault campaign keeps no such counts. Each of P's two trials counts three breaks.
+
+| Promise | Checks | Breaks | Promise | Checks | Breaks | Promise | Checks | Breaks |
+|---|--:|--:|---|--:|--:|---|--:|--:|
+| `order` | 89,047 | 0 | `slight-faults` | 73 | **6** | `slurm` | 24 | 0 |
+| `order-one-node` | 33,015 | 0 | `old-disk` | 26 | 0 | `files` | 1,658 | 0 |
+| `no-lost-store` | 11,009,644 | 0 | `damage` | 31 | 0 | `identity` | 1,105 | 0 |
+| `locks` | 89,047 | 0 | `scrubbing` | 13 | 0 | `output-file` | 1,317 | 0 |
+| `migrate-once` | 6,739 | 0 | `full-disk` | 38 | 0 | `output-pipe` | 691 | 0 |
+| `never-stale` | 176 | 0 | `stalled-disk` | 45 | 0 | `piped-input` | 78 | 0 |
+| `old-threads-stop` | 24 | 0 | `old-directory` | 11 | 0 | `signals` | 14 | 0 |
+| `little-memory` | 25 | 0 | `from-copies` | 13 | 0 | `written-behind` | 8 | 0 |
+| `as-linux` | 300 | 0 | `one-launcher` | 96 | 0 | `sockets` | 191 | 0 |
+| `clock` | 89,047 | 0 | `standby` | 213 | 0 | `forked-child` | 119 | 0 |
+| `together` | 1,708 | 0 | `drain-join` | 50 | 0 | `exec-child` | 137 | 0 |
+| `two-machines` | 145 | 0 | `no-panic` | 1,708 | 0 | `adopt` | 121 | 0 |
+| `confirmed-kept` | 1,580 | 0 | `disk-bounded` | 1,108 | 0 | `strangers` | 12 | 0 |
+| `right-answer` | 2,008 | 0 | `no-strays` | 293 | 0 | `private` | 1,359 | 0 |
+| `no-hang` | 1,335 | 0 | `stop` | 85 | 0 | `key-unseen` | 285 | 0 |
+| `finishes` | 1,335 | 0 | `same-command` | 146 | 0 | `no-data-in-logs` | 23 | 0 |
+| `halt` | 77 | 0 | `changed-input` | 12 | 0 | `no-root` | 110 | 0 |
+| `runs-again-soon` | 336 | 0 | `remove` | 13 | 0 |  | |  |
+
+These were not exercised: `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features`, `lost-undo`, `wire`.
+The 0 of `order-one-node` shows little: the guest does not race tightly enough, and `threads-on-one-node-have-no-global-order` is still open.
+
 ## At ef1ef7d
 
 | Run | Seed | Trials | Faults | Trials that broke a promise |
