@@ -29,9 +29,19 @@ And for 13fc655 against b80cbc8 (the first two rows) and 3577603, which have abo
 | Writing 512 MiB, and stopping | 1.27 (1.27–1.36) | 2.39 (2.35–2.63) |
 | That, then `resume` and 512 MiB more | 3.79 (3.61–3.83) | 3.54 (3.50–3.82) |
 
+And for 13fc655 against dd36da0, with the last 20 or so, which change the scheduler too.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.66 (4.52–4.85) | 4.67 (4.47–5.43) |
+| racon | 7.46 (6.81–7.71) | 6.96 (6.82–7.34) |
+| Writing 512 MiB, and stopping | 1.28 (1.15–1.29) | 2.20 (2.18–2.22) |
+| That, then `resume` and 512 MiB more | 3.52 (3.42–3.77) | 3.42 (3.37–3.47) |
+
 Other costs, measured on a loaded host:
 
 - When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](bug-refused-connection-is-taken-for-death.md).
+- Redirected output is copied at the exit: a job that only writes 1.5 GB to its standard output took 6 to 9 s, against 2 to 3 s.
 - 500 MB of piped input took 3.1 s, against 2.2 s (one run each).
 - Python's `subprocess.run` took about 24 ms, against 19.
 - A child that is followed pays about 25 µs for each system call, so `dd bs=1` took 80 times as long.
