@@ -152,13 +152,18 @@ Each case in these two tables has been fixed, unless it is said to be open. [Cha
 Two things broke no promise, but came near. On the stand-in for NFS, a checkpoint now and then fails with "Stale file handle" while the program deletes files; the next one succeeds.
 After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s (at 1bc97e5), which leaves 2 of the 10 s that are promised.
 
-## The long campaigns, at 3577603
+## The long campaigns, at dd36da0
 
-All ran on one host with 32 cores, beside other work.
+All ran on one host with 32 cores, beside other work, but for the miniature. They passed at 3577603 too.
 
 | Campaign | Result |
 |---|---|
-| `scripts/campaign-protocol 100000 9100000` | No violation. The four older seeds of the recovery model that fail are still [a known issue](review-tests.md#tests-that-no-longer-excuse-a-failure) |
-| `scripts/seeded-bugs` (at b80cbc8) | All 85 were caught |
-| `scripts/campaign-endurance`, four nodes of one core, a fault every 75 s | The native answer after 20.7 minutes and 16 faults, and nothing grew |
-| `scripts/campaign-miniature` | The native answer. The heap reached 93%, and the pause was 180 ms. Its one checkpoint held 2.4 GB, of the nodes' 5.6 |
+| `scripts/campaign-protocol 100000 12100000` | No violation. The four older seeds of the recovery model that fail are still [a known issue](review-tests.md#tests-that-no-longer-excuse-a-failure) |
+| `scripts/campaign-memory --jobs 2 --trials 50000 --seconds 15` | No failure. That is a twentieth of its usual trials, and a quarter of its time |
+| `scripts/seeded-bugs` | All 85 were caught |
+| `scripts/campaign-endurance`, four nodes of one core, a fault every 75 s | The native answer after 23.2 minutes and 18 faults, and its check of growth passed. So did a run of 19.3 minutes |
+| `scripts/campaign-miniature` | The native answer. The heap reached 93%, and the pause was 128 ms. Its one checkpoint held 2.4 GB of a heap that reached 5.3, so it does not show a checkpoint of the full heap |
+| `.ci/run` on a clean clone, at a load of about 35 | It passed |
+
+At ef1ef7d and a load of 60 to 100, `.ci/run` failed three tests. `displaced-threads-starve` showed [a real bug](bug-displaced-threads-starve.md), now fixed.
+The two `translated::exceptions` ran out of their minute, and take under 5 s on quiet cores.

@@ -11,3 +11,6 @@ A fresh clone of 8856a7ea or just after, a user with only a number, and two core
 
 **Unexplained.** `loans_survive_checkpoints_migration_and_killed_workers` once waited a minute for more output, with no panic. It then passed 22 times, and so did 71 jobs like it.
 Later it passed 37 times more on two cores, and so did 77 jobs without root that each lost 30 workers.
+
+**In full, at dd36da0.** As `nobody`, on 32 busy cores, `scripts/demo` gave the right answer. `scripts/test` passed 2,568 tests and skipped 157.
+It failed nine: seven since `sshd` refuses that account as locked, and two since we refuse a container under its id. They were not run again as another user.
