@@ -3,134 +3,134 @@
 One page for each design decision: the problem, the options with their figures, the choice, and the wrong guesses.
 A page describes the system as it was when the decision was made. [The architecture](../docs/architecture.md) describes it now.
 
-To begin, read [coherence-protocol](coherence-protocol.md), [scheduling](scheduling.md), [split-pages](split-pages.md) and
-[new-pager-on-machines](new-pager-on-machines.md).
+To begin, read [coherence-protocol](memory/coherence-protocol.md), [scheduling](several-nodes/scheduling.md), [split-pages](several-nodes/split-pages.md) and
+[new-pager-on-machines](scale/new-pager-on-machines.md).
 
 Each bug that has been fixed has a short page too, `bug-NAME.md`, named after [its test](../tests/bugs/README.md).
-[cost-of-the-fixes](cost-of-the-fixes.md) has their times, and each `review-GROUP.md` what was tried against them. [suspicions](suspicions.md) has what came of the doubts that reading the code had raised.
+[cost-of-the-fixes](bugs/cost-of-the-fixes.md) has their times, and each `review-GROUP.md` what was tried against them. [suspicions](reviews/suspicions.md) has what came of the doubts that reading the code had raised.
 
 ## Memory
 
-- [coherence-protocol](coherence-protocol.md): one writer or many readers, in runs of pages, whatever order messages come in
-- [futex-queues](futex-queues.md): why a queue of waiters travels with its page
-- [mappings](mappings.md): `mmap` and `mprotect` that seldom need a message
-- [eviction](eviction.md): which pages to give up, when their use cannot be seen
-- [why-misses-are-slow](why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
+- [coherence-protocol](memory/coherence-protocol.md): one writer or many readers, in runs of pages, whatever order messages come in
+- [futex-queues](memory/futex-queues.md): why a queue of waiters travels with its page
+- [mappings](memory/mappings.md): `mmap` and `mprotect` that seldom need a message
+- [eviction](memory/eviction.md): which pages to give up, when their use cannot be seen
+- [why-misses-are-slow](memory/why-misses-are-slow.md): an event trace, and what it showed about a millisecond on loopback
 
 ## Linux
 
-- [traps-as-returns](traps-as-returns.md): serving faults and calls outside the signal handler
-- [loading-and-mapping](loading-and-mapping.md): doing the work of the kernel's loader
-- [cpu-features](cpu-features.md): one CPU for a cluster of different ones
-- [process-state](process-state.md): where signals, timers and the list of threads live
-- [descriptor-table](descriptor-table.md): one table of descriptors, on the launching machine
-- [sockets](sockets.md): licence servers, and what a rollback can do about what was already sent
-- [fork-without-forking](fork-without-forking.md): `popen` and `system` in a process that cannot be copied
-- [a-child-beside-its-parent](a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
-- [unlike-linux-in-silence](unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
+- [traps-as-returns](linux/traps-as-returns.md): serving faults and calls outside the signal handler
+- [loading-and-mapping](linux/loading-and-mapping.md): doing the work of the kernel's loader
+- [cpu-features](linux/cpu-features.md): one CPU for a cluster of different ones
+- [process-state](linux/process-state.md): where signals, timers and the list of threads live
+- [descriptor-table](linux/descriptor-table.md): one table of descriptors, on the launching machine
+- [sockets](linux/sockets.md): licence servers, and what a rollback can do about what was already sent
+- [fork-without-forking](linux/fork-without-forking.md): `popen` and `system` in a process that cannot be copied
+- [a-child-beside-its-parent](linux/a-child-beside-its-parent.md): a forked child that stays, and goes back to a checkpoint with its parent
+- [unlike-linux-in-silence](linux/unlike-linux-in-silence.md): children's ids and time-outs, late timers, wrappers, and the host's own limits
 
 ## Connections and processes
 
-- [transport](transport.md): encrypted lanes that add no wake-up to a fault
-- [reconnection](reconnection.md): a broken connection as a delay, and not a rollback
-- [launcher-and-daemon](launcher-and-daemon.md): one port, no strays, and one line that names the cause
+- [transport](network/transport.md): encrypted lanes that add no wake-up to a fault
+- [reconnection](network/reconnection.md): a broken connection as a delay, and not a rollback
+- [launcher-and-daemon](network/launcher-and-daemon.md): one port, no strays, and one line that names the cause
 
 ## Surviving failures
 
-- [checkpoint-cost](checkpoint-cost.md): a short stop, and a save that runs beside the program
-- [checkpoint-store](checkpoint-store.md): two copies, written without stalling a fault
-- [job-record](job-record.md): compare-and-swap in a directory, and in etcd
-- [commit-and-salvage](commit-and-salvage.md): what the stores alone can say if the record is lost
-- [recovery](recovery.md): one path for recovery, takeover, `drain` and `join`
-- [stops-and-old-directories](stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
-- [latent-damage](latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
-- [file-rollback](file-rollback.md): returning files to the checkpoint along with memory
-- [file-identity](file-identity.md): new inodes that look like the old ones, and a million files without a descriptor each
-- [restorable-checkpoints](restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
+- [checkpoint-cost](failures/checkpoint-cost.md): a short stop, and a save that runs beside the program
+- [checkpoint-store](failures/checkpoint-store.md): two copies, written without stalling a fault
+- [job-record](failures/job-record.md): compare-and-swap in a directory, and in etcd
+- [commit-and-salvage](failures/commit-and-salvage.md): what the stores alone can say if the record is lost
+- [recovery](failures/recovery.md): one path for recovery, takeover, `drain` and `join`
+- [stops-and-old-directories](failures/stops-and-old-directories.md): a hang-up, the same command again, and a job directory from a backup
+- [latent-damage](failures/latent-damage.md): checking what a commit builds on, scrubbing, and getting over a panic
+- [file-rollback](failures/file-rollback.md): returning files to the checkpoint along with memory
+- [file-identity](failures/file-identity.md): new inodes that look like the old ones, and a million files without a descriptor each
+- [restorable-checkpoints](failures/restorable-checkpoints.md): failing the checkpoint and not the recovery, and a guest that holds every kind of state
 
 ## Speed on one node
 
-- [baseline](baseline.md): the figures that later work is measured against
-- [one-node-costs](one-node-costs.md): clocks, polling and huge frames
-- [near-calls-and-fresh-frames](near-calls-and-fresh-frames.md): calls through shared memory, spare threads, and huge frames at the first touch
-- [clocks-pace-and-exit](clocks-pace-and-exit.md): a cheap CPU clock that never goes back, how often to take a checkpoint, and why an exit takes seconds
-- [tables-in-huge-pages](tables-in-huge-pages.md): taking `MADV_HUGEPAGE` at its word, and keeping frames whole through a checkpoint
-- [direct-calls-and-open-heaps](direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
-- [code-as-linked](code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
-- [lending-files](lending-files.md): reading ahead and writing behind, without losing the shared offset
-- [reading-input-directly](reading-input-directly.md): knowing that a node sees the same file as the launcher
+- [baseline](one-node/baseline.md): the figures that later work is measured against
+- [one-node-costs](one-node/one-node-costs.md): clocks, polling and huge frames
+- [near-calls-and-fresh-frames](one-node/near-calls-and-fresh-frames.md): calls through shared memory, spare threads, and huge frames at the first touch
+- [clocks-pace-and-exit](one-node/clocks-pace-and-exit.md): a cheap CPU clock that never goes back, how often to take a checkpoint, and why an exit takes seconds
+- [tables-in-huge-pages](one-node/tables-in-huge-pages.md): taking `MADV_HUGEPAGE` at its word, and keeping frames whole through a checkpoint
+- [direct-calls-and-open-heaps](one-node/direct-calls-and-open-heaps.md): system calls without a signal, and heaps that grow without a host call
+- [code-as-linked](one-node/code-as-linked.md): why the loader no longer rewrites any code, and what split pages needed to make up for it
+- [lending-files](one-node/lending-files.md): reading ahead and writing behind, without losing the shared offset
+- [reading-input-directly](one-node/reading-input-directly.md): knowing that a node sees the same file as the launcher
 
 ## Speed on several
 
-- [scheduling](scheduling.md): running no more threads than cores, and handling messages in interrupts
-- [loop-for-each-core](loop-for-each-core.md): the other way to schedule threads, as coroutines, and why it was not kept
-- [residence](residence.md): one rule for how long a contended page stays
-- [fault-path](fault-path.md): where a fault's milliseconds went on busy nodes
-- [reading-ahead](reading-ahead.md): what to fetch with a fault
-- [prefetching](prefetching.md): one prefetcher with feedback, and running ahead of a miss
-- [hot-pages](hot-pages.md): the few pages that stopped a whole job, and holds
-- [keeping-blocks-apart](keeping-blocks-apart.md): a table that all read must share no page with a writer
-- [allocator](allocator.md): a `malloc` that keeps threads apart, and how it gets into a program
-- [lock-convoys](lock-convoys.md): one mutex among 32 machines
-- [delegation](delegation.md): bringing the access to the page, and owning a page in parts
-- [split-pages](split-pages.md): owning a falsely shared page in parts, and when that pays
-- [arrays-of-results](arrays-of-results.md): splitting an array ahead of the threads that stride through it, and adding to a counter at its owner
-- [subtraction](subtraction.md): every off switch timed on real programs, and what was kept
-- [translated-code](translated-code.md): checking the parts of a split page inline, in a code cache rather than by patches
-- [deleted-mechanisms](deleted-mechanisms.md): what was taken out because it did not pay
-- [placement](placement.md): finding out by trial whether a phase gains from being spread
-- [gathered-jobs](gathered-jobs.md): custody of the directory, and scouts
-- [one-rule-for-placement](one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
-- [scorecard](scorecard.md): the figures against the targets, most of which were missed
-- [programs-that-gain](programs-that-gain.md): what stops real programs from gaining
-- [flye-is-slow-not-stuck](flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
+- [scheduling](several-nodes/scheduling.md): running no more threads than cores, and handling messages in interrupts
+- [loop-for-each-core](several-nodes/loop-for-each-core.md): the other way to schedule threads, as coroutines, and why it was not kept
+- [residence](several-nodes/residence.md): one rule for how long a contended page stays
+- [fault-path](several-nodes/fault-path.md): where a fault's milliseconds went on busy nodes
+- [reading-ahead](several-nodes/reading-ahead.md): what to fetch with a fault
+- [prefetching](several-nodes/prefetching.md): one prefetcher with feedback, and running ahead of a miss
+- [hot-pages](several-nodes/hot-pages.md): the few pages that stopped a whole job, and holds
+- [keeping-blocks-apart](several-nodes/keeping-blocks-apart.md): a table that all read must share no page with a writer
+- [allocator](several-nodes/allocator.md): a `malloc` that keeps threads apart, and how it gets into a program
+- [lock-convoys](several-nodes/lock-convoys.md): one mutex among 32 machines
+- [delegation](several-nodes/delegation.md): bringing the access to the page, and owning a page in parts
+- [split-pages](several-nodes/split-pages.md): owning a falsely shared page in parts, and when that pays
+- [arrays-of-results](several-nodes/arrays-of-results.md): splitting an array ahead of the threads that stride through it, and adding to a counter at its owner
+- [subtraction](several-nodes/subtraction.md): every off switch timed on real programs, and what was kept
+- [translated-code](several-nodes/translated-code.md): checking the parts of a split page inline, in a code cache rather than by patches
+- [deleted-mechanisms](several-nodes/deleted-mechanisms.md): what was taken out because it did not pay
+- [placement](several-nodes/placement.md): finding out by trial whether a phase gains from being spread
+- [gathered-jobs](several-nodes/gathered-jobs.md): custody of the directory, and scouts
+- [one-rule-for-placement](several-nodes/one-rule-for-placement.md): what replaced scouts and credit, judged by replaying real programs
+- [scorecard](several-nodes/scorecard.md): the figures against the targets, most of which were missed
+- [programs-that-gain](several-nodes/programs-that-gain.md): what stops real programs from gaining
+- [flye-is-slow-not-stuck](several-nodes/flye-is-slow-not-stuck.md): telling slowness from a livelock, in a program full of spin locks
 
 ## Scale
 
-- [stand-in](stand-in.md): an assembler of the right shape, and how answers are checked
-- [main-job](main-job.md): 1,024 threads on 32 machines
-- [scale-before-the-new-pager](scale-before-the-new-pager.md): the figures at `49ee6da`, from one machine to 1,000 nodes
-- [new-pager-on-machines](new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
-- [checkpoints-of-a-large-heap](checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
-- [capacity](capacity.md): a 240 GB heap
-- [large-heaps](large-heaps.md): why `bins` stood still, gathering on a few nodes, half a heap in each node, and a 240 GB run that did not finish
-- [wide-invalidation](wide-invalidation.md): pages that hundreds of nodes read
-- [directory-rate](directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
-- [directory-rate-again](directory-rate-again.md): coalescing interrupts and sends on a saturated node, and a miss without allocations
-- [stray-ticks](stray-ticks.md): finding the last waits for the kernel's scheduler, and what is left of a miss in a real program
-- [pager-targets-missed](pager-targets-missed.md): the bottleneck of each, and the designs that were tried against it
-- [working-set](working-set.md): why a thread that kept moving got nowhere, and sending its pages after it
-- [many-nodes](many-nodes.md): the launcher's tree, connections and back-pressure
-- [a-thousand-nodes-on-machines](a-thousand-nodes-on-machines.md): 1,000 nodes on 32 machines, and why a store to 500 sharers took three times too long
+- [stand-in](scale/stand-in.md): an assembler of the right shape, and how answers are checked
+- [main-job](scale/main-job.md): 1,024 threads on 32 machines
+- [scale-before-the-new-pager](scale/scale-before-the-new-pager.md): the figures at `49ee6da`, from one machine to 1,000 nodes
+- [new-pager-on-machines](scale/new-pager-on-machines.md): two failures that one host had hidden, and why real programs gain little on a slow link
+- [checkpoints-of-a-large-heap](scale/checkpoints-of-a-large-heap.md): where a pause of seconds went, and pacing checkpoints by what they cost
+- [capacity](scale/capacity.md): a 240 GB heap
+- [large-heaps](scale/large-heaps.md): why `bins` stood still, gathering on a few nodes, half a heap in each node, and a 240 GB run that did not finish
+- [wide-invalidation](scale/wide-invalidation.md): pages that hundreds of nodes read
+- [directory-rate](scale/directory-rate.md): how many faults the directory can serve, and passing a page straight down a queue
+- [directory-rate-again](scale/directory-rate-again.md): coalescing interrupts and sends on a saturated node, and a miss without allocations
+- [stray-ticks](scale/stray-ticks.md): finding the last waits for the kernel's scheduler, and what is left of a miss in a real program
+- [pager-targets-missed](scale/pager-targets-missed.md): the bottleneck of each, and the designs that were tried against it
+- [working-set](scale/working-set.md): why a thread that kept moving got nowhere, and sending its pages after it
+- [many-nodes](scale/many-nodes.md): the launcher's tree, connections and back-pressure
+- [a-thousand-nodes-on-machines](scale/a-thousand-nodes-on-machines.md): 1,000 nodes on 32 machines, and why a store to 500 sharers took three times too long
 
 ## Operating it
 
-- [launching](launching.md): Slurm, ssh, time limits, and scripts around a binary
-- [installing](installing.md): one binary for old systems, and the doctor
-- [clusters-as-they-are](clusters-as-they-are.md): what NFS and Slurm's cgroups broke, programs in containers, and a second network
-- [reports](reports.md): finding out what threads wait for, and estimating a speed-up
-- [following-jobs](following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
-- [a-new-user](a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
-- [adopting-a-process](adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
-- [checkpoint-format](checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
+- [launching](operating/launching.md): Slurm, ssh, time limits, and scripts around a binary
+- [installing](operating/installing.md): one binary for old systems, and the doctor
+- [clusters-as-they-are](operating/clusters-as-they-are.md): what NFS and Slurm's cgroups broke, programs in containers, and a second network
+- [reports](operating/reports.md): finding out what threads wait for, and estimating a speed-up
+- [following-jobs](operating/following-jobs.md): a list of jobs, `top` from the login node, a short help and a site
+- [a-new-user](operating/a-new-user.md): from the wheel to a requeued Slurm job without root, and what we tripped over
+- [adopting-a-process](operating/adopting-a-process.md): a first checkpoint from a native process, at addresses that we did not choose
+- [checkpoint-format](operating/checkpoint-format.md): which releases may share a checkpoint, the test that guards that, and the packages
 
 ## Proof
 
-- [checking-the-protocols](checking-the-protocols.md): the simulator, the model checker and seeded bugs
-- [litmus-racing](litmus-racing.md): making litmus threads really overlap
-- [memory-tester](memory-tester.md): knowing what a load should return, from inside the memory under test
-- [long-memory-run](long-memory-run.md): those two at length, on separate machines
-- [linux-as-specification](linux-as-specification.md): comparing each guest with its native run
-- [third-party-findings](third-party-findings.md): what tests that we did not write found
-- [fuzzing](fuzzing.md): bytes from the network, and program files
-- [fault-campaign](fault-campaign.md): judging a job from outside while its machines fail
-- [faults-on-separate-machines](faults-on-separate-machines.md): the same on eight machines
-- [ninety-minutes](ninety-minutes.md): one long job with a fault every five minutes, and the halt that it found
-- [checking-the-new-pager](checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
-- [races-found-by-review](races-found-by-review.md): the code between the model-checked steps
-- [additions-under-review](additions-under-review.md): a split that spread through an array, and checks for additions at an owner
-- [a-stop-on-a-stalled-disk](a-stop-on-a-stalled-disk.md): a failed trial, and syncs that nothing needed
-- [checking-children-sockets-and-adoption](checking-children-sockets-and-adoption.md): four more forms of the ledger, and the whole check again
-- [restores-under-review](restores-under-review.md): state that a restore forgot
-- [tests-on-a-starved-host](tests-on-a-starved-host.md): telling a busy host from a bug
-- [reading-as-a-newcomer](reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side
+- [checking-the-protocols](proof/checking-the-protocols.md): the simulator, the model checker and seeded bugs
+- [litmus-racing](proof/litmus-racing.md): making litmus threads really overlap
+- [memory-tester](proof/memory-tester.md): knowing what a load should return, from inside the memory under test
+- [long-memory-run](proof/long-memory-run.md): those two at length, on separate machines
+- [linux-as-specification](proof/linux-as-specification.md): comparing each guest with its native run
+- [third-party-findings](proof/third-party-findings.md): what tests that we did not write found
+- [fuzzing](proof/fuzzing.md): bytes from the network, and program files
+- [fault-campaign](proof/fault-campaign.md): judging a job from outside while its machines fail
+- [faults-on-separate-machines](proof/faults-on-separate-machines.md): the same on eight machines
+- [ninety-minutes](proof/ninety-minutes.md): one long job with a fault every five minutes, and the halt that it found
+- [checking-the-new-pager](proof/checking-the-new-pager.md): an outside check of the new pager, split pages and changed tests
+- [races-found-by-review](proof/races-found-by-review.md): the code between the model-checked steps
+- [additions-under-review](proof/additions-under-review.md): a split that spread through an array, and checks for additions at an owner
+- [a-stop-on-a-stalled-disk](proof/a-stop-on-a-stalled-disk.md): a failed trial, and syncs that nothing needed
+- [checking-children-sockets-and-adoption](proof/checking-children-sockets-and-adoption.md): four more forms of the ledger, and the whole check again
+- [restores-under-review](proof/restores-under-review.md): state that a restore forgot
+- [tests-on-a-starved-host](proof/tests-on-a-starved-host.md): telling a busy host from a bug
+- [reading-as-a-newcomer](proof/reading-as-a-newcomer.md): what was dead, repeated or untrue after much had been built side by side

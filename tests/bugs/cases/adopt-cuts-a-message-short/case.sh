@@ -4,7 +4,7 @@
 #   returns a short count after a failed adoption. So does a `copy_file_range` within one file. Each count is true, and a program that looks at it loses nothing.
 # Cause: `adopt/src/transfers.rs` makes one call for the rest, on copies of the messages that lie on the thread's stack.
 # Tried: a program that waits in one of the first two is now refused without a stop (`adopt-stops-a-call-that-it-cannot-mend`). That leaves a call that begins
-#   between the look and the stop, or is not waiting. The copy was mended, and that was undone (journal/bug-adopt-copies-a-file-into-itself-twice.md).
+#   between the look and the stop, or is not waiting. The copy was mended, and that was undone (tests/bugs/cases/adopt-copies-a-file-into-itself-twice/fix.md).
 #   To mend a message was not tried: the later ones' addresses, flags and control data would have to be copied back, and the planted code has little room left.
 # Limit: 90
 needs strace; build job

@@ -1,0 +1,50 @@
+# What the fixes cost
+
+13fc655 against 468fe12, which has the first 190 or so fixes. Three runs of each in turn, on a quiet host with 32 cores, as four nodes. Seconds, with the range.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in (`standin-lean`, `--size quick`, 32 threads) | 4.46 (4.26–4.64) | 4.66 (4.32–4.72) |
+| racon, the same | 6.93 (6.00–7.05) | 6.85 (6.78–7.22) |
+| Writing 512 MiB, and stopping on `SIGTERM` | 1.30 (1.18–1.32) | 2.35 (2.11–2.35) |
+| That, then `resume` and 512 MiB more | 3.85 (3.54–4.18) | 3.10 (2.86–3.18) |
+
+The first two are within their ranges, and are short runs. A stop now waits until the output is on disk. A resume no longer makes a second copy of the file.
+
+The same again, for 13fc655 against f305136, which has about 70 more fixes. All but the stop are within their ranges or nearly so.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.36 (4.22–4.43) | 4.49 (4.20–4.73) |
+| racon | 7.02 (6.79–7.09) | 7.22 (6.74–8.18) |
+| Writing 512 MiB, and stopping | 1.60 (1.29–2.47) | 2.32 (2.06–2.48) |
+| That, then `resume` and 512 MiB more | 4.03 (3.50–5.62) | 3.75 (3.30–4.46) |
+
+And for 13fc655 against b80cbc8 (the first two rows) and 3577603, which have about 100 more. Again only the stop is slower.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.58 (4.41–4.79) | 4.46 (4.42–4.87) |
+| racon | 7.80 (6.62–7.92) | 6.69 (6.35–7.12) |
+| Writing 512 MiB, and stopping | 1.27 (1.27–1.36) | 2.39 (2.35–2.63) |
+| That, then `resume` and 512 MiB more | 3.79 (3.61–3.83) | 3.54 (3.50–3.82) |
+
+And for 13fc655 against dd36da0, with the last 20 or so, which change the scheduler too.
+
+| Job | Before | After |
+|---|--:|--:|
+| The stand-in | 4.66 (4.52–4.85) | 4.67 (4.47–5.43) |
+| racon | 7.46 (6.81–7.71) | 6.96 (6.82–7.34) |
+| Writing 512 MiB, and stopping | 1.28 (1.15–1.29) | 2.20 (2.18–2.22) |
+| That, then `resume` and 512 MiB more | 3.52 (3.42–3.77) | 3.42 (3.37–3.47) |
+
+Other costs, measured on a loaded host:
+
+- When a standing daemon on another machine is killed, recovery takes 7.4 to 8.0 s, and took 0.8 s: [its lease is waited out](../../tests/bugs/cases/refused-connection-is-taken-for-death/fix.md).
+- Redirected output is copied at the exit: a job that only writes 1.5 GB to its standard output took 6 to 9 s, against 2 to 3 s.
+- 500 MB of piped input took 3.1 s, against 2.2 s (one run each).
+- Python's `subprocess.run` took about 24 ms, against 19.
+- A child that is followed pays about 25 µs for each system call, so `dd bs=1` took 80 times as long.
+- Each access to a small shared mapping takes some 20 µs while another process may want the file. SQLite in WAL mode took 2.5 to 60 times as long, and a hot loop over such a mapping takes thousands of times as long.
+
+Each `bug-NAME.md` has what its fix changed in formats and behaviour, and [the changelog](../../CHANGELOG.md) sums that up.

@@ -1,0 +1,169 @@
+# The promise check
+
+[The check](../../tools/promises/README.md) runs jobs while their nodes fail, and holds what their clients saw against a frozen list of promises.
+At 13fc655, 89 of its 840 trials broke one. It was repeated as the fixes came in, by someone who wrote none of them, with a load of 1 to 5 for each core.
+The *saved* check is the checker as it was at 13fc655. The *present* one adds a real Slurm, two jobs in one directory, a stand-in for NFS, full nodes and 1,024 threads.
+
+```sh
+scripts/campaign-promises --seed NEW --jobs 3 --minutes 20
+```
+
+## At dd36da0, the final code
+
+| Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|--:|--:|--:|---|
+| Saved check | 381095096 | 136 | 659 | None |
+| Saved check | 164570280 | 115 | 615 | None |
+| Present check, 3 trials under Slurm | 216211 | 34 | 162 | None |
+| Present check, 11 trials under Slurm | 802082 | 17 | 71 | 2: P (trials 7 and 13) |
+| Fault campaign | 532803 | 24 | 104 | 1: I (trial 9) |
+
+No trial gave a wrong answer, and no break was new. Both causes are open known issues. In P, `dropped-srun-connection-loses-the-node`, the jobs lost 73 and 5 steps.
+In I, `python-starts-slowly-under-random-splits`, the first step came 22 s after a fault. The load was at most about 1.5 for each core when it was looked at, which is less than in earlier runs.
+
+These are the sums over the 302 trials of the two checks. The fault campaign keeps no such counts. Each of P's two trials counts three breaks.
+
+| Promise | Checks | Breaks | Promise | Checks | Breaks | Promise | Checks | Breaks |
+|---|--:|--:|---|--:|--:|---|--:|--:|
+| `order` | 89,047 | 0 | `slight-faults` | 73 | **6** | `slurm` | 24 | 0 |
+| `order-one-node` | 33,015 | 0 | `old-disk` | 26 | 0 | `files` | 1,658 | 0 |
+| `no-lost-store` | 11,009,644 | 0 | `damage` | 31 | 0 | `identity` | 1,105 | 0 |
+| `locks` | 89,047 | 0 | `scrubbing` | 13 | 0 | `output-file` | 1,317 | 0 |
+| `migrate-once` | 6,739 | 0 | `full-disk` | 38 | 0 | `output-pipe` | 691 | 0 |
+| `never-stale` | 176 | 0 | `stalled-disk` | 45 | 0 | `piped-input` | 78 | 0 |
+| `old-threads-stop` | 24 | 0 | `old-directory` | 11 | 0 | `signals` | 14 | 0 |
+| `little-memory` | 25 | 0 | `from-copies` | 13 | 0 | `written-behind` | 8 | 0 |
+| `as-linux` | 300 | 0 | `one-launcher` | 96 | 0 | `sockets` | 191 | 0 |
+| `clock` | 89,047 | 0 | `standby` | 213 | 0 | `forked-child` | 119 | 0 |
+| `together` | 1,708 | 0 | `drain-join` | 50 | 0 | `exec-child` | 137 | 0 |
+| `two-machines` | 145 | 0 | `no-panic` | 1,708 | 0 | `adopt` | 121 | 0 |
+| `confirmed-kept` | 1,580 | 0 | `disk-bounded` | 1,108 | 0 | `strangers` | 12 | 0 |
+| `right-answer` | 2,008 | 0 | `no-strays` | 293 | 0 | `private` | 1,359 | 0 |
+| `no-hang` | 1,335 | 0 | `stop` | 85 | 0 | `key-unseen` | 285 | 0 |
+| `finishes` | 1,335 | 0 | `same-command` | 146 | 0 | `no-data-in-logs` | 23 | 0 |
+| `halt` | 77 | 0 | `changed-input` | 12 | 0 | `no-root` | 110 | 0 |
+| `runs-again-soon` | 336 | 0 | `remove` | 13 | 0 |  | |  |
+
+These were not exercised: `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features`, `lost-undo`, `wire`.
+The 0 of `order-one-node` shows little: the guest does not race tightly enough, and `threads-on-one-node-have-no-global-order` is still open.
+
+## At ef1ef7d
+
+| Run | Seed | Trials | Faults | Trials that broke a promise |
+|---|--:|--:|--:|---|
+| Saved check | 609684811 | 98 | 483 | 1: S (trial 75) |
+| Saved check | 199334610 | 79 | 381 | None |
+| Present check | 152183 | 29 | 134 | 1: P (trial 20) |
+| Fault campaign | 591827 | 24 | 110 | None |
+
+No later fix was in these runs. The saved check does not exercise `one-owner`, `no-spinning`, `sharded`, `code-as-linked`, `upgrade`, `cpu-features`, `slurm`, `written-behind`, `lost-undo`, `wire` or `no-data-in-logs`.
+`tools/promises/list.md` names what else tests them. Nothing holds the directory to 300,000 faults a second, and a missing feature is tested only with made-up processors.
+
+The documents were compared with the list too. They still promise less than it in three places that have no open case, since a fix chose so:
+a takeover may kill a paused launcher (`one-launcher`), a status of 0 may become 125 or 141 (`right-answer`), and a job halts if the program itself finds no room beside a checkpoint (`full-disk`).
+
+## Earlier runs
+
+| Commit | Seed | Trials | Faults | Trials that broke a promise |
+|---|--:|--:|--:|---|
+| 25dc5f2 | 2701* | 26 | 103 | None |
+| 06dcfd3 | 2702† | 9 | 45 | 3: A, B and C |
+| 06dcfd3 | 2703* | 11 | 51 | None |
+| 2b252ee | 2705 | 35 | 146 | 2: A |
+| 3230314 | 2706 | 43 | 183 | 2: A |
+| c132023 | 2707* | 14 | 70 | 1: D |
+| c132023 | 2708† | 17 | 96 | None |
+| 1bc97e5 | 2710 | 46 | 233 | None |
+| aa9b577 | 2711 | 9 | 51 | None |
+| 0dd4024 | 31051‡ | 54 | 249 | None |
+| 8628d0c | 325750* | 72 | 364 | 1: J |
+| 8628d0c | 325751 | 74 | 370 | None |
+| 909d8d5 | 685780* | 43 | 216 | None |
+| 909d8d5 | 685781 | 42 | 206 | None |
+| b3363f6 | 291790* | 66 | 346 | None |
+| b3363f6 | 183114§ | 87 | 165 | None |
+| 4681660 | 112924* | 32 | 148 | None |
+| bed2451 | 492792 | 58 | 313 | 1: L |
+| 91acb7f | 130023 | 13 | 80 | 1: L |
+| cc3de79 | 27067* | 104 | 488 | None |
+| df50ec6 | 582917 | 47 | 254 | 1: T |
+| 455349f | 479528* | 91 | 467 | 1: N |
+| 455349f | 81102¶ | 18 | 73 | 6: O (3), P (2) and Q |
+| 455349f | 81103¶ | 17 | 46 | 4: Q |
+| eca23af | 805680† | 28 | 139 | None |
+| eca23af | 805681¶ | 15 | 44 | 4: Q |
+| eca23af | 805682† | 2 | 14 | None |
+| 3577603 | 893949702* | 135 | 624 | None |
+| 3577603 | 272578† | 21 | 112 | None |
+| 3577603 | 272579, 12 trials under Slurm | 18 | 84 | 2: R and S |
+| 3577603 | 394021¶ | 8 | 38 | 2: P |
+
+\* The saved check. † Chosen workloads. ‡ Run by the author of some of the fixes. § Short trials only. ¶ Under Slurm only.
+
+| | Promise | Cause |
+|---|---|---|
+| A | `halt` | A regression: [`old-write-error-fails-the-restore`](../../tests/bugs/cases/old-write-error-fails-the-restore/fix.md) |
+| B | `runs-again-soon` | `resume-over-ssh-waits-out-a-dead-lease` |
+| C, D | | The harness gave a job an output file of root's, and left SIGINT ignored |
+| J | `output-file` | As S. The judge then took such a 125 for the program's own status, and no longer does |
+| L | `one-launcher` | A regression: `takeover-kills-launcher-over-a-new-file` |
+| N | `finishes` | The harness paused everything but a standby, which rightly took over. It now dismisses that first, and a second reader agreed |
+| O | `finishes` | The host's C library was upgraded under the jobs, which rightly halted |
+| P | `slight-faults` | `dropped-srun-connection-loses-the-node`, **which is open**. Work is lost, but the answer is right |
+| Q | `slurm` | `lost-first-node-leaves-slurm-job-idle` |
+| R | `finishes` | `reset-on-first-node-halts-slurm-job` |
+| S | `output-file` | [`resume-empties-a-finished-jobs-output`](../../tests/bugs/cases/resume-empties-a-finished-jobs-output/fix.md), fixed after ef1ef7d but for a corner that is a known issue |
+| T | `disk-bounded` | A store held 176 MB where 170 are allowed: [`lost-nodes-stores-are-never-swept`](../../tests/bugs/cases/lost-nodes-stores-are-never-swept/fix.md) |
+
+## The fault campaign
+
+| Commit | Seed | Failed |
+|---|---|---|
+| 25dc5f2 | 9041, trial 46 of 48 | E |
+| 06dcfd3 | 2704, 32 trials | 12: E (30), F (8, 10, 24, 26), G (5, 7, 11, 16, 21, 23) and I (9) |
+| c132023 | 9041, trial 46 of 48 | H |
+| c132023 | 2704, trials 5, 8, 9, 10 and 11 | 3: G (5, 11) and I (9) |
+| c132023 | 2709, 16 trials | 4: G (0, 3, 11) and H (14) |
+| aa9b577 | 2704, trials 5 and 11 | None |
+| 8628d0c | 325752, 16 trials | 1: `restored-store-is-lost-with-power` (9), since fixed |
+| b3363f6 | 136836, 32 trials | 1: the same (4) |
+| b3363f6 | 889313, 30 trials, of the faults that come in pairs | 1: K (2) |
+| b3363f6 | 55021, 24 trials, and 471902, 9 trials, of kills and pauses | None |
+| 7e0f022 | 136836, trial 4 | None |
+| bed2451 | 28860, 24 trials, 108 faults | None |
+| 91acb7f | 18835, 28 trials, 114 faults | None |
+| cc3de79 | 177723, 28 trials, 117 faults | None |
+| cc3de79 | 468103, 12 trials, 47 faults | 1: M (8) |
+| eca23af | 338790, 24 trials, 119 faults | None |
+| 3577603 | 350657, 24 trials, 102 faults | 1: I (9) |
+
+| | Cause |
+|---|---|
+| E | `adopted-output-is-counted-from-the-adoption` |
+| F | A regression: [`commit-changes-a-files-ctime`](../../tests/bugs/cases/commit-changes-a-files-ctime/fix.md) |
+| G | A regression, fixed by aa9b577: with the undo log lost, a restore took the end of the job's own journal for another's |
+| H | [`lost-log-loses-what-job-first-changed`](../../tests/bugs/cases/lost-log-loses-what-job-first-changed/fix.md) and [`lost-log-invites-deleting-moved-data`](../../tests/bugs/cases/lost-log-invites-deleting-moved-data/fix.md) |
+| I | `python-starts-slowly-under-random-splits`, **which is open**. Its imports took a fifth longer at 3577603 than at 455349f, and nobody knows why |
+| K | `pause-during-recovery-stalls-a-minute` |
+| M | A wrong answer: [`rollback-keeps-a-later-link-of-a-fifo`](../../tests/bugs/cases/rollback-keeps-a-later-link-of-a-fifo/fix.md) |
+
+Each case in these two tables has been fixed, unless it is said to be open. [Changes to the tests were checked too](../reviews/tests.md).
+
+Two things broke no promise, but came near. On the stand-in for NFS, a checkpoint now and then fails with "Stale file handle" while the program deletes files; the next one succeeds.
+After a standing daemon is killed, threads mostly run again in 7.4 to 8.0 s (at 1bc97e5), which leaves 2 of the 10 s that are promised.
+
+## The long campaigns, at dd36da0
+
+All ran on one host with 32 cores, beside other work, but for the miniature. They passed at 3577603 too.
+
+| Campaign | Result |
+|---|---|
+| `scripts/campaign-protocol 100000 12100000` | No violation. The four older seeds of the recovery model that fail are still [a known issue](../reviews/tests.md#tests-that-no-longer-excuse-a-failure) |
+| `scripts/campaign-memory --jobs 2 --trials 50000 --seconds 15` | No failure. That is a twentieth of its usual trials, and a quarter of its time |
+| `scripts/seeded-bugs` | All 85 were caught |
+| `scripts/campaign-endurance`, four nodes of one core, a fault every 75 s | The native answer after 23.2 minutes and 18 faults, and its check of growth passed. So did a run of 19.3 minutes |
+| `scripts/campaign-miniature` | The native answer. The heap reached 93%, and the pause was 128 ms. Its one checkpoint held 2.4 GB of a heap that reached 5.3, so it does not show a checkpoint of the full heap |
+| `.ci/run` on a clean clone, at a load of about 35 | It passed |
+
+At ef1ef7d and a load of 60 to 100, `.ci/run` failed three tests. `displaced-threads-starve` showed [a real bug](../../tests/bugs/cases/displaced-threads-starve/fix.md), now fixed.
+The two `translated::exceptions` ran out of their minute, and take under 5 s on quiet cores.
