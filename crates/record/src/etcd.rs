@@ -2,6 +2,7 @@
 //!
 //! A request that gets no answer is sent to the next endpoint. Repeating a swap is safe, as only
 //! one attempt can find the expected version; and once one is answered, no other can succeed.
+//! One that every endpoint has refused for good is given up at once.
 //!
 //! etcd keeps every value that a key has had. So the record's bulk is cut out and put under a second
 //! key, in the same transaction, and only when it changes. One checksum covers both.
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use serde_json::{Value, json};
 use ureq::Agent;
+use ureq::http::StatusCode;
 
 use crate::{Certificates, Entry, Error, Record, Version, seal};
 
@@ -25,6 +27,8 @@ const DEFAULT_PORT: u16 = 2379;
 /// An election takes a second or two, and a request made just before it is never answered.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// gRPC's invalid argument, permission denied, out of range, unimplemented and unauthenticated.
+const LASTING_CODES: [u64; 5] = [3, 7, 11, 12, 16];
 
 /// Made from `etcd://HOST[:PORT],.../KEY`, or `etcds://` for TLS. The key must never be deleted
 /// while a launcher lives.
@@ -49,6 +53,46 @@ struct Found {
     /// When, in the whole of etcd's history, it took this value.
     revision: u64,
     sealed: Vec<u8>,
+}
+
+/// Why an attempt failed.
+struct Failure {
+    why: String,
+    /// This endpoint would say the same again.
+    is_lasting: bool,
+}
+
+impl Failure {
+    fn passing(why: impl ToString) -> Failure {
+        Failure { why: why.to_string(), is_lasting: false }
+    }
+
+    /// From a response that is not an answer.
+    fn of(status: StatusCode, body: &[u8]) -> Failure {
+        let error: Value = serde_json::from_slice(body).unwrap_or_default();
+        let lasting = |why: &str| Failure { why: why.into(), is_lasting: true };
+        match error["message"].as_str() {
+            Some(why) if why.contains("too large") || why.contains("larger than max") => {
+                lasting(&format!(
+                    "{why}: the record holds the program's arguments and environment, so shorten \
+                     them, or raise etcd's --max-request-bytes"
+                ))
+            }
+            Some(why) if error["code"].as_u64().is_some_and(|it| LASTING_CODES.contains(&it)) => {
+                lasting(why)
+            }
+            Some(why) => Failure::passing(why),
+            None if status == StatusCode::NOT_FOUND => lasting(
+                "it does not serve etcd's JSON gateway: check the port, and set \
+                 `enable-grpc-gateway: true` if etcd has a --config-file",
+            ),
+            None if body.starts_with(b"CommonName of client") => lasting(
+                "with authentication on, etcd's JSON gateway refuses a client certificate that \
+                 has a common name: use one without, on an etcd that has no users",
+            ),
+            None => Failure::passing("it does not answer as etcd does"),
+        }
+    }
 }
 
 impl FromStr for Etcd {
@@ -91,33 +135,34 @@ impl Etcd {
 
     /// Returns the answer, and whether an attempt before it went unanswered.
     fn call(&self, method: &str, request: &Value) -> Result<(Value, bool), Error> {
-        let (started, mut attempts) = (Instant::now(), 0);
+        let (started, mut attempts, mut refusals) = (Instant::now(), 0, 0);
         loop {
             let place = self.favourite.load(Ordering::Relaxed);
             let endpoint = &self.endpoints[place];
-            let why = match self.post(endpoint, method, request) {
+            let Failure { why, is_lasting } = match self.post(endpoint, method, request) {
                 Ok(answer) => return Ok((answer, attempts > 0)),
-                Err(why) => why,
+                Err(failure) => failure,
             };
             attempts += 1;
+            refusals = if is_lasting { refusals + 1 } else { 0 };
             self.favourite.store((place + 1) % self.endpoints.len(), Ordering::Relaxed);
-            if started.elapsed() >= self.patience {
+            if refusals == self.endpoints.len() || started.elapsed() >= self.patience {
                 return Err(Error::Etcd(format!("{endpoint}: {why}")));
             }
             thread::sleep(RETRY_PAUSE);
         }
     }
 
-    fn post(&self, endpoint: &str, method: &str, request: &Value) -> Result<Value, String> {
+    fn post(&self, endpoint: &str, method: &str, request: &Value) -> Result<Value, Failure> {
         let url = format!("{endpoint}/v3/kv/{method}");
-        let response = self.agent.post(url).send(request.to_string());
-        let body = response.and_then(|mut response| response.body_mut().read_to_vec());
-        let answer: Value =
-            serde_json::from_slice(&body.map_err(|error| error.to_string())?).unwrap_or_default();
+        let mut response =
+            self.agent.post(url).send(request.to_string()).map_err(Failure::passing)?;
+        let body = response.body_mut().read_to_vec().map_err(Failure::passing)?;
+        let answer: Value = serde_json::from_slice(&body).unwrap_or_default();
         if answer["header"].is_object() {
             return Ok(answer);
         }
-        Err(answer["message"].as_str().unwrap_or("it does not answer as etcd does").into())
+        Err(Failure::of(response.status(), &body))
     }
 
     /// Revision 0 is now.
@@ -204,4 +249,16 @@ fn found_in(range: &Value) -> Result<Option<Found>, Error> {
         })
     };
     range["kvs"].get(0).map(|pair| parse(pair).ok_or(Error::Damaged)).transpose()
+}
+
+#[test]
+fn only_a_refusal_that_would_recur_is_lasting() {
+    let of =
+        |status, body: &str| Failure::of(StatusCode::from_u16(status).unwrap(), body.as_bytes());
+    let named = of(400, "CommonName of client sending a request against gateway will be ignored");
+    assert!(named.is_lasting && named.why.contains("common name"));
+    assert!(of(400, r#"{"message":"etcdserver: user name is empty","code":3}"#).is_lasting);
+    assert!(!of(503, r#"{"message":"etcdserver: leader changed","code":14}"#).is_lasting);
+    assert!(!of(429, r#"{"message":"etcdserver: too many requests","code":8}"#).is_lasting);
+    assert!(!of(502, "<html>Bad Gateway</html>").is_lasting);
 }

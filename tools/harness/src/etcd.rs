@@ -24,16 +24,21 @@ impl EtcdCluster {
 
     /// Returns once all members listen. They may still be choosing a leader.
     pub fn start(size: usize) -> EtcdCluster {
-        EtcdCluster::launch(size, false)
+        EtcdCluster::launch(size, false, "")
     }
 
     /// One member, which speaks only TLS and wants a certificate of its clients. Its [`files`](Self::files)
     /// have the authority `ca.pem`, `client.pem` with `client.key`, and another authority, `other.pem`.
     pub fn start_secure() -> EtcdCluster {
-        EtcdCluster::launch(1, true)
+        EtcdCluster::launch(1, true, "")
     }
 
-    fn launch(size: usize, is_secure: bool) -> EtcdCluster {
+    /// One member, with further `options` of etcd's.
+    pub fn start_with(options: &str) -> EtcdCluster {
+        EtcdCluster::launch(1, false, options)
+    }
+
+    fn launch(size: usize, is_secure: bool, options: &str) -> EtcdCluster {
         let mut endpoints = free_addresses(2 * size);
         let peers = endpoints.split_off(size);
         let roll = peers.iter().enumerate().map(|(name, peer)| format!("{name}=http://{peer}"));
@@ -47,7 +52,7 @@ impl EtcdCluster {
             let settings = format!(
                 "--name={name} --data-dir={name} --initial-cluster={roll} \
                  --listen-client-urls={scheme}://{client} \
-                 --advertise-client-urls={scheme}://{client} {tls} \
+                 --advertise-client-urls={scheme}://{client} {tls} {options} \
                  --listen-peer-urls=http://{peer} --initial-advertise-peer-urls=http://{peer}"
             );
             let mut etcd = Command::new("etcd");

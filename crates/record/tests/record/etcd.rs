@@ -153,3 +153,36 @@ fn without_a_majority_nothing_is_read_or_decided() {
     assert!(matches!(record.read(), Err(Error::Etcd(_))));
     assert!(matches!(record.swap(Version(1), b"two"), Err(Error::Etcd(_))));
 }
+
+/// Since it never runs out of patience, only a refusal can end its call.
+fn open_for_ever(endpoints: &[String]) -> Etcd {
+    let mut record = open(endpoints, "job");
+    record.patience = Duration::MAX;
+    record
+}
+
+#[test]
+fn a_record_that_is_too_large_is_not_offered_again() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
+    let cluster = EtcdCluster::start(1);
+    let record = open_for_ever(&cluster.endpoints);
+    for len in [1_700_000, 3_000_000] {
+        let message = record.swap(Version::NONE, &vec![7; len]).unwrap_err().to_string();
+        assert!(message.contains("--max-request-bytes"), "{message}");
+    }
+    assert_eq!(record.read().unwrap(), None);
+}
+
+#[test]
+fn a_member_without_the_gateway_is_passed_over_or_named() {
+    if EtcdCluster::is_missing() {
+        return;
+    }
+    let (without, with) =
+        (EtcdCluster::start_with("--enable-grpc-gateway=false"), EtcdCluster::start(1));
+    let message = open_for_ever(&without.endpoints).read().unwrap_err().to_string();
+    assert!(message.contains("enable-grpc-gateway: true"), "{message}");
+    check_basics(&open_for_ever(&[without.endpoints[0].clone(), with.endpoints[0].clone()]));
+}
