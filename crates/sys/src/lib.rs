@@ -67,8 +67,8 @@ pub use split::{CannotSplit, MOST_SPLIT_PAGES, PART_SIZE, SplitPages};
 pub use tessellate_translate::{Addition, Detached};
 pub use vcpu::{CpuTicker, Deadline, InvalidVectorState, Kicker, Trap, Vcpu, uptime};
 pub use window::{
-    HUGE_PAGE_SIZE, HugeFrame, OutOfMappings, Window, guest_span_at, leave_room_for_window,
-    pass_on_inherited, reserve_inherited,
+    HUGE_PAGE_SIZE, HostOutOfMemory, HugeFrame, OutOfMappings, Window, guest_span_at,
+    leave_room_for_window, pass_on_inherited, reserve_inherited,
 };
 
 /// Turns the C convention, -1 and `errno`, into a `Result`.

@@ -139,8 +139,13 @@ fn keep_beating(inbox: &Inbox) {
 fn report_panics(mesh: Mesh) {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
-        print(info);
-        let (mesh, reason) = (mesh.clone(), format!("internal error: {info}").replace('\n', " "));
+        let reason = if info.payload().is::<tessellate_sys::HostOutOfMemory>() {
+            "out of memory: its machine could not supply a page; lower --memory-per-node".into()
+        } else {
+            print(info);
+            format!("internal error: {info}").replace('\n', " ")
+        };
+        let mesh = mesh.clone();
         // On another thread, since this one may hold the very lock that sending needs.
         let _ = thread::Builder::new().spawn(move || exit(&mesh, &ToLauncher::Panicked(reason)));
         thread::sleep(LAST_WORDS * 2);

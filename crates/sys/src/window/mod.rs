@@ -14,6 +14,7 @@ mod userfault;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::panic::panic_any;
 use std::{fmt, io, iter};
 
 use tessellate_types::{Addr, Extent, PAGE_SIZE, Prot, Span, WINDOW};
@@ -258,6 +259,13 @@ impl Window {
     }
 }
 
+/// The payload of a panic that is no bug of ours: the kernel had no memory for a page or its tables.
+pub struct HostOutOfMemory;
+
 fn must(action: &str, pages: impl fmt::Debug, result: io::Result<()>) {
-    result.unwrap_or_else(|error| panic!("cannot {action} {pages:?}: {error}"));
+    match result {
+        Ok(()) => {}
+        Err(error) if error.kind() == io::ErrorKind::OutOfMemory => panic_any(HostOutOfMemory),
+        Err(error) => panic!("cannot {action} {pages:?}: {error}"),
+    }
 }
