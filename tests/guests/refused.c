@@ -17,8 +17,7 @@ static long attempt(const char *name) {
     static int word;
     static struct io_uring_params ring;
     if (!strcmp(name, "fcntl")) return lock_in_a_child();
-    if (!strcmp(name, "futex"))
-        return syscall(SYS_futex, &word, FUTEX_CMP_REQUEUE_PI_PRIVATE, 1, 0, &word, 0);
+    if (!strcmp(name, "futex")) return syscall(SYS_futex, &word, FUTEX_FD, 0);
     if (!strcmp(name, "io_uring_setup")) return syscall(SYS_io_uring_setup, 1, &ring);
     if (!strcmp(name, "userfaultfd")) return syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY);
     FAIL("unknown call %s", name);

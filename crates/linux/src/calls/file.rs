@@ -166,6 +166,8 @@ pub enum FileCall {
     /// `sendfile`, or else `copy_file_range`. Gets the `Number` of bytes.
     Copy { from: (Fd, Option<u64>), to: (Fd, Option<u64>), len: u64, send: bool },
     Sync { fd: Fd, data_only: bool },
+    /// Every file system, or the one that holds this file.
+    SyncDisks { only_of: Option<Fd> },
     Advise { fd: Fd, offset: u64, len: u64, advice: i32 },
 
     // Waiting.

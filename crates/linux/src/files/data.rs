@@ -1,10 +1,10 @@
 //! Reading, writing and copying.
 
-use tessellate_types::{Access, Addr};
+use tessellate_types::{Access, Addr, USER_SPACE};
 
 use super::ask::answer;
 use super::buffers::{Buffers, MOST_BYTES};
-use super::{own_memory, own_use};
+use super::{mapped, own_memory, own_use};
 use crate::calls::{CHUNK, Call, Fd, FileCall, FileReply, Located, Position, Reply};
 use crate::context::{Context, Stop, SysResult};
 use crate::{Errno, Machine};
@@ -246,6 +246,21 @@ fn copy(cx: &mut Context, ends: [(Fd, Option<Addr>); 2], len: u64, send: bool) -
         cx.machine.write_optional(at, &(offset.unwrap_or(0) + count))?;
     }
     Ok(count)
+}
+
+/// C libraries give their callers no result of this, so a refusal would pass for success.
+pub fn sync(cx: &mut Context) -> SysResult {
+    sync_disks(cx, None)
+}
+
+pub fn syncfs(cx: &mut Context, fd: Fd) -> SysResult {
+    sync_disks(cx, Some(fd))
+}
+
+fn sync_disks(cx: &mut Context, only_of: Option<Fd>) -> SysResult {
+    let saved = mapped::write_back(cx.machine, cx.thread.caller(), USER_SPACE);
+    cx.forward(FileCall::SyncDisks { only_of })?;
+    Ok(saved.map(|()| 0)?)
 }
 
 pub fn fsync(cx: &mut Context, fd: Fd) -> SysResult {

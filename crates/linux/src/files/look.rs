@@ -179,16 +179,38 @@ fn store(cx: &mut Context, to: Addr, bytes: &[u8]) -> SysResult {
     Ok(bytes.len() as u64)
 }
 
+/// What `readdir` calls before glibc 2.28. It takes a failure for the directory's end.
 pub fn getdents(cx: &mut Context, fd: Fd, to: Addr, room: u32) -> SysResult {
+    list(cx, fd, to, room, KindAt::End)
+}
+
+pub fn getdents64(cx: &mut Context, fd: Fd, to: Addr, room: u32) -> SysResult {
+    list(cx, fd, to, room, KindAt::Name)
+}
+
+/// The two calls' records are equally long, and differ only in where the entry's kind is.
+#[derive(PartialEq)]
+enum KindAt {
+    /// Just before it.
+    Name,
+    End,
+}
+
+fn list(cx: &mut Context, fd: Fd, to: Addr, room: u32, kind_at: KindAt) -> SysResult {
     let reply = cx.ask(FileCall::List { fd, room: room.min(CHUNK as u32) })?;
     let mut records = Vec::new();
     for entry in answer!(reply, FileReply::Entries(entries) => entries) {
         let end = records.len() + entry.encoded_len();
         records.extend([entry.inode, entry.next].as_bytes());
         records.extend((entry.encoded_len() as u16).as_bytes());
-        records.push(entry.kind);
+        if kind_at == KindAt::Name {
+            records.push(entry.kind);
+        }
         records.extend(entry.name);
         records.resize(end, 0);
+        if kind_at == KindAt::End {
+            records[end - 1] = entry.kind;
+        }
     }
     store(cx, to, &records)
 }

@@ -82,6 +82,8 @@ crate::table::syscall_table! {
     partial sendfile => data::sendfile, "Not on a file that has been mapped shared.";
     partial copy_file_range => data::copy_file_range, "Not on a file that has been mapped shared.";
     declined splice => EINVAL, "Programs fall back to `read` and `write`, as they must for many kinds of file.";
+    full sync => data::sync;
+    full syncfs => data::syncfs;
     full fsync => data::fsync;
     full fdatasync => data::fdatasync;
     partial sync_file_range => data::fdatasync, "Syncs the whole file's data.";
@@ -111,7 +113,8 @@ crate::table::syscall_table! {
     full faccessat2 => look::faccessat2;
     full readlink => look::readlink;
     full readlinkat => look::readlinkat;
-    full getdents64 => look::getdents;
+    full getdents => look::getdents;
+    full getdents64 => look::getdents64;
     full getxattr => look::getxattr;
     full lgetxattr => look::lgetxattr;
     full fgetxattr => look::fgetxattr;

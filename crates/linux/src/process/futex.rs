@@ -26,23 +26,35 @@ pub fn futex(
     let timeout = |cx: &mut Context| {
         (fourth != 0).then(|| TimeFormat::Timespec.read(cx.machine, Addr(fourth))).transpose()
     };
+    let deadline = |cx: &mut Context, is_realtime: bool| {
+        let clock = if is_realtime { Clock::Realtime } else { Clock::Monotonic };
+        timeout(cx).map(|time| time.map(|time| clock.deadline(cx.machine, time)))
+    };
     check_aligned(word)?;
     match command {
         libc::FUTEX_LOCK_PI | FUTEX_LOCK_PI2 => {
-            let is_realtime = is_realtime || command == libc::FUTEX_LOCK_PI;
-            let clock = if is_realtime { Clock::Realtime } else { Clock::Monotonic };
-            let deadline = timeout(cx)?.map(|time| clock.deadline(cx.machine, time));
+            let deadline = deadline(cx, is_realtime || command == libc::FUTEX_LOCK_PI)?;
             inheritance::lock(cx, word, deadline)
         }
         libc::FUTEX_TRYLOCK_PI => inheritance::try_lock(cx, word),
         libc::FUTEX_UNLOCK_PI => inheritance::unlock(cx, word),
-        libc::FUTEX_WAIT_REQUEUE_PI | libc::FUTEX_CMP_REQUEUE_PI => {
-            cx.refuse("requeueing to a priority-inheritance lock", Errno::ENOSYS)
+        libc::FUTEX_WAIT_REQUEUE_PI | libc::FUTEX_CMP_REQUEUE_PI if word == other => {
+            Err(Errno::EINVAL.into())
         }
+        libc::FUTEX_WAIT_REQUEUE_PI => {
+            check_aligned(other)?;
+            let deadline = deadline(cx, is_realtime)?;
+            inheritance::wait_then_lock(cx, word, value, other, deadline)
+        }
+        // Waiters go on to the lock by themselves, so waking them is all that is needed.
+        libc::FUTEX_CMP_REQUEUE_PI if value == 1 && fourth as i32 >= 0 => {
+            let count = (fourth as i32).saturating_add(1) as u32;
+            requeue(cx, word, Some(last), other, [count, 0])
+        }
+        libc::FUTEX_CMP_REQUEUE_PI => Err(Errno::EINVAL.into()),
         libc::FUTEX_WAIT_BITSET | libc::FUTEX_WAKE_BITSET if last == 0 => Err(Errno::EINVAL.into()),
         libc::FUTEX_WAIT_BITSET => {
-            let clock = if is_realtime { Clock::Realtime } else { Clock::Monotonic };
-            let deadline = timeout(cx)?.map(|time| clock.deadline(cx.machine, time));
+            let deadline = deadline(cx, is_realtime)?;
             wait(cx, word, value, last, deadline)
         }
         _ if is_realtime => Err(Errno::ENOSYS.into()),

@@ -112,6 +112,22 @@ fn keep_ids(cx: &mut Context, [real, effective]: [u32; 2], wanted: [u32; 3]) -> 
     cx.refuse("changing the user or group", Errno::EPERM)
 }
 
+pub fn setfsuid(cx: &mut Context, id: u32) -> SysResult {
+    let [_, effective] = describe(cx)?.uids;
+    keep_file_system_id(cx, effective, id)
+}
+
+pub fn setfsgid(cx: &mut Context, id: u32) -> SysResult {
+    let [_, effective] = describe(cx)?.gids;
+    keep_file_system_id(cx, effective, id)
+}
+
+/// These calls have no errors: they give the old id, whether or not they were obeyed.
+fn keep_file_system_id(cx: &mut Context, current: u32, wanted: u32) -> SysResult {
+    let _ = keep_ids(cx, [current; 2], [wanted; 3]);
+    Ok(current.into())
+}
+
 pub fn getpgrp(cx: &mut Context) -> SysResult {
     getpgid(cx, Tid(0))
 }

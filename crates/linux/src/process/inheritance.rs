@@ -40,6 +40,26 @@ pub fn lock(cx: &mut Context, word: Addr, deadline: Option<JobTime>) -> SysResul
     Ok(0)
 }
 
+/// How glibc before 2.25 waits on a condition variable whose mutex inherits. It takes a refusal for
+/// a wake-up, and spins.
+pub fn wait_then_lock(
+    cx: &mut Context,
+    word: Addr,
+    expected: u32,
+    mutex: Addr,
+    deadline: Option<JobTime>,
+) -> SysResult {
+    match cx.machine.futex_wait(word, expected, ANY_WAITER, deadline)? {
+        WaitEnd::TimedOut => Err(Errno::ETIMEDOUT.into()),
+        WaitEnd::Interrupted => Err(Stop::Interrupted(Restart::Always)),
+        WaitEnd::Woken => match lock(cx, mutex, deadline) {
+            // The wake-up has been used, so the call cannot be made again. Linux does the same.
+            Err(Stop::Interrupted(_)) => Err(Errno::EAGAIN.into()),
+            result => result,
+        },
+    }
+}
+
 pub fn unlock(cx: &mut Context, word: Addr) -> SysResult {
     let own = cx.thread.guest_tid().0 as u32;
     let is_own = |value| value & FUTEX_TID_MASK == own;

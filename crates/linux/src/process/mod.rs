@@ -32,7 +32,7 @@ crate::table::syscall_table! {
     full set_tid_address => exit::set_tid_address;
     full set_robust_list => exit::set_robust_list;
     partial get_robust_list => exit::get_robust_list, "Only the caller's.";
-    partial futex => futex::futex, "Priority-inheritance locks work, though all threads have one priority; requeueing to them is refused. Futexes are shared only with children that have not called `execve`.";
+    partial futex => futex::futex, "Priority-inheritance locks work, though all threads have one priority. Futexes are shared only with children that have not called `execve`.";
 
     partial semget => semaphore::semget, "The sets belong to the job and to children that have not called `execve`. Other programs cannot see them, which is named if a key is used, and they end with the job. Their modes are not enforced.";
     full semop => semaphore::semop;
@@ -55,6 +55,8 @@ crate::table::syscall_table! {
     partial setregid => identity::setregid, "Only when it changes nothing.";
     partial setresuid => identity::setresuid, "Only when it changes nothing.";
     partial setresgid => identity::setresgid, "Only when it changes nothing.";
+    partial setfsuid => identity::setfsuid, "Only when it changes nothing.";
+    partial setfsgid => identity::setfsgid, "Only when it changes nothing.";
     full getpgrp => identity::getpgrp;
     partial getpgid => identity::getpgid, "Only the caller's.";
     partial getsid => identity::getsid, "Only the caller's.";
@@ -83,6 +85,7 @@ crate::table::syscall_table! {
     partial getpriority => schedule::getpriority, "Always a niceness of zero.";
     partial setpriority => schedule::setpriority, "Ignored.";
 
+    partial personality => settings::personality, "Always `PER_LINUX`, with no flags.";
     partial arch_prctl => settings::arch_prctl, "The FS and GS bases. No shadow stacks or AMX.";
     partial prctl => settings::prctl, "Thread names, `PR_GET_DUMPABLE`, a child's `PR_SET_PDEATHSIG`, and hints that cannot change a result.";
 }

@@ -1,4 +1,4 @@
-//! `arch_prctl` and `prctl`.
+//! `personality`, `arch_prctl` and `prctl`.
 
 use tessellate_types::Addr;
 
@@ -12,6 +12,17 @@ const ARCH_GET_FS: i32 = 0x1003;
 const ARCH_GET_GS: i32 = 0x1004;
 /// A segment base must be a user address.
 const USER_ADDRESS_END: u64 = (1 << 47) - 4096;
+
+/// glibc passes any result on as the old personality, so an error would read as a set of flags.
+pub fn personality(cx: &mut Context, wanted: u32) -> SysResult {
+    const PER_LINUX: u32 = 0;
+    const ONLY_ASK: u32 = u32::MAX;
+    match wanted {
+        PER_LINUX | ONLY_ASK => Ok(PER_LINUX.into()),
+        // Which reaches the caller as -1.
+        _ => cx.refuse(&format!("personality {wanted:#x}"), Errno::EPERM),
+    }
+}
 
 pub fn arch_prctl(cx: &mut Context, option: i32, value: u64) -> SysResult {
     let registers = &mut cx.thread.registers;

@@ -161,6 +161,17 @@ impl Request<'_> {
         done(self.files.let_guest_sync(sync))
     }
 
+    pub fn sync_disks(&self, only_of: Option<Fd>) -> Outcome {
+        let file = only_of.map(|fd| self.file(fd)).transpose()?;
+        done(self.files.let_guest_sync(|| match file {
+            Some(file) => Ok(fs::syncfs(file)?),
+            None => {
+                fs::sync();
+                Ok(())
+            }
+        }))
+    }
+
     pub fn advise(&self, fd: Fd, offset: u64, len: u64, advice: i32) -> Outcome {
         let file = self.file(fd)?;
         let advice = match advice {

@@ -131,6 +131,7 @@ impl Request<'_> {
             Seek { fd, offset, whence } => self.seek(fd, offset, whence),
             Copy { from, to, len, send } => self.copy(from, to, len, send),
             Sync { fd, data_only } => self.sync(fd, data_only),
+            SyncDisks { only_of } => self.sync_disks(only_of),
             Advise { fd, offset, len, advice } => self.advise(fd, offset, len, advice),
 
             Poll { ref watched, timeout } => self.poll(watched, timeout),

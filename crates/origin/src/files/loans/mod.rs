@@ -217,6 +217,7 @@ impl Request<'_> {
             LockRange { .. } | LockFile { .. } => Scope::Everything,
             // A name may lead to any file, and a new name may tell others that one is ready.
             Status(Subject::Named { .. }) | Change(_) => Scope::Writes,
+            SyncDisks { .. } => Scope::Writes,
             Open { flags, .. } if flags & CHANGING != 0 => Scope::Writes,
             _ => return Ok(()),
         })
